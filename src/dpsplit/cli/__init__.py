@@ -1,0 +1,1 @@
+"""The `dpsplit` command: one module per command group."""

@@ -1,0 +1,26 @@
+"""The command table, and the mapping from errors to exit statuses."""
+
+import sys
+
+import typer
+
+from dpsplit.cli import epsilon
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
+
+app = typer.Typer(
+    help="Differentially private split object detection and federated training.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    rich_markup_mode=None,
+)
+app.callback()(lambda: None)
+app.command("epsilon")(epsilon.print_epsilon)
+
+
+def main() -> None:
+    try:
+        app()
+    except (DpsplitError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2 if isinstance(error, InvalidInputError) else 1)

@@ -1,0 +1,1 @@
+"""Certificates, initialisation and the process launcher of a cluster."""

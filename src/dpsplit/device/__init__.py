@@ -1,0 +1,1 @@
+"""The software on a camera: the only role that holds clean frames and features."""

@@ -1,0 +1,1 @@
+"""A district server: finishes detection, sums masked uploads and caches model versions."""

@@ -1,0 +1,71 @@
+"""Zero-concentrated differential privacy (zCDP) arithmetic.
+
+A cost is an integer number of millionths of rho. Costs are rounded up and compose by addition, which remains valid
+when each cost is chosen from earlier outputs. Epsilon is computed for display only.
+"""
+
+import math
+from fractions import Fraction
+
+COST_PER_RHO = 1_000_000
+DEFAULT_DELTA = 1e-6
+
+
+def convert_rho_to_cost(rho: float | Fraction) -> int:
+    """Return the smallest integer cost that is at least `rho`."""
+    return math.ceil(Fraction(rho) * COST_PER_RHO)
+
+
+def convert_cost_to_rho(cost: float) -> float:
+    return cost / COST_PER_RHO
+
+
+def compute_epsilon(*, rho: float, delta: float = DEFAULT_DELTA) -> float:
+    """Return an epsilon for which rho-zCDP implies (epsilon, delta)-differential privacy.
+
+    This is the Renyi conversion of Canonne, Kamath and Steinke (2020). It is an upper bound at every order, so an
+    inexact search for the best order can only overstate epsilon.
+    """
+    if not 0 <= rho < math.inf:
+        raise ValueError(f"rho must be finite and at least 0, got {rho}")
+    if not 0 < delta < 1:
+        raise ValueError(f"delta must be between 0 and 1 exclusive, got {delta}")
+
+    def compute_bound(log_excess: float) -> float:
+        excess = math.exp(log_excess)  # the Renyi order minus one
+        return (1 + excess) * rho - math.log1p(1 / excess) - (math.log(delta) + math.log1p(excess)) / excess
+
+    low, high = -60.0, 60.0
+    for _ in range(100):
+        third = (high - low) / 3
+        if compute_bound(low + third) <= compute_bound(high - third):
+            high -= third
+        else:
+            low += third
+    return max(0.0, compute_bound(low))
+
+
+def compute_max_cost(*, epsilon: float, delta: float = DEFAULT_DELTA) -> int:
+    """Return the largest cost whose epsilon at `delta` does not exceed `epsilon`."""
+    if not 0 < epsilon < math.inf:
+        raise ValueError(f"epsilon must be finite and positive, got {epsilon}")
+    low, high = 0, convert_rho_to_cost(epsilon + 1)
+    while high - low > 1:
+        middle = (low + high) // 2
+        if compute_epsilon(rho=convert_cost_to_rho(middle), delta=delta) <= epsilon:
+            low = middle
+        else:
+            high = middle
+    return low
+
+
+def compute_update_cost(*, noise_multiplier: float) -> int:
+    """Return the training cost of one upload, 1 / (2 z^2). The unit is a device's whole update (zero-out adjacency)."""
+    if not 0 < noise_multiplier < math.inf:
+        raise ValueError(f"noise_multiplier must be finite and positive, got {noise_multiplier}")
+    return convert_rho_to_cost(1 / (2 * Fraction(noise_multiplier) ** 2))
+
+
+def compute_training_frame_cost(*, noise_multiplier: float) -> int:
+    """Return the cost to one training frame, 2 / z^2: replacing a frame moves an update by up to twice the clip norm."""
+    return 4 * compute_update_cost(noise_multiplier=noise_multiplier)

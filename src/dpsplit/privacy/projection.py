@@ -1,0 +1,76 @@
+"""The fixed, integer part of the feature path: clipping each cell, and the strided convolution that pools the cells."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+CELL_SIZE_PIXELS = 4
+GRID_SHAPE = (48, 64)
+CELL_NORM_STEPS = 2**12
+_MAX_WEIGHT_STEPS = 2**15
+_MAX_CHANNEL_COUNT = 32
+_MAX_KERNEL_SIZE = 32
+# The float32 norm of up to 32 channels and the products below have a relative error under 2^-18.
+_CLIPPED_NORM_STEPS = np.float32(CELL_NORM_STEPS * (1 - 2**-16))
+
+
+def clip_cells(cells: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return integer-valued vectors of L2 norm at most `CELL_NORM_STEPS`, each computed from its own cell alone.
+
+    A cell whose norm is not finite becomes zero.
+    """
+    with np.errstate(all="ignore"):
+        squared_norms = np.square(cells) @ np.ones(cells.shape[-1], np.float32)
+        scales = _CLIPPED_NORM_STEPS / np.sqrt(np.maximum(squared_norms, 1))
+        clipped = np.trunc(cells * scales[..., None])
+    clipped[~np.isfinite(clipped)] = 0
+    return clipped
+
+
+class Projection:
+    """A convolution with integer weights and zero padding of (kernel size - stride) / 2.
+
+    Its products and sums are integers below 2^42, so float64 arithmetic computes them exactly, in any order.
+    """
+
+    def __init__(self, weights: NDArray[np.floating], *, stride: int) -> None:
+        """Round `weights`, of shape (output channels, cell channels, kernel size, kernel size), to 16 bits."""
+        if weights.ndim != 4 or weights.shape[2] != weights.shape[3] or not weights.size:
+            raise ValueError(f"projection weights must have shape (outputs, channels, size, size), got {weights.shape}")
+        output_count, channel_count, kernel_size, _ = weights.shape
+        if max(output_count, channel_count) > _MAX_CHANNEL_COUNT or kernel_size > _MAX_KERNEL_SIZE:
+            raise ValueError(f"projection weights of shape {weights.shape} exceed 32 channels or a kernel size of 32")
+        if stride < 1 or GRID_SHAPE[0] % stride or GRID_SHAPE[1] % stride or kernel_size % (2 * stride) != stride:
+            raise ValueError(
+                f"stride {stride} must divide {GRID_SHAPE}, and kernel size {kernel_size} must be an odd multiple of it"
+            )
+        if not np.isfinite(weights).all():
+            raise ValueError("projection weights must be finite")
+        largest_weight = float(np.abs(weights).max()) or 1.0
+        self.weights = np.rint(weights.astype(np.float64) / largest_weight * _MAX_WEIGHT_STEPS)
+        self.stride = stride
+        self.padding = (kernel_size - stride) // 2
+        self.output_shape = (GRID_SHAPE[0] // stride, GRID_SHAPE[1] // stride, output_count)
+        self._block_span = span = kernel_size // stride
+        blocks = self.weights.reshape(output_count, channel_count, span, stride, span, stride)
+        self._block_matrix = blocks.transpose(3, 5, 1, 2, 4, 0).reshape(stride * stride * channel_count, -1)
+        self._term_indexes = self._index_terms()
+
+    def project_cells(self, clipped_cells: NDArray[np.float32]) -> NDArray[np.int64]:
+        """Return the convolution of the output of `clip_cells`, flattened in (row, column, channel) order."""
+        row_count, column_count, _ = self.output_shape
+        blocks = clipped_cells.reshape(row_count, self.stride, column_count, -1).transpose(0, 2, 1, 3)
+        blocks = blocks.astype(np.float64, order="C").reshape(row_count * column_count, -1)
+        terms = np.empty((len(blocks) + 1, self._block_matrix.shape[1]))
+        terms[-1] = 0
+        np.matmul(blocks, self._block_matrix, out=terms[:-1])
+        output_terms = terms.reshape(-1, self.output_shape[2]).take(self._term_indexes, axis=0)
+        return output_terms.sum(axis=0).astype(np.int64).ravel()
+
+    def _index_terms(self) -> NDArray[np.intp]:
+        """For each kernel block and output position, index its term: a stride-sized block of cells times the kernel's."""
+        row_count, column_count, _ = self.output_shape
+        span, block_count = self._block_span, row_count * column_count
+        block_indexes = np.arange(block_count).reshape(row_count, column_count)
+        padded_indexes = np.pad(block_indexes, span // 2, constant_values=block_count)  # the zero row of the terms
+        windows = np.lib.stride_tricks.sliding_window_view(padded_indexes, (row_count, column_count))
+        return windows.reshape(span * span, -1) * span * span + np.arange(span * span)[:, None]

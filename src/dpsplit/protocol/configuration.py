@@ -1,0 +1,160 @@
+"""The deployment's one configuration file. Each machine holds a copy, and a device obeys only its own."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, ClassVar, Literal, Self
+
+from pydantic import AfterValidator, Field, ValidationInfo, model_validator
+
+from dpsplit.privacy import profiles
+from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.files import Settings, load_settings
+from dpsplit.protocol.identity import NAME_PATTERN, Role
+
+CONFIGURATION_FILE_NAME = "dpsplit.toml"
+LOOPBACK_HOST = "127.0.0.1"
+
+
+def _resolve_path(path: Path, info: ValidationInfo) -> Path:
+    return info.context["directory"] / path if info.context else path
+
+
+RelativePath = Annotated[Path, AfterValidator(_resolve_path)]
+Port = Annotated[int, Field(ge=1, le=65535)]
+
+
+class Endpoint(Settings):
+    """A server's address. Clients connect to `host`; the server binds `listen_host`, which defaults to `host`."""
+
+    role: ClassVar[Role]
+    name: str = Field(pattern=NAME_PATTERN.replace(r"\Z", "$"))
+    host: str = LOOPBACK_HOST
+    port: Port
+    listen_host: str | None = None
+
+    @property
+    def bind_host(self) -> str:
+        return self.listen_host or self.host
+
+
+class EdgeEndpoint(Endpoint):
+    role: ClassVar[Role] = Role.EDGE
+    worker_count: int | None = Field(None, ge=1, le=256)  # default: one per available core
+    datagram_port: Port | None = None  # worker i binds this UDP port plus i; default: ports chosen by the kernel
+
+
+class AccountantEndpoint(Endpoint):
+    role: ClassVar[Role] = Role.ACCOUNTANT
+
+
+class CoordinatorEndpoint(Endpoint):
+    role: ClassVar[Role] = Role.COORDINATOR
+
+
+class StoreEndpoint(Endpoint):
+    role: ClassVar[Role] = Role.STORE
+    peer_port: Port | None = None  # etcd only
+    supervisor_port: Port | None = None  # etcd only
+
+
+class StoreSettings(Settings):
+    kind: Literal["sqlite", "etcd"] = "sqlite"
+    members: tuple[StoreEndpoint, ...]
+
+    @model_validator(mode="after")
+    def check_members(self) -> Self:
+        expected_count = 3 if self.kind == "etcd" else 1
+        if len(self.members) != expected_count:
+            raise ValueError(f"kind = {self.kind!r} needs {expected_count} members, got {len(self.members)}")
+        if self.kind == "etcd" and not all(member.peer_port and member.supervisor_port for member in self.members):
+            raise ValueError("each etcd member needs peer_port and supervisor_port")
+        return self
+
+
+class AggregationHelperEndpoint(Endpoint):
+    role: ClassVar[Role] = Role.AGGREGATION_HELPER
+
+
+class PrivacySettings(Settings):
+    profile: profiles.ProfileName = profiles.DEFAULT_PROFILE_NAME
+    rate_fraction: float = Field(profiles.DEFAULT_RATE_FRACTION, ge=1 / 8, le=1)
+    burst_frame_count: int = Field(profiles.DEFAULT_BURST_FRAME_COUNT, ge=0)
+
+    def build_profile(self) -> profiles.Profile:
+        return profiles.build_profile(
+            epsilon=profiles.PROFILE_EPSILONS[self.profile],
+            rate_fraction=self.rate_fraction,
+            burst_frame_count=self.burst_frame_count,
+        )
+
+
+class FleetSettings(Settings):
+    fps: float = Field(15, gt=0, le=60)
+    lifetime_years: float = Field(5, gt=0, le=50)
+    hours_per_day: float = Field(24, gt=0, le=24)
+
+    @property
+    def planned_frame_count(self) -> int:
+        return round(self.fps * 3600 * self.hours_per_day * 365 * self.lifetime_years)
+
+
+class RoundSettings(Settings):
+    enabled: bool = True
+    interval_s: float = Field(600, ge=5)
+
+
+class ModelSettings(Settings):
+    path: RelativePath | None = None  # the first version; default: the packaged model of the profile
+    graph_directory: RelativePath | None = None  # default: the packaged graphs
+
+
+class Configuration(Settings):
+    format_version: Literal[1] = 1
+    credentials_directory: RelativePath = Field(Path("credentials"), validate_default=True)
+    data_directory: RelativePath = Field(Path("data"), validate_default=True)
+    privacy: PrivacySettings = PrivacySettings()
+    fleet: FleetSettings = FleetSettings()
+    rounds: RoundSettings = RoundSettings()
+    model: ModelSettings = ModelSettings()
+    store: StoreSettings
+    accountants: tuple[AccountantEndpoint, ...] = Field(min_length=1)
+    coordinators: tuple[CoordinatorEndpoint, ...] = Field(min_length=1)
+    edges: tuple[EdgeEndpoint, ...] = Field(min_length=1)
+    aggregation_helper: AggregationHelperEndpoint | None = None
+
+    @model_validator(mode="after")
+    def check_endpoints(self) -> Self:
+        if self.rounds.enabled and self.aggregation_helper is None:
+            raise ValueError("rounds.enabled = true needs an [aggregation_helper] table")
+        for role in Role:
+            names = [endpoint.name for endpoint in self.get_endpoints(role)]
+            if len(set(names)) < len(names):
+                raise ValueError(f"{role} names must be distinct, got {names}")
+        return self
+
+    def get_endpoints(self, role: Role) -> Sequence[Endpoint]:
+        endpoints_by_role: dict[Role, Sequence[Endpoint]] = {
+            Role.STORE: self.store.members,
+            Role.ACCOUNTANT: self.accountants,
+            Role.COORDINATOR: self.coordinators,
+            Role.AGGREGATION_HELPER: [self.aggregation_helper] if self.aggregation_helper else [],
+            Role.EDGE: self.edges,
+        }
+        return endpoints_by_role.get(role, [])
+
+    def get_endpoint(self, role: Role, name: str) -> Endpoint:
+        endpoints = {endpoint.name: endpoint for endpoint in self.get_endpoints(role)}
+        if name not in endpoints:
+            raise InvalidInputError(f"the configuration has no {role} named {name!r}; it has {list(endpoints)}")
+        return endpoints[name]
+
+    def get_credentials_directory(self, role: Role, name: str) -> Path:
+        return self.credentials_directory / role.value / name
+
+    def get_data_directory(self, role: Role, name: str) -> Path:
+        return self.data_directory / role.value / name
+
+
+def load_configuration(path: Path) -> Configuration:
+    """Read the file at `path`, or the configuration file in the directory `path`."""
+    return load_settings(path / CONFIGURATION_FILE_NAME if path.is_dir() else path, Configuration)

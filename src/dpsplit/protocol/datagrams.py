@@ -1,0 +1,118 @@
+"""The layout of detection datagrams. Each layout is a NumPy record type, and a `struct` format derived from it.
+
+A datagram is an envelope, then an AES-GCM ciphertext and its tag. The envelope is the nonce: its counter rises with
+each datagram, and its top bit is set from edge to device, so the two directions never share a nonce.
+"""
+
+import enum
+import struct
+from typing import NamedTuple
+
+import numpy as np
+
+DEADLINE_MS = 150
+MAX_DATAGRAM_BYTES = 1200
+TAG_BYTES = 16
+EDGE_COUNTER_BIT = 1 << 63
+REPLAY_WINDOW_SIZE = 64
+DIGEST_PREFIX_BYTES = 8
+HEARTBEAT_INTERVAL_S = 0.25
+
+
+class Kind(enum.IntEnum):
+    RELEASE = 1  # the body is a payload, and the reply's body is the edge's detections
+    HEARTBEAT = 2  # the body is empty, or a signed grant that the edge has not acknowledged
+
+
+class Status(enum.IntEnum):
+    """The edge's answer. Every value but OK is a refusal, and its reply has no body."""
+
+    OK = 0
+    DEADLINE = 1
+    OVERLOADED = 2
+    RATE_LIMITED = 3
+    UNKNOWN_MODEL = 4
+    NOT_COVERED = 5
+    MALFORMED = 6
+    STOPPED = 7
+
+
+ENVELOPE_DTYPE = np.dtype([("session_id", "<u4"), ("counter", "<u8")])
+REQUEST_DTYPE = np.dtype(
+    [
+        ("kind", "u1"),
+        ("sequence", "<u8"),
+        ("digest_prefix", "<u8"),
+        ("cost", "<u8"),
+        ("cumulative_spend", "<u8"),
+        ("timestamp_ms", "<u8"),
+        ("remaining_ms", "u1"),
+    ]
+)
+REPLY_DTYPE = np.dtype(
+    [
+        ("kind", "u1"),
+        ("sequence", "<u8"),
+        ("status", "u1"),
+        ("hold_ms", "u1"),
+        ("covered_total", "<u8"),
+        ("latest_version", "<u4"),
+        ("invited_round", "<u4"),
+    ]
+)
+
+
+class RequestHeader(NamedTuple):
+    """With the device and incarnation of the session, `sequence` identifies a release."""
+
+    kind: int
+    sequence: int
+    digest_prefix: int = 0
+    cost: int = 0
+    cumulative_spend: int = 0
+    timestamp_ms: int = 0  # on the source's own time axis; the edge uses only differences
+    remaining_ms: int = 0  # the only field that a retry changes
+
+
+class ReplyHeader(NamedTuple):
+    kind: int
+    sequence: int
+    status: int
+    hold_ms: int  # from the request's arrival at the edge's socket to the reply
+    covered_total: int
+    latest_version: int
+    invited_round: int  # 0 if the device is not invited to an open round
+
+
+def _build_struct(dtype: np.dtype[np.void]) -> struct.Struct:
+    return struct.Struct("<" + "".join({1: "B", 4: "I", 8: "Q"}[dtype[index].itemsize] for index in range(len(dtype))))
+
+
+ENVELOPE_STRUCT = _build_struct(ENVELOPE_DTYPE)
+REQUEST_STRUCT = _build_struct(REQUEST_DTYPE)
+REPLY_STRUCT = _build_struct(REPLY_DTYPE)
+
+
+def get_digest_prefix(digest: bytes) -> int:
+    return int.from_bytes(digest[:DIGEST_PREFIX_BYTES], "little")
+
+
+class ReplayWindow:
+    """Accepts each counter once, and none that is more than `REPLAY_WINDOW_SIZE` below the highest."""
+
+    __slots__ = ("_highest_counter", "_seen_bits")
+
+    def __init__(self) -> None:
+        self._highest_counter = 0
+        self._seen_bits = 1
+
+    def accept_counter(self, counter: int) -> bool:
+        age = self._highest_counter - counter
+        if age < 0:
+            shifted_bits = self._seen_bits << -age if -age < REPLAY_WINDOW_SIZE else 0
+            self._highest_counter, self._seen_bits = counter, shifted_bits % (1 << REPLAY_WINDOW_SIZE) | 1
+            return True
+        if age >= REPLAY_WINDOW_SIZE or self._seen_bits >> age & 1:
+            return False
+        self._seen_bits |= 1 << age
+        return True

@@ -1,0 +1,56 @@
+"""Errors that cross a process boundary or end a command. `code` is the name on the wire."""
+
+
+class DpsplitError(Exception):
+    code = "INTERNAL"
+    http_status = 500
+
+
+class InvalidInputError(DpsplitError):
+    """A file, option or request is malformed. Commands exit with status 2."""
+
+    code = "INVALID_INPUT"
+    http_status = 400
+
+
+class PermissionDeniedError(DpsplitError):
+    """The caller's role, identity or signature does not authorise the request."""
+
+    code = "PERMISSION_DENIED"
+    http_status = 403
+
+
+class NotFoundError(DpsplitError):
+    code = "NOT_FOUND"
+    http_status = 404
+
+
+class ConflictError(DpsplitError):
+    """The request contradicts durable state, and repeating it cannot succeed."""
+
+    code = "CONFLICT"
+    http_status = 409
+
+
+class FencedError(DpsplitError):
+    """A later incarnation of the device exists."""
+
+    code = "FENCED"
+    http_status = 409
+
+
+class BudgetExhaustedError(DpsplitError):
+    code = "BUDGET_EXHAUSTED"
+    http_status = 409
+
+
+class UnavailableError(DpsplitError):
+    """No answer was obtained. The request may or may not have taken effect, and may be repeated."""
+
+    code = "UNAVAILABLE"
+    http_status = 503
+
+
+def build_error(code: str, message: str) -> DpsplitError:
+    error_types = {error_type.code: error_type for error_type in DpsplitError.__subclasses__()}
+    return error_types.get(code, DpsplitError)(message)

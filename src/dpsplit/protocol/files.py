@@ -1,0 +1,59 @@
+"""Reading settings files, and writing files so that a crash leaves the old content or the new."""
+
+import os
+import tempfile
+import tomllib
+from pathlib import Path
+from typing import TypeVar
+
+import pydantic
+
+from dpsplit.protocol.errors import InvalidInputError
+
+
+class Settings(pydantic.BaseModel):
+    """A table of a TOML file. An unknown key is an error."""
+
+    model_config = pydantic.ConfigDict(extra="forbid", frozen=True, allow_inf_nan=False)
+
+
+SettingsT = TypeVar("SettingsT", bound=Settings)
+
+
+def load_settings(path: Path, settings_type: type[SettingsT]) -> SettingsT:
+    """Return the TOML file at `path`, or raise InvalidInputError with the file, the key and the value."""
+    try:
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        return settings_type.model_validate(table, context={"directory": path.resolve().parent})
+    except pydantic.ValidationError as error:
+        raise InvalidInputError(f"{path}: {describe_validation_error(error)}") from error
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
+def describe_validation_error(error: pydantic.ValidationError) -> str:
+    descriptions = []
+    for detail in error.errors():
+        key = ".".join(map(str, detail["loc"]))
+        value = "" if isinstance(detail["input"], dict) else f" = {detail['input']!r}"
+        message = "unknown key" if detail["type"] == "extra_forbidden" else detail["msg"].removeprefix("Value error, ")
+        descriptions.append(f"{key}{value}: {message}" if key else message)
+    return "; ".join(descriptions)
+
+
+def write_file_atomically(path: Path, content: bytes) -> None:
+    """Replace `path` durably with a file that only its owner can read."""
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(descriptor)
+        Path(temporary_path).replace(path)
+    finally:
+        Path(temporary_path).unlink(missing_ok=True)
+    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory_descriptor)
+    finally:
+        os.close(directory_descriptor)

@@ -1,0 +1,22 @@
+"""The declaration of one remote procedure."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from dpsplit.protocol.identity import Role
+
+RequestT = TypeVar("RequestT")
+ResponseT = TypeVar("ResponseT")
+
+
+@dataclass(frozen=True, eq=False)
+class Method(Generic[RequestT, ResponseT]):
+    """The server refuses other roles than `callers`, and each side refuses a message above its size limit."""
+
+    name: str
+    request_type: type[RequestT]
+    response_type: type[ResponseT]
+    callers: Collection[Role]
+    max_request_bytes: int = 4096
+    max_response_bytes: int = 4096

@@ -1,0 +1,56 @@
+"""Ed25519 signatures on statements. Equal statements give equal bytes, so a repeated request has the same reply."""
+
+import hashlib
+from typing import ClassVar, TypeVar
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.credentials import Credentials, Trust
+from dpsplit.protocol.errors import PermissionDeniedError
+from dpsplit.protocol.identity import Role
+
+
+class Statement(msgspec.Struct, frozen=True):
+    """A message that the role `signer` signs. The class name is signed too, so one kind cannot pass for another."""
+
+    signer: ClassVar[Role]
+
+
+StatementT = TypeVar("StatementT", bound=Statement)
+
+
+class Signed(msgspec.Struct, frozen=True):
+    body: bytes
+    signature: bytes
+
+    @property
+    def digest(self) -> bytes:
+        return hashlib.sha256(self.body).digest()
+
+
+class Signer:
+    def __init__(self, credentials: Credentials) -> None:
+        self._private_key = Ed25519PrivateKey.from_private_bytes(credentials.role_key)
+
+    def sign_statement(self, statement: Statement) -> Signed:
+        body = encode_message(statement)
+        return Signed(body, self._private_key.sign(_prefix_body(type(statement), body)))
+
+
+def verify_statement(signed: Signed, statement_type: type[StatementT], trust: Trust) -> StatementT:
+    """Return the statement, or raise PermissionDeniedError if its signer's role did not sign it."""
+    public_key = Ed25519PublicKey.from_public_bytes(trust.public_keys[statement_type.signer])
+    try:
+        public_key.verify(signed.signature, _prefix_body(statement_type, signed.body))
+    except InvalidSignature:
+        raise PermissionDeniedError(
+            f"the {statement_type.__name__} has no valid signature of the {statement_type.signer}"
+        ) from None
+    return decode_message(signed.body, statement_type)
+
+
+def _prefix_body(statement_type: type[Statement], body: bytes) -> bytes:
+    return b"dpsplit/1/%b/%b" % (statement_type.__name__.encode(), body)

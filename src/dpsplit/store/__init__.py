@@ -1,0 +1,1 @@
+"""The linearizable key-value store behind the accountants, the coordinator and the aggregation helper."""

@@ -1,0 +1,53 @@
+"""What a role may assume of a store. `connect_store(runtime)` in `store/client.py` returns one."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from dpsplit.protocol.identity import Role
+
+ABSENT_REVISION = 0
+MAX_VALUE_BYTES = 256 * 2**10
+MAX_TRANSACTION_KEY_COUNT = 32
+
+# The only key prefixes that a role can write. An operator can write every key.
+WRITABLE_PREFIXES = {
+    Role.ACCOUNTANT: ("accounts/",),
+    Role.COORDINATOR: ("rounds/", "models/"),
+    Role.AGGREGATION_HELPER: ("answers/",),
+}
+# Holds the encoded `Signed` statement of the latest committed `ModelVersion`.
+LATEST_VERSION_KEY = "models/latest"
+
+
+class Entry(NamedTuple):
+    """`revision` is positive, and changes with every write of the key."""
+
+    value: bytes
+    revision: int
+
+
+@dataclass(frozen=True)
+class Transaction:
+    """Applies `puts` and `deletes` atomically if every key of `expected_revisions` has that revision."""
+
+    expected_revisions: Mapping[str, int]
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    deletes: Collection[str] = ()
+
+
+class Store(Protocol):
+    """Linearizable and durable. Concurrent calls are batched. Each call ends within a few seconds.
+
+    A call that raises UnavailableError may or may not have taken effect.
+    """
+
+    async def get_entry(self, key: str) -> Entry | None: ...
+
+    async def scan_prefix(self, prefix: str) -> dict[str, Entry]:
+        """Return one consistent snapshot of the keys that start with `prefix`, in key order."""
+
+    async def commit_transaction(self, transaction: Transaction) -> int | None:
+        """Return the new revision of the written keys, or None if a comparison failed and nothing changed."""
+
+    async def close(self) -> None: ...

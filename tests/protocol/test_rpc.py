@@ -1,0 +1,108 @@
+import asyncio
+import dataclasses
+import ssl
+
+import aiohttp
+import pytest
+
+from dpsplit.protocol.errors import (
+    ConflictError,
+    DpsplitError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.method import Method
+from dpsplit.protocol.rpc_client import ReplicaClient
+from dpsplit.protocol.rpc_server import serve_methods
+from tests.support.deployment import Deployment
+
+ECHO = Method("echo", bytes, bytes, [Role.DEVICE], max_request_bytes=100, max_response_bytes=100)
+
+
+async def handle_echo(caller, request):
+    if request == b"conflict":
+        raise ConflictError("round 3 is closed")
+    if request == b"block":
+        await asyncio.sleep(600)
+    return caller.name.encode() + request
+
+
+@pytest.fixture
+async def endpoint(deployment):
+    runtime = deployment.build_runtime(Role.ACCOUNTANT)
+    async with serve_methods(runtime, {ECHO: handle_echo}):
+        yield runtime.endpoint
+
+
+@pytest.fixture
+def client(deployment):
+    return deployment.build_runtime(Role.DEVICE, "camera").client
+
+
+async def test_handler_receives_the_certified_identity(endpoint, client):
+    assert await client.call_method(endpoint, ECHO, b"!", timeout_s=30) == b"camera!"
+
+
+async def test_error_keeps_its_type_and_message(endpoint, client):
+    with pytest.raises(ConflictError, match="round 3 is closed"):
+        await client.call_method(endpoint, ECHO, b"conflict", timeout_s=30)
+
+
+async def test_timeout_is_reported_as_unavailable(endpoint, client):
+    with pytest.raises(UnavailableError, match="no answer within"):
+        await client.call_method(endpoint, ECHO, b"block", timeout_s=0.2)
+
+
+async def test_other_role_is_refused(deployment, endpoint):
+    with pytest.raises(PermissionDeniedError, match="edge may not call echo"):
+        await deployment.build_runtime(Role.EDGE).client.call_method(endpoint, ECHO, b"", timeout_s=30)
+
+
+async def test_oversized_messages_are_refused_in_both_directions(endpoint, client):
+    with pytest.raises(InvalidInputError, match="at most 100 bytes"):
+        await client.call_method(endpoint, ECHO, bytes(200), timeout_s=30)
+    with pytest.raises(DpsplitError, match="the limit is 100"):
+        await client.call_method(endpoint, ECHO, bytes(95), timeout_s=30)
+
+
+async def test_request_of_another_type_is_refused(endpoint, client):
+    with pytest.raises(InvalidInputError, match="malformed"):
+        await client.call_method(endpoint, dataclasses.replace(ECHO, request_type=int), 7, timeout_s=30)
+
+
+async def test_server_of_another_role_is_rejected(deployment, endpoint, client):
+    edge_endpoint = deployment.configuration.edges[0].model_copy(update={"port": endpoint.port})
+    with pytest.raises(UnavailableError, match="certificate"):
+        await client.call_method(edge_endpoint, ECHO, b"", timeout_s=30)
+
+
+@pytest.mark.parametrize("client_kind", ["no_certificate", "other_authority", "tls_1_2"])
+async def test_handshake_fails_without_valid_credentials(deployment, endpoint, tmp_path, client_kind):
+    credentials = deployment.build_runtime(Role.DEVICE, "camera").credentials
+    context = ssl.create_default_context(cafile=credentials.authority_path)
+    if client_kind == "other_authority":
+        credentials = Deployment(tmp_path / "other").build_runtime(Role.DEVICE, "camera").credentials
+    if client_kind != "no_certificate":
+        context.load_cert_chain(credentials.certificate_path, credentials.key_path)
+    if client_kind == "tls_1_2":
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+    async with aiohttp.ClientSession() as session:
+        with pytest.raises(aiohttp.ClientConnectionError):
+            await session.post(f"https://127.0.0.1:{endpoint.port}/v1/echo", data=b"\xc4\x00", ssl=context)
+
+
+async def test_replica_client_skips_a_server_that_is_down(deployment, endpoint, client):
+    stopped_endpoint = endpoint.model_copy(update={"port": deployment.configuration.edges[0].port})
+    replicas = ReplicaClient(client, [stopped_endpoint] * 5 + [endpoint])
+    assert await replicas.call_method(ECHO, b"", timeout_s=30) == b"camera"
+
+
+@pytest.mark.parametrize(("role", "expected_status"), [(Role.MONITOR, 200), (Role.DEVICE, 403)])
+async def test_only_monitors_read_metrics_and_health(deployment, endpoint, role, expected_status):
+    context = deployment.build_runtime(role).credentials.client_context
+    async with aiohttp.ClientSession() as session:
+        for path in ("metrics", "healthz"):
+            async with session.get(f"https://127.0.0.1:{endpoint.port}/{path}", ssl=context) as response:
+                assert response.status == expected_status

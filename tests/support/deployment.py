@@ -1,0 +1,60 @@
+"""A configuration with free ports and a certificate authority, from which a test builds runtimes of any role."""
+
+import asyncio
+import contextlib
+import time
+
+from dpsplit.cluster.authority import Authority
+from dpsplit.cluster.local_configuration import build_local_table, parse_table
+from dpsplit.protocol.runtime import READY_EVENT, Runtime
+
+
+class Deployment:
+    def __init__(self, directory, *, overrides=None, **table_options):
+        self.configuration = parse_table(build_local_table(**table_options) | (overrides or {}), directory)
+        self.authority = Authority.create(directory / "authority")
+        self._runtimes = []
+
+    def build_runtime(self, role, name=None, **options):
+        """Return a runtime of `role`, by default its first configured server, and issue its credentials if needed."""
+        name = name or next((endpoint.name for endpoint in self.configuration.get_endpoints(role)), role.value)
+        directory = self.configuration.get_credentials_directory(role, name)
+        if not directory.exists():
+            self.authority.issue_credentials(directory, role, name, ["127.0.0.1"])
+        self._runtimes.append(Runtime(self.configuration, role, name, **options))
+        return self._runtimes[-1]
+
+    async def close(self):
+        for runtime in self._runtimes:
+            await runtime.client.close()
+
+
+@contextlib.asynccontextmanager
+async def run_role(run_function, runtime):
+    """Run `run_function(runtime)` as a task from its ready event to the end of the block."""
+    ready, report_event = asyncio.get_running_loop().create_future(), runtime.report_event
+
+    def observe_event(name, /, **values):
+        if name == READY_EVENT and not ready.done():
+            ready.set_result(None)
+        report_event(name, **values)
+
+    runtime.report_event = observe_event
+    task = asyncio.create_task(run_function(runtime))
+    try:
+        await asyncio.wait([task, ready], return_when=asyncio.FIRST_COMPLETED)
+        if task.done():
+            task.result()
+        yield task
+    finally:
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+async def wait_until(predicate, timeout_s=60):
+    deadline_s = time.monotonic() + timeout_s
+    while not (value := predicate()):
+        assert time.monotonic() < deadline_s, f"the predicate stayed false for {timeout_s} s"
+        await asyncio.sleep(0.01)
+    return value
