@@ -1,0 +1,36 @@
+# Every target creates .venv with the packages that it needs.
+PYTHON ?= python3
+BIN := .venv/bin
+# nproc honours the CPU affinity mask, which pytest-xdist's `auto` does not.
+TEST_WORKER_COUNT ?= $(shell nproc | awk '{print ($$1 > 12 ? 12 : $$1)}')
+
+EXTRAS_runtime :=
+EXTRAS_test := [train,dev]
+EXTRAS_all := [train,dev,benchmark]
+
+.PHONY: install demo test lint examples
+
+install: .venv/installed-all
+
+demo: .venv/installed-runtime
+	$(BIN)/dpsplit demo
+
+test: .venv/installed-test
+	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -m "not cluster"
+	$(BIN)/pytest -m cluster
+
+lint: .venv/installed-test
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+examples: .venv/installed-test
+	set -e; for example in examples/*.py; do echo "$$example"; $(BIN)/python "$$example"; done
+
+$(BIN)/pip:
+	$(PYTHON) -m venv .venv
+
+.venv/installed-%: pyproject.toml constraints.txt | $(BIN)/pip
+	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.$(EXTRAS_$*)'
+	touch $@
