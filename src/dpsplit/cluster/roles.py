@@ -1,0 +1,90 @@
+"""The entry point of each server role, and the set-up that every process of a cluster shares."""
+
+import asyncio
+import contextlib
+import logging
+import pkgutil
+import resource
+import signal
+from collections.abc import Awaitable, Callable, Coroutine
+from pathlib import Path
+from typing import Any, TypeVar
+
+import uvloop
+
+from dpsplit.protocol.configuration import load_configuration
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import READY_EVENT, Runtime
+
+ResultT = TypeVar("ResultT")
+
+# Each stage needs only the stages before it.
+START_STAGES = (
+    (Role.STORE,),
+    (Role.ACCOUNTANT, Role.AGGREGATION_HELPER, Role.COORDINATOR),
+    (Role.EDGE,),
+)
+SERVER_ROLES = tuple(role for stage in START_STAGES for role in stage)
+_ENTRY_POINT_NAMES = {
+    Role.STORE: "dpsplit.store.server:run_store",
+    Role.ACCOUNTANT: "dpsplit.accountant.server:run_accountant",
+    Role.AGGREGATION_HELPER: "dpsplit.federation.aggregation_helper:run_aggregation_helper",
+    Role.COORDINATOR: "dpsplit.federation.coordinator:run_coordinator",
+    Role.EDGE: "dpsplit.edge.server:run_edge",
+}
+
+
+def load_entry_point(role: Role) -> Callable[[Runtime], Awaitable[None]]:
+    return pkgutil.resolve_name(_ENTRY_POINT_NAMES[role])
+
+
+async def run_server(runtime: Runtime) -> None:
+    """Run the server that `runtime` names until cancelled."""
+    try:
+        await load_entry_point(runtime.role)(runtime)
+    finally:
+        await runtime.client.close()
+
+
+class ServerProgram:
+    """The launcher's program for a cluster without simulation. Each start reads the configuration file again."""
+
+    def __init__(self, configuration_path: str) -> None:
+        self._configuration_path = Path(configuration_path)
+        configuration = load_configuration(self._configuration_path)
+        for role in SERVER_ROLES:
+            if configuration.get_endpoints(role):
+                load_entry_point(role)
+
+    async def run_process(self, role: Role, name: str, notify: Callable[..., None]) -> None:
+        def report_event(event_name: str, /, **values: Any) -> None:
+            if event_name == READY_EVENT:
+                notify(READY_EVENT)
+
+        await run_server(Runtime(load_configuration(self._configuration_path), role, name, report_event=report_event))
+
+
+def run_until_terminated(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT | None:
+    """Run `coroutine` on uvloop. The first SIGTERM or SIGINT cancels it, and the result is then None."""
+
+    async def run_coroutine() -> ResultT | None:
+        task = asyncio.create_task(coroutine)
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
+        with contextlib.suppress(asyncio.CancelledError):
+            return await task
+        return None
+
+    raise_open_file_limit()
+    return uvloop.run(run_coroutine())
+
+
+def raise_open_file_limit() -> None:
+    """A server holds one socket per connected device, and the usual soft limit is 1,024."""
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def configure_logging(process_name: str) -> None:
+    log_format = f"%(asctime)s {process_name} %(levelname)s %(name)s: %(message)s"
+    logging.basicConfig(level=logging.INFO, format=log_format, force=True)
