@@ -1,0 +1,29 @@
+"""The batched operations that each kind of store implements."""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+from dpsplit.store.interface import Entry, Transaction
+
+MAX_BATCH_ITEM_COUNT = 256
+# A batch or a page ends with the item that takes it past this size.
+TARGET_BATCH_BYTES = 2**20
+NEW_SNAPSHOT = 0
+
+
+class Page(NamedTuple):
+    entries: dict[str, Entry]
+    snapshot_id: int
+    is_last: bool
+
+
+class Backend(Protocol):
+    async def get_entries(self, keys: list[str]) -> Sequence[Entry | None]: ...
+
+    async def commit_transactions(self, transactions: list[Transaction]) -> Sequence[int | None]:
+        """Commit each transaction on its own. No two of `transactions` name the same key."""
+
+    async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
+        """Return the first keys above `after_key`, from the snapshot of an earlier page or from `NEW_SNAPSHOT`."""
+
+    async def close(self) -> None: ...

@@ -1,0 +1,86 @@
+"""Combines concurrent calls into batches, without delaying a call that has no concurrent one."""
+
+import asyncio
+import collections
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Generic, TypeVar
+
+from dpsplit.protocol.errors import UnavailableError
+
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+
+
+class Batcher(Generic[ItemT, ResultT]):
+    """An item joins only a batch that starts after its submission, so batching preserves linearizability.
+
+    `count_batch_items` returns how many of the oldest waiting items form the next batch, at least one.
+    """
+
+    def __init__(
+        self,
+        run_batch: Callable[[list[ItemT]], Awaitable[Sequence[ResultT]]],
+        count_batch_items: Callable[[Iterable[ItemT]], int],
+        *,
+        max_running_count: int,
+        max_wait_s: float,
+    ) -> None:
+        self._run_batch = run_batch
+        self._count_batch_items = count_batch_items
+        self._max_running_count = max_running_count
+        self._max_wait_s = max_wait_s
+        self._queue: collections.deque[tuple[ItemT, asyncio.Future[ResultT], float]] = collections.deque()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._running_count = 0
+        self._is_task_starting = False
+
+    async def submit_item(self, item: ItemT) -> ResultT:
+        loop = asyncio.get_running_loop()
+        future = loop.create_future()
+        self._queue.append((item, future, loop.time() + self._max_wait_s))
+        self._start_task()
+        return await future
+
+    async def close(self) -> None:
+        while self._queue:
+            _fail_future(self._queue.popleft()[1], UnavailableError("the store connection was closed"))
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _start_task(self) -> None:
+        if self._queue and not self._is_task_starting and self._running_count < self._max_running_count:
+            self._is_task_starting = True
+            task = asyncio.create_task(self._run_next_batch())
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    async def _run_next_batch(self) -> None:
+        self._is_task_starting = False
+        now_s = asyncio.get_running_loop().time()
+        while self._queue and (self._queue[0][1].done() or self._queue[0][2] < now_s):
+            message = f"the store is overloaded or unreachable: a request was queued for over {self._max_wait_s:g} s"
+            _fail_future(self._queue.popleft()[1], UnavailableError(message))
+        if not self._queue:
+            return
+        batch = [self._queue.popleft() for _ in range(self._count_batch_items(item for item, _, _ in self._queue))]
+        self._running_count += 1
+        self._start_task()
+        try:
+            results = await self._run_batch([item for item, _, _ in batch])
+            for (_, future, _), result in zip(batch, results, strict=True):
+                if not future.done():
+                    future.set_result(result)
+        except BaseException as error:
+            cause = error if isinstance(error, Exception) else UnavailableError("the store connection was closed")
+            for _, future, _ in batch:
+                _fail_future(future, cause)
+        finally:
+            self._running_count -= 1
+            self._start_task()
+
+
+def _fail_future(future: asyncio.Future[ResultT], error: Exception) -> None:
+    if not future.done():
+        # Callers that shared one instance would each extend its traceback.
+        future.set_exception(type(error)(*error.args))

@@ -1,0 +1,53 @@
+"""Values of any size, stored in chunks under their SHA-256 digest.
+
+A blob is not written atomically: write it first, then commit the record that names its digest.
+"""
+
+import hashlib
+
+from dpsplit.protocol.errors import DpsplitError, NotFoundError
+from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Store, Transaction
+
+# Small transactions let other writes pass between the chunks of a large blob.
+_TRANSACTION_CHUNK_COUNT = 4
+
+
+def get_blob_prefix(prefix: str, digest: bytes) -> str:
+    return f"{prefix}{digest.hex()}/"
+
+
+def split_blob(prefix: str, content: bytes) -> dict[str, bytes]:
+    """Return the chunks of `content` by key. A key ends with the chunk's index and the chunk count."""
+    blob_prefix = get_blob_prefix(prefix, hashlib.sha256(content).digest())
+    offsets = range(0, max(len(content), 1), MAX_VALUE_BYTES)
+    return {
+        f"{blob_prefix}{index:06d}-{len(offsets)}": content[offset : offset + MAX_VALUE_BYTES]
+        for index, offset in enumerate(offsets)
+    }
+
+
+async def put_blob(store: Store, prefix: str, content: bytes) -> bytes:
+    """Store `content` durably under `prefix`, such as "models/blobs/", and return its digest. Idempotent."""
+    chunks = list(split_blob(prefix, content).items())
+    for start in range(0, len(chunks), _TRANSACTION_CHUNK_COUNT):
+        await store.commit_transaction(Transaction({}, dict(chunks[start : start + _TRANSACTION_CHUNK_COUNT])))
+    return hashlib.sha256(content).digest()
+
+
+async def get_blob(store: Store, prefix: str, digest: bytes) -> bytes:
+    """Return the content with this digest. Raise NotFoundError if it is absent or incomplete."""
+    blob_prefix = get_blob_prefix(prefix, digest)
+    entries = await store.scan_prefix(blob_prefix)
+    if not entries or not next(iter(entries)).endswith(f"-{len(entries)}"):
+        raise NotFoundError(f"the store has no complete blob {blob_prefix}")
+    content = b"".join(entry.value for entry in entries.values())
+    if hashlib.sha256(content).digest() != digest:
+        raise DpsplitError(f"the content of the blob {blob_prefix} does not match its digest")
+    return content
+
+
+async def delete_blob(store: Store, prefix: str, digest: bytes) -> None:
+    """Delete whichever chunks of the blob exist. Idempotent."""
+    keys = list(await store.scan_prefix(get_blob_prefix(prefix, digest)))
+    for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
+        await store.commit_transaction(Transaction({}, deletes=keys[start : start + MAX_TRANSACTION_KEY_COUNT]))

@@ -1,0 +1,80 @@
+"""The store client of a role."""
+
+import itertools
+from collections.abc import AsyncIterator, Iterable
+
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.store import access
+from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NEW_SNAPSHOT, TARGET_BATCH_BYTES, Backend
+from dpsplit.store.batching import Batcher
+from dpsplit.store.interface import Entry, Transaction
+from dpsplit.store.sqlite_client import SqliteBackend
+
+_MAX_RUNNING_BATCH_COUNT = 4
+_MAX_QUEUE_WAIT_S = 3.0
+
+
+class StoreClient:
+    """A `Store`. Each call is validated before it joins a batch, so an invalid call fails alone."""
+
+    def __init__(self, backend: Backend, role: Role) -> None:
+        self.backend = backend
+        self._role = role
+        self._get_batcher = Batcher(
+            backend.get_entries, _count_keys, max_running_count=_MAX_RUNNING_BATCH_COUNT, max_wait_s=_MAX_QUEUE_WAIT_S
+        )
+        self._commit_batcher = Batcher(
+            backend.commit_transactions,
+            _count_independent_transactions,
+            max_running_count=_MAX_RUNNING_BATCH_COUNT,
+            max_wait_s=_MAX_QUEUE_WAIT_S,
+        )
+
+    async def get_entry(self, key: str) -> Entry | None:
+        access.check_key(self._role, key)
+        return await self._get_batcher.submit_item(key)
+
+    async def scan_prefix(self, prefix: str) -> dict[str, Entry]:
+        return {key: entry async for entries in self.iterate_pages(prefix) for key, entry in entries.items()}
+
+    async def iterate_pages(self, prefix: str) -> AsyncIterator[dict[str, Entry]]:
+        """Yield the result of `scan_prefix` in pages of bounded size."""
+        access.check_prefix(self._role, prefix)
+        page = await self.backend.scan_page(prefix, "", NEW_SNAPSHOT)
+        yield page.entries
+        while not page.is_last:
+            page = await self.backend.scan_page(prefix, next(reversed(page.entries)), page.snapshot_id)
+            yield page.entries
+
+    async def commit_transaction(self, transaction: Transaction) -> int | None:
+        access.check_transaction(self._role, transaction)
+        return await self._commit_batcher.submit_item(transaction)
+
+    async def close(self) -> None:
+        await self._get_batcher.close()
+        await self._commit_batcher.close()
+        await self.backend.close()
+
+
+def connect_store(runtime: Runtime) -> StoreClient:
+    """Return a client of the configured store. It connects on first use, and reconnects after a failure."""
+    return StoreClient(SqliteBackend(runtime), runtime.role)
+
+
+def _count_keys(keys: Iterable[str]) -> int:
+    return len(list(itertools.islice(keys, MAX_BATCH_ITEM_COUNT)))
+
+
+def _count_independent_transactions(transactions: Iterable[Transaction]) -> int:
+    """etcd evaluates all comparisons of a batch before its first write, so a batch must not name a key twice."""
+    batch_keys: set[str] = set()
+    count = size_bytes = 0
+    for transaction in itertools.islice(transactions, MAX_BATCH_ITEM_COUNT):
+        keys = {*transaction.expected_revisions, *transaction.puts, *transaction.deletes}
+        if size_bytes >= TARGET_BATCH_BYTES or not batch_keys.isdisjoint(keys):
+            break
+        batch_keys |= keys
+        size_bytes += 2 * sum(map(len, keys)) + sum(map(len, transaction.puts.values()))
+        count += 1
+    return count

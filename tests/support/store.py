@@ -1,0 +1,36 @@
+"""Runs the store of a `Deployment` inside the test's event loop."""
+
+import asyncio
+import contextlib
+
+from dpsplit.protocol.identity import Role
+from dpsplit.store.client import connect_store
+from dpsplit.store.server import initialize_store, run_store
+from tests.support.deployment import run_role
+
+
+@contextlib.asynccontextmanager
+async def serve_store(deployment):
+    """Serve every member until the end of the block. The first use initialises them; a later one is a restart."""
+    async with contextlib.AsyncExitStack() as stack:
+        runtimes = [
+            deployment.build_runtime(Role.STORE, member.name) for member in deployment.configuration.store.members
+        ]
+        for runtime in runtimes:
+            if not runtime.data_directory.exists():
+                initialize_store(deployment.configuration, runtime.name)
+        await asyncio.gather(*(stack.enter_async_context(run_role(run_store, runtime)) for runtime in runtimes))
+        yield
+
+
+def open_store(deployment, role=Role.OPERATOR, **runtime_options):
+    """Return an asynchronous context manager that gives a store client with the credentials of `role`."""
+    return close_store(connect_store(deployment.build_runtime(role, **runtime_options)))
+
+
+@contextlib.asynccontextmanager
+async def close_store(store):
+    try:
+        yield store
+    finally:
+        await store.close()
