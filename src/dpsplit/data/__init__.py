@@ -1,0 +1,1 @@
+"""Sources of frames: synthetic scenes, video, and labelled data sets."""

@@ -1,0 +1,88 @@
+"""The detector's input format: frame size, labelled clips, and letterboxing of images of any size."""
+
+from dataclasses import dataclass
+from typing import TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image
+
+FRAME_HEIGHT = 192
+FRAME_WIDTH = 256
+FRAME_RATE_HZ = 15
+PADDING_VALUE = 114
+
+Pixels: TypeAlias = NDArray[np.uint8]
+Boxes: TypeAlias = NDArray[np.float32]
+
+
+@dataclass(frozen=True)
+class Clip:
+    """Consecutive frames of one camera. A still image is a clip of one frame.
+
+    `frames` is uint8[T, 192, 256, 3] RGB. `labels` and `ignore_regions` hold one float32[n, 5] array per frame, with
+    rows (class, x0, y0, x1, y1). A detection inside an ignore region of its class counts as neither true nor false.
+    `reference` is the empty scene of a fixed camera, and None for a moving camera.
+    """
+
+    frames: Pixels
+    labels: list[Boxes]
+    ignore_regions: list[Boxes]
+    reference: Pixels | None
+
+
+@dataclass(frozen=True)
+class Letterbox:
+    """Maps a source image to the detector input: scaled to fit, centred, and padded with gray."""
+
+    source_width: int
+    source_height: int
+
+    @property
+    def scale(self) -> float:
+        """Input pixels per source pixel."""
+        return min(FRAME_WIDTH / self.source_width, FRAME_HEIGHT / self.source_height)
+
+    @property
+    def content_size(self) -> tuple[int, int]:
+        """(width, height) of the scaled image, in input pixels."""
+        return max(1, round(self.source_width * self.scale)), max(1, round(self.source_height * self.scale))
+
+    @property
+    def offset(self) -> tuple[int, int]:
+        """(x, y) of the scaled image's top left corner, in input pixels."""
+        width, height = self.content_size
+        return (FRAME_WIDTH - width) // 2, (FRAME_HEIGHT - height) // 2
+
+    def scale_region_size(self, source_size_pixels: float) -> int:
+        """Return how many input pixels, per axis, a source region of this size can influence at any position."""
+        width, height = self.content_size
+        if (width, height) == (self.source_width, self.source_height):
+            return int(np.ceil(source_size_pixels))
+        axis_scale = max(width / self.source_width, height / self.source_height)
+        return int(np.ceil(source_size_pixels * axis_scale)) + 1
+
+    def resize_image(self, image: Pixels) -> Pixels:
+        """Return the input frame of an RGB `image`. The box filter assigns each source pixel to one input pixel."""
+        (width, height), (left, top) = self.content_size, self.offset
+        frame = np.full((FRAME_HEIGHT, FRAME_WIDTH, 3), PADDING_VALUE, np.uint8)
+        resized = Image.fromarray(image).resize((width, height), Image.Resampling.BOX)
+        frame[top : top + height, left : left + width] = np.asarray(resized)
+        return frame
+
+    def map_boxes_to_input(self, boxes: Boxes) -> Boxes:
+        """Convert [n, 4] rows (x0, y0, x1, y1) from source pixels to input pixels, clipped to the image."""
+        source_size = (self.source_width, self.source_height) * 2
+        fractions = np.clip(boxes / source_size, 0, 1)
+        return (fractions * (self.content_size * 2) + self.offset * 2).astype(np.float32)
+
+    def map_boxes_to_source(self, boxes: Boxes) -> Boxes:
+        """Convert [n, 4] rows (x0, y0, x1, y1) from input pixels to source pixels, clipped to the image."""
+        fractions = np.clip((boxes - self.offset * 2) / (self.content_size * 2), 0, 1)
+        return (fractions * ((self.source_width, self.source_height) * 2)).astype(np.float32)
+
+
+def letterbox_image(image: Pixels) -> tuple[Pixels, Letterbox]:
+    """Return the input frame of an RGB `image` of any size, and the mapping for its boxes."""
+    letterbox = Letterbox(source_width=image.shape[1], source_height=image.shape[0])
+    return letterbox.resize_image(image), letterbox
