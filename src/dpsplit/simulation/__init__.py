@@ -1,0 +1,1 @@
+"""Runs a fleet of real processes under faults, records its history and checks the promises."""

@@ -1,0 +1,107 @@
+"""The layout of a history directory, and the record of the run as a whole.
+
+    run.json                     the RunRecord of this host
+    final.msgpack                the FinalState, read after recovery
+    ROLE/NAME/RUN.frames         one process run's fixed-size records (history_frames.py)
+    ROLE/NAME/RUN.events         the same run's other records (history_events.py)
+    summary-HOST.msgpack         the checker's summaries of other hosts
+
+Every `time_s` in a process's files is `time.monotonic()` of its host, which no injected fault moves.
+"""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from dpsplit.privacy.profiles import Profile
+from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.files import write_file_atomically
+from dpsplit.simulation.history_frames import FrameCounter
+
+__all__ = ["FrameCounter"]
+
+FORMAT_VERSION = 1
+RUN_FILE_NAME = "run.json"
+
+
+def read_udp_drop_count() -> int:
+    """Return the number of UDP datagrams that this host's kernel has dropped on receipt or for a full send buffer."""
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Udp:")
+    counters = dict(zip(names, values, strict=True))
+    return int(counters["InErrors"]) + int(counters["SndbufErrors"])
+
+
+class DeviceRecord(Struct, frozen=True):
+    device_id: str
+    district: int
+    is_fixed_camera: bool
+    condition: str
+    feature_budget: int
+    training_budget: int
+
+
+class FaultRecord(Struct, frozen=True):
+    """A fault that was injected. Times count from time 0, and `end_s` is None if the fault was never undone."""
+
+    action: str
+    role: str
+    names: list[str]
+    start_s: float
+    end_s: float | None = None
+    district: int | None = None
+
+
+class MemorySample(Struct, frozen=True):
+    time_s: float
+    role: str
+    max_pss_bytes: int
+
+
+class StoreSample(Struct, frozen=True):
+    time_s: float
+    size_bytes: int
+
+
+class RunRecord(Struct, frozen=True, kw_only=True):
+    """What the runner did on one host. `extra` is copied into the report."""
+
+    format_version: int = FORMAT_VERSION
+    seed: int
+    duration_s: float
+    fps: float
+    round_interval_s: float
+    round_trip_ms: float = 0
+    start_monotonic_s: float
+    profile: Profile
+    district_count: int
+    devices: list[DeviceRecord]
+    faults: list[FaultRecord] = []
+    device_process_count: int = 0
+    cpu_seconds: dict[str, float] = {}
+    memory_samples: list[MemorySample] = []
+    store_samples: list[StoreSample] = []
+    udp_drop_count: int = msgspec.field(default_factory=read_udp_drop_count)
+    extra: dict[str, Any] = {}
+
+
+def write_run_record(history_directory: Path, run: RunRecord) -> None:
+    history_directory.mkdir(parents=True, exist_ok=True)
+    write_file_atomically(history_directory / RUN_FILE_NAME, msgspec.json.encode(run))
+
+
+def read_run_record(history_directory: Path) -> RunRecord:
+    path = history_directory / RUN_FILE_NAME
+    try:
+        run = msgspec.json.decode(path.read_bytes(), type=RunRecord)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+    if run.format_version != FORMAT_VERSION:
+        raise InvalidInputError(f"{path}: format_version = {run.format_version}, expected {FORMAT_VERSION}")
+    return run
+
+
+def list_process_runs(process_directory: Path) -> list[Path]:
+    """Return the event file of each run of one process, oldest first."""
+    return sorted(process_directory.glob("*.events"))

@@ -1,0 +1,159 @@
+"""Records what one process of a simulation does, for the checker."""
+
+import itertools
+import random
+import time
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from dpsplit.privacy.feature_mechanism import FeatureMechanism, Release
+from dpsplit.protocol.datagrams import get_digest_prefix
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.network import Network
+from dpsplit.simulation.history import list_process_runs, read_udp_drop_count
+from dpsplit.simulation.history_events import Event, EventWriter
+from dpsplit.simulation.history_frames import FrameWriter, RecordKind
+from dpsplit.simulation.recorder_network import RecordingNetwork, compute_body_digest
+
+ACCURACY_SAMPLE_FRACTION = 1 / 8
+RELEASE_SAMPLE_INTERVAL = 256
+# The first devices of a host also record cells, pixels and controller inputs, which are large.
+DETAILED_DEVICE_COUNT = 16
+MAX_CONTROLLER_EVENT_COUNT = 4096
+_CONTROLLER_EVENTS = ("cost_chosen", "scores_observed")
+_MAX_PENDING_LABEL_COUNT = 64
+
+
+class Recorder:
+    """Writes one run of one role instance. Create it after fork. Nothing that it has recorded is lost to SIGKILL."""
+
+    def __init__(self, history_directory: Path, role: Role, name: str) -> None:
+        role_directory = history_directory / role.value
+        role_directory.mkdir(parents=True, exist_ok=True)
+        self._is_detailed = next(itertools.islice(role_directory.iterdir(), DETAILED_DEVICE_COUNT, None), None) is None
+        (role_directory / name).mkdir(exist_ok=True)
+        path = role_directory / name / f"{len(list_process_runs(role_directory / name)):06}.events"
+        self._event_writer = EventWriter(path)
+        self._frame_writer = FrameWriter(path.with_suffix(".frames")) if role == Role.DEVICE else None
+        self._reason_indexes: dict[str, int] = {}
+        self._labels_by_frame_index: dict[int, tuple[Any, bool]] = {}
+        self._release_count = self._controller_event_count = 0
+        self._model_digest = b""
+        self._append_event("run_started", udp_drop_count=read_udp_drop_count() if role == Role.EDGE else None)
+
+    def wrap_network(self, network: Network) -> Network:
+        """Return the network to give to the role. Injected delays and losses belong in `network`."""
+        return RecordingNetwork(network, self._append_event, self._frame_writer)
+
+    def report_event(self, name: str, /, **values: Any) -> None:
+        if name == "release_created":
+            self._record_release(**values)
+        elif name in _CONTROLLER_EVENTS:
+            if self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT:
+                self._controller_event_count += 1
+                self._append_event(name, **values)
+        else:
+            self._append_event(name, **values)
+
+    def record_capture(self, frame: Any) -> None:
+        self._append_record(
+            RecordKind.CAPTURE,
+            value=frame.captured_at_s,
+            frame_index=frame.index,
+            spend=round(frame.timestamp_s * 1e6) % 2**64,
+        )
+        if random.random() < ACCURACY_SAMPLE_FRACTION and len(self._labels_by_frame_index) < _MAX_PENDING_LABEL_COUNT:
+            self._labels_by_frame_index[frame.index] = (frame.labels, True)
+
+    def record_skipped_frames(self, first_index: int, count: int) -> None:
+        self._append_record(RecordKind.SKIP, frame_index=first_index, size=count)
+
+    def record_result(self, result: Any) -> None:
+        reason = str(result.reason or "")
+        if reason not in self._reason_indexes:
+            self._reason_indexes[reason] = len(self._reason_indexes)
+            self._append_event("reason_named", reason=reason)
+        self._append_record(
+            RecordKind.RESULT,
+            value=result.latency_ms,
+            frame_index=result.frame_index,
+            sequence=result.sequence or 0,
+            model_prefix=get_digest_prefix(result.model_digest or b""),
+            version=result.model_version or 0,
+            status=result.source == "offloaded",
+            reason=self._reason_indexes[reason],
+        )
+        if (entry := self._labels_by_frame_index.pop(result.frame_index, None)) is not None:
+            self._append_event(
+                "result_sampled",
+                frame_index=result.frame_index,
+                version=result.model_version or 0,
+                labels=entry[0],
+                is_uniform=entry[1],
+                boxes=result.boxes,
+                reply=result.reply,
+            )
+
+    def close(self) -> None:
+        """Mark a clean stop. Every captured frame has had its result."""
+        self._append_event("run_closed")
+
+    def _record_release(
+        self,
+        *,
+        frame: Any,
+        incarnation: int,
+        sequence: int,
+        release: Release,
+        cumulative_spend: int,
+        cells: Any,
+        mechanism: FeatureMechanism,
+        version: int,
+        digest: bytes,
+        **_: Any,
+    ) -> None:
+        self._append_record(
+            RecordKind.RELEASE,
+            value=incarnation,
+            frame_index=frame.index,
+            sequence=sequence,
+            body_digest=compute_body_digest(release.payload),
+            model_prefix=get_digest_prefix(digest),
+            cost=release.cost,
+            spend=cumulative_spend,
+            version=version,
+            size=len(release.payload),
+        )
+        self._release_count += 1
+        is_new_model, self._model_digest = digest != self._model_digest, digest
+        is_early_sample = self._release_count in ((2, 4, 8, 16, 32, 64) if self._is_detailed else (2,))
+        if not (is_new_model or is_early_sample or self._release_count % RELEASE_SAMPLE_INTERVAL == 0):
+            return
+        details = {}
+        if self._is_detailed and (is_new_model or is_early_sample):
+            projection = mechanism.projection
+            details = {
+                "cells": cells,
+                "pixels": frame.pixels,
+                "weights": projection.weights,
+                "stride": projection.stride,
+            }
+            self._labels_by_frame_index.setdefault(frame.index, (frame.labels, False))
+        clean_values = mechanism.compute_clean_values(cells, cost=release.cost).astype(np.int32)
+        self._append_event(
+            "release_sampled",
+            frame_index=frame.index,
+            cost=release.cost,
+            payload=release.payload,
+            clean_values=clean_values,
+            **details,
+        )
+
+    def _append_record(self, kind: RecordKind, **fields: Any) -> None:
+        assert self._frame_writer is not None, "only a device records frames"
+        self._frame_writer.append_record(kind, time.monotonic(), **fields)
+
+    def _append_event(self, name: str, /, **values: Any) -> None:
+        self._event_writer.append_event(Event(time.monotonic(), name, values))

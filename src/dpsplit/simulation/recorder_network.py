@@ -1,0 +1,137 @@
+"""The network of a recorded process. It scans every message in plaintext, and records those of a device."""
+
+import hashlib
+import itertools
+import time
+from collections.abc import Awaitable, Callable
+
+from dpsplit.audit.canary import find_canary
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.configuration import Endpoint
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, ReplyHeader, RequestHeader, get_digest_prefix
+from dpsplit.protocol.errors import DpsplitError
+from dpsplit.protocol.messages import GET_MODEL, GetModelResponse, SessionTicket
+from dpsplit.protocol.network import Channel, Network
+from dpsplit.simulation.history_frames import FrameWriter, RecordKind
+
+MAX_RECORDED_BODY_BYTES = 4096
+MALFORMED_KIND = 255
+
+AppendEvent = Callable[..., None]
+
+
+def compute_body_digest(body: bytes) -> int:
+    return get_digest_prefix(hashlib.sha256(body).digest())
+
+
+class RecordingNetwork(Network):
+    """Records a request before it passes to `network`, and a response before it returns to the caller."""
+
+    def __init__(self, network: Network, append_event: AppendEvent, frame_writer: FrameWriter | None) -> None:
+        self._network = network
+        self._append_event = append_event
+        self._frame_writer = frame_writer
+        self._identifiers = itertools.count(1)
+
+    async def exchange(
+        self, endpoint: Endpoint, method_name: str, request: bytes, send: Callable[[], Awaitable[bytes]]
+    ) -> bytes:
+        call_id = next(self._identifiers)
+        self._scan_message(request, method_name)
+        self._record_call("call_started", call_id, request, method=method_name, server=endpoint.name)
+        try:
+            response = await self._network.exchange(endpoint, method_name, request, send)
+        except DpsplitError as error:
+            self._scan_message(str(error).encode(), method_name)
+            self._record_call("call_failed", call_id, str(error).encode(), code=error.code)
+            raise
+        self._scan_message(response, method_name)
+        if method_name == GET_MODEL.name:
+            model = decode_message(response, GetModelResponse)
+            content_digest = hashlib.sha256(model.content).digest() if model.content else None
+            self._append_event("model_downloaded", statement=model.version.body, content_digest=content_digest)
+        self._record_call("call_answered", call_id, response)
+        return response
+
+    def open_channel(
+        self,
+        endpoint: Endpoint,
+        ticket: SessionTicket,
+        on_message: Callable[[bytes], None],
+        on_broken: Callable[[], None],
+    ) -> Channel:
+        assert self._frame_writer is not None, "only a device opens a channel"
+        channel_id = next(self._identifiers)
+        self._append_event("channel_opened", channel=channel_id, edge=endpoint.name)
+        channel = _RecordingChannel(channel_id, self._frame_writer, self._scan_message, on_message)
+        channel.inner_channel = self._network.open_channel(endpoint, ticket, channel.receive_message, on_broken)
+        return channel
+
+    def _scan_message(self, message: bytes, link_name: str) -> None:
+        if (encoding := find_canary(message)) is not None:
+            self._append_event("canary_found", link=link_name, encoding=encoding)
+
+    def _record_call(self, name: str, call_id: int, body: bytes, **values: str) -> None:
+        if self._frame_writer is not None:
+            digest = hashlib.sha256(body).digest()
+            recorded_body = body if len(body) <= MAX_RECORDED_BODY_BYTES else None
+            self._append_event(name, call=call_id, body=recorded_body, digest=digest, size=len(body), **values)
+
+
+class _RecordingChannel:
+    inner_channel: Channel
+
+    def __init__(
+        self,
+        channel_id: int,
+        frame_writer: FrameWriter,
+        scan_message: Callable[[bytes, str], None],
+        on_message: Callable[[bytes], None],
+    ) -> None:
+        self._channel_id = channel_id
+        self._append_record = frame_writer.append_record
+        self._scan_message = scan_message
+        self._on_message = on_message
+
+    def send_message(self, plaintext: bytes) -> None:
+        is_complete = len(plaintext) >= REQUEST_STRUCT.size
+        header = RequestHeader(*REQUEST_STRUCT.unpack_from(plaintext) if is_complete else (MALFORMED_KIND, 0))
+        body = plaintext[REQUEST_STRUCT.size :]
+        self._append_record(
+            RecordKind.REQUEST,
+            time.monotonic(),
+            value=header.remaining_ms,
+            sequence=header.sequence,
+            body_digest=compute_body_digest(body),
+            model_prefix=header.digest_prefix,
+            cost=header.cost,
+            spend=header.cumulative_spend,
+            channel=self._channel_id,
+            size=len(body),
+            status=header.kind,
+        )
+        self._scan_message(plaintext, "request datagram")
+        self.inner_channel.send_message(plaintext)
+
+    def receive_message(self, plaintext: bytes) -> None:
+        is_complete = len(plaintext) >= REPLY_STRUCT.size
+        header = ReplyHeader(*REPLY_STRUCT.unpack_from(plaintext) if is_complete else (MALFORMED_KIND, *[0] * 6))
+        body = plaintext[REPLY_STRUCT.size :]
+        self._append_record(
+            RecordKind.REPLY,
+            time.monotonic(),
+            value=header.hold_ms,
+            sequence=header.sequence,
+            body_digest=compute_body_digest(body),
+            spend=header.covered_total,
+            version=header.latest_version,
+            channel=self._channel_id,
+            size=len(body),
+            status=header.status,
+            reason=header.kind,
+        )
+        self._scan_message(plaintext, "reply datagram")
+        self._on_message(plaintext)
+
+    def close(self) -> None:
+        self.inner_channel.close()
