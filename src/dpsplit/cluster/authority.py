@@ -21,6 +21,17 @@ _AUTHORITY_LIFETIME_DAYS = 30 * 365
 # A board without a battery-backed clock starts in 1970.
 _VALIDITY_START = datetime.datetime(1969, 12, 31, tzinfo=datetime.UTC)
 _PEM = serialization.Encoding.PEM
+_AUTHORITY_KEY_USAGE = x509.KeyUsage(
+    key_cert_sign=True,
+    crl_sign=True,
+    digital_signature=False,
+    content_commitment=False,
+    key_encipherment=False,
+    data_encipherment=False,
+    key_agreement=False,
+    encipher_only=False,
+    decipher_only=False,
+)
 
 
 def generate_tls_key() -> ec.EllipticCurvePrivateKey:
@@ -61,7 +72,7 @@ class Authority:
         certificate = (
             _start_certificate(subject, subject, key.public_key(), _AUTHORITY_LIFETIME_DAYS)
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(x509.KeyUsage(*[False] * 5, True, True, False, False), critical=True)
+            .add_extension(_AUTHORITY_KEY_USAGE, critical=True)
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
             .sign(key, hashes.SHA256())
         )

@@ -67,5 +67,5 @@ def compute_update_cost(*, noise_multiplier: float) -> int:
 
 
 def compute_training_frame_cost(*, noise_multiplier: float) -> int:
-    """Return the cost to one training frame, 2 / z^2: replacing a frame moves an update by up to twice the clip norm."""
+    """Return the cost to one training frame, 2 / z^2: replacing it moves an update by up to twice the clip norm."""
     return 4 * compute_update_cost(noise_multiplier=noise_multiplier)

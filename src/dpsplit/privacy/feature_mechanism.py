@@ -52,7 +52,8 @@ class FeatureMechanism:
         )
         self.payload_size = quantizer.get_payload_size(math.prod(self.projection.output_shape))
         self._cell_shape = (*GRID_SHAPE, weights.shape[1])
-        self._mask = mask
+        self.region = region
+        self.mask = mask
 
     def create_release(self, cells: NDArray[np.float32], *, cost: int) -> Release:
         """Draw fresh noise for `cells`. The caller has already charged `cost`."""
@@ -66,12 +67,12 @@ class FeatureMechanism:
         if cells.shape != self._cell_shape or cells.dtype != np.float32:
             raise ValueError(f"cells must be float32 of shape {self._cell_shape}, got {cells.dtype} {cells.shape}")
         clipped_cells = clip_cells(cells)
-        if self._mask is not None:
-            clipped_cells[self._mask] = 0
+        if self.mask is not None:
+            clipped_cells[self.mask] = 0
         return self.projection.project_cells(clipped_cells) // _calibrate_grid(self.certificate, cost)[0]
 
     def compute_cost_factor(self, other_region: Region) -> float:
-        """Return an upper bound on a release's cost for `other_region`, divided by its cost for the protected region."""
+        """Return an upper bound on a release's cost for `other_region`, relative to the protected region's."""
         other = certify_projection(self.projection, other_region)
         bound_ratio = other.l2_bound / self.certificate.l2_bound if other.l2_bound else 0.0
         # The sensitivity is the sum of two terms, each of which grows by at most the larger of these ratios.

@@ -17,7 +17,7 @@ _LEVEL_DIVISORS = (16, 8, 4, 2, 1)
 
 @dataclass(frozen=True, kw_only=True)
 class Profile:
-    """Costs for one protected region: `cap` per frame, `rate` per frame in the long run, and `burst` beyond the rate."""
+    """Costs for one protected region: `cap` per frame, `rate` per frame in the long run, `burst` beyond the rate."""
 
     cap: int
     rate: int

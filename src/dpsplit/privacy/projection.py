@@ -67,7 +67,7 @@ class Projection:
         return output_terms.sum(axis=0).astype(np.int64).ravel()
 
     def _index_terms(self) -> NDArray[np.intp]:
-        """For each kernel block and output position, index its term: a stride-sized block of cells times the kernel's."""
+        """For each kernel block and output position, index its product with a stride-sized block of cells."""
         row_count, column_count, _ = self.output_shape
         span, block_count = self._block_span, row_count * column_count
         block_indexes = np.arange(block_count).reshape(row_count, column_count)

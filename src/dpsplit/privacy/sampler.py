@@ -56,7 +56,7 @@ def refine_sample(sigma: int, prefix: int, bit_count: int) -> int:
 
 
 class _InversionTable:
-    """The 64-bit CDF without its unresolvable tails, and a guide from a prefix's leading bits to a candidate interval."""
+    """The 64-bit CDF without its far tails, and a guide from a prefix's leading bits to a candidate interval."""
 
     def __init__(self, sigma: int) -> None:
         cdf = tabulate_cdf(sigma, 64)

@@ -56,7 +56,7 @@ class UpdateMechanism:
         return (_MAX_SUM_STEPS - math.ceil(_NOISE_HEADROOM_SIGMA_COUNT * max_sigma)) // self.clip_steps
 
     def clip_update(self, update: NDArray[np.floating]) -> NDArray[np.int64]:
-        """Return `update` in grid steps, with an exact L2 norm of at most `clip_steps`. Non-finite values become zero."""
+        """Return `update` in grid steps, with an L2 norm of at most `clip_steps`. Non-finite values become zero."""
         values = np.nan_to_num(update.astype(np.float64), nan=0, posinf=0, neginf=0)
         values /= max(float(np.abs(values).max(initial=0)), self.clip_norm)  # keeps the norm below from overflowing
         values *= self.clip_steps / max(float(np.linalg.norm(values)), 1)

@@ -39,7 +39,7 @@ class Endpoint(Settings):
 
 class EdgeEndpoint(Endpoint):
     role: ClassVar[Role] = Role.EDGE
-    worker_count: int | None = Field(None, ge=1, le=256)  # default: one per available core
+    worker_count: int | None = Field(default=None, ge=1, le=256)  # default: one per available core
     datagram_port: Port | None = None  # worker i binds this UDP port plus i; default: ports chosen by the kernel
 
 
@@ -77,8 +77,8 @@ class AggregationHelperEndpoint(Endpoint):
 
 class PrivacySettings(Settings):
     profile: profiles.ProfileName = profiles.DEFAULT_PROFILE_NAME
-    rate_fraction: float = Field(profiles.DEFAULT_RATE_FRACTION, ge=1 / 8, le=1)
-    burst_frame_count: int = Field(profiles.DEFAULT_BURST_FRAME_COUNT, ge=0)
+    rate_fraction: float = Field(default=profiles.DEFAULT_RATE_FRACTION, ge=1 / 8, le=1)
+    burst_frame_count: int = Field(default=profiles.DEFAULT_BURST_FRAME_COUNT, ge=0)
 
     def build_profile(self) -> profiles.Profile:
         return profiles.build_profile(
@@ -89,9 +89,9 @@ class PrivacySettings(Settings):
 
 
 class FleetSettings(Settings):
-    fps: float = Field(15, gt=0, le=60)
-    lifetime_years: float = Field(5, gt=0, le=50)
-    hours_per_day: float = Field(24, gt=0, le=24)
+    fps: float = Field(default=15, gt=0, le=60)
+    lifetime_years: float = Field(default=5, gt=0, le=50)
+    hours_per_day: float = Field(default=24, gt=0, le=24)
 
     @property
     def planned_frame_count(self) -> int:
@@ -100,7 +100,7 @@ class FleetSettings(Settings):
 
 class RoundSettings(Settings):
     enabled: bool = True
-    interval_s: float = Field(600, ge=5)
+    interval_s: float = Field(default=600, ge=5)
 
 
 class ModelSettings(Settings):
@@ -110,8 +110,8 @@ class ModelSettings(Settings):
 
 class Configuration(Settings):
     format_version: Literal[1] = 1
-    credentials_directory: RelativePath = Field(Path("credentials"), validate_default=True)
-    data_directory: RelativePath = Field(Path("data"), validate_default=True)
+    credentials_directory: RelativePath = Field(default=Path("credentials"), validate_default=True)
+    data_directory: RelativePath = Field(default=Path("data"), validate_default=True)
     privacy: PrivacySettings = PrivacySettings()
     fleet: FleetSettings = FleetSettings()
     rounds: RoundSettings = RoundSettings()

@@ -40,7 +40,8 @@ class Credentials:
             raise InvalidInputError(f"{directory}: cannot read the credentials: {error}") from error
         if self.trust.format_version != FORMAT_VERSION:
             raise InvalidInputError(
-                f"{directory / TRUST_FILE_NAME}: format_version must be {FORMAT_VERSION}, got {self.trust.format_version}"
+                f"{directory / TRUST_FILE_NAME}: format_version must be {FORMAT_VERSION}, "
+                f"got {self.trust.format_version}"
             )
 
     @functools.cached_property

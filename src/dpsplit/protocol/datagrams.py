@@ -16,7 +16,7 @@ TAG_BYTES = 16
 EDGE_COUNTER_BIT = 1 << 63
 REPLAY_WINDOW_SIZE = 64
 DIGEST_PREFIX_BYTES = 8
-HEARTBEAT_INTERVAL_S = 0.25
+HEARTBEAT_INTERVAL_S = 0.5
 
 
 class Kind(enum.IntEnum):
@@ -85,7 +85,7 @@ class ReplyHeader(NamedTuple):
 
 
 def _build_struct(dtype: np.dtype[np.void]) -> struct.Struct:
-    return struct.Struct("<" + "".join({1: "B", 4: "I", 8: "Q"}[dtype[index].itemsize] for index in range(len(dtype))))
+    return struct.Struct("<" + "".join({1: "B", 4: "I", 8: "Q"}[dtype[name].itemsize] for name in dtype.names or ()))
 
 
 ENVELOPE_STRUCT = _build_struct(ENVELOPE_DTYPE)

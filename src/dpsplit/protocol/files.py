@@ -3,6 +3,7 @@
 import os
 import tempfile
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -41,13 +42,14 @@ def describe_validation_error(error: pydantic.ValidationError) -> str:
     return "; ".join(descriptions)
 
 
-def write_file_atomically(path: Path, content: bytes) -> None:
-    """Replace `path` durably with a file that only its owner can read."""
+def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], None] = lambda: None) -> None:
+    """Replace `path` durably with a file that only its owner can read. `on_written` is called before the sync."""
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with os.fdopen(descriptor, "wb") as file:
             file.write(content)
             file.flush()
+            on_written()
             os.fsync(descriptor)
         Path(temporary_path).replace(path)
     finally:

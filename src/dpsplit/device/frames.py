@@ -1,0 +1,67 @@
+"""What goes into a device, and what comes out."""
+
+import enum
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.privacy.certificate import Region
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Camera:
+    """The constants of one frame source. Images and regions are in the detector input's pixels."""
+
+    region: Region
+    fps: float
+    reference: NDArray[np.uint8] | None = None  # the empty scene of a fixed camera
+    mask: NDArray[np.bool_] | None = None  # cells that no release may depend on
+    source_digest: bytes | None = None  # identifies a recorded source; None for a live one
+    label_directory: Path | None = None
+
+
+class Frame(NamedTuple):
+    index: int  # type: ignore[assignment]
+    timestamp_s: float  # on the source's own time axis
+    captured_at_s: float  # on `time.monotonic`; the deadline counts from here
+    pixels: NDArray[np.uint8]
+    labels: NDArray[np.float32] | None = None
+
+
+class Reason(enum.StrEnum):
+    """Why a result is local. The values that start with `refused_` are the edge's explicit refusals."""
+
+    STARTING = "starting"
+    TRAINING = "training"
+    BUDGET_EXHAUSTED = "budget_exhausted"
+    BUDGET_UNAVAILABLE = "budget_unavailable"
+    EDGE_UNREACHABLE = "edge_unreachable"
+    OFFLOADING_STOPPED = "offloading_stopped"
+    REPEATED_FRAME = "repeated_frame"
+    DEVICE_OVERLOADED = "device_overloaded"
+    TIMEOUT = "timeout"
+    REFUSED_DEADLINE = "refused_deadline"
+    REFUSED_OVERLOADED = "refused_overloaded"
+    REFUSED_RATE_LIMITED = "refused_rate_limited"
+    REFUSED_UNKNOWN_MODEL = "refused_unknown_model"
+    REFUSED_NOT_COVERED = "refused_not_covered"
+    REFUSED_MALFORMED = "refused_malformed"
+    REFUSED_STOPPED = "refused_stopped"
+
+
+class DetectionResult(NamedTuple):
+    """One frame's result. `boxes` derive from the clean frame, so they must stay on the device."""
+
+    frame_index: int
+    timestamp_s: float
+    source: Literal["offloaded", "local"]
+    reason: Reason | None  # None if offloaded
+    model_version: int | None  # None until the device holds a version at least as new as any it has seen
+    model_digest: bytes
+    latency_ms: float
+    boxes: NDArray[np.float32]  # rows of x0, y0, x1, y1, score, class index
+    sequence: int | None  # of the frame's release, if there is one
+    reply: bytes | None  # the edge's detections, if offloaded

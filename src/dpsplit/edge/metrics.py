@@ -1,0 +1,36 @@
+"""An edge's status as Prometheus metrics."""
+
+import itertools
+from collections.abc import Callable, Iterator
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from dpsplit.protocol.edge_messages import EdgeStatus
+
+_HOLD_BOUNDS_MS = (5, 10, 20, 50, 100, 150)
+
+
+class EdgeCollector(Collector):
+    def __init__(self, get_status: Callable[[], EdgeStatus]) -> None:
+        self._get_status = get_status
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._get_status()
+        yield GaugeMetricFamily("dpsplit_edge_sessions", "Open device sessions", status.session_count)
+        yield GaugeMetricFamily(
+            "dpsplit_edge_guest_sessions", "Sessions of other districts", status.guest_session_count
+        )
+        yield GaugeMetricFamily("dpsplit_edge_latest_version", "The newest model version held", status.latest_version)
+        releases = CounterMetricFamily("dpsplit_edge_releases", "Releases by the reply's status", labels=["status"])
+        for name, count in status.release_counts.items():
+            releases.add_metric([name], count)
+        yield releases
+        cumulative_counts = list(itertools.accumulate(status.hold_counts))
+        buckets = [(str(bound_ms / 1000), cumulative_counts[bound_ms - 1]) for bound_ms in _HOLD_BOUNDS_MS]
+        yield HistogramMetricFamily(
+            "dpsplit_edge_hold_seconds",
+            "Time from a release's arrival at the socket to its answer",
+            buckets=[*buckets, ("+Inf", cumulative_counts[-1])],
+            sum_value=sum((hold_ms + 0.5) * count for hold_ms, count in enumerate(status.hold_counts)) / 1000,
+        )

@@ -1,0 +1,15 @@
+"""Running a role's loops side by side."""
+
+import asyncio
+from collections.abc import Coroutine
+from typing import Any
+
+
+async def run_concurrently(*coroutines: Coroutine[Any, Any, object]) -> None:
+    """Run all to their end. If one raises, cancel the others and raise its error, not a group."""
+    try:
+        async with asyncio.TaskGroup() as task_group:
+            for coroutine in coroutines:
+                task_group.create_task(coroutine)
+    except ExceptionGroup as group:
+        raise group.exceptions[0] from group.exceptions[0].__cause__
