@@ -72,7 +72,7 @@ class Budget:
         self._frame_count += 1
 
     def get_max_cost(self, frame_index: int) -> int:
-        """Return the most that the frame's release may cost, and ask for the next block if less than one would remain."""
+        """Return the most that the frame's release may cost. Ask for the next block if less than one would remain."""
         self._next_frame_index = frame_index
         if self._needs_reservation():
             self._is_low.set()

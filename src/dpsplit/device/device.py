@@ -117,8 +117,7 @@ class Device:
 
     async def wait_for_capacity(self, frame_index: int) -> None:
         """Pace a recorded source: wait for the earlier results, and for a transient obstacle to offloading to pass."""
-        while not self._queue.is_empty:
-            await asyncio.sleep(0.001)
+        await self._queue.wait_until_empty()
         transient_reasons = (Reason.STARTING, Reason.EDGE_UNREACHABLE, Reason.BUDGET_UNAVAILABLE)
         timeout_at_s = time.monotonic() + (_MAX_CAPACITY_WAIT_S if self._waits_for_capacity else 0)
         while self._find_local_reason(frame_index) in transient_reasons:

@@ -59,12 +59,14 @@ class OffloadQueue:
         self._link = link
         self._on_result = on_result
         self._loop = asyncio.get_running_loop()
+        self._is_empty = asyncio.Event()
         self._frames: collections.deque[PendingFrame] = collections.deque()
         self._unanswered: collections.deque[Offload] = collections.deque(maxlen=_MAX_CONTEXT_COUNT)
 
-    @property
-    def is_empty(self) -> bool:
-        return not self._frames
+    async def wait_until_empty(self) -> None:
+        if self._frames:
+            self._is_empty.clear()
+            await self._is_empty.wait()
 
     def add_frame(self, pending: PendingFrame) -> None:
         self._frames.append(pending)
@@ -156,6 +158,8 @@ class OffloadQueue:
 
     def _deliver_first(self) -> None:
         pending = self._frames.popleft()
+        if not self._frames:
+            self._is_empty.set()
         if pending.timer is not None:
             pending.timer.cancel()
         frame, network, reason, reply = pending.frame, pending.loaded.network, pending.reason, pending.reply

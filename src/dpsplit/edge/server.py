@@ -35,7 +35,7 @@ class _Edge:
         self._policy: messages.FleetPolicy | None = None
         self._has_policy = asyncio.Event()
         self._has_model = asyncio.Event()
-        self._federation = EdgeFederation(
+        self._federation: EdgeFederation = EdgeFederation(
             runtime,
             get_online_devices=pool.get_online_devices,
             on_model=self._load_model,
@@ -63,7 +63,7 @@ class _Edge:
         self._runtime.report_event(READY_EVENT)
 
     async def _check_health(self) -> None:
-        """A restarted edge takes no device before it knows the revocations and a model: the device uses another edge."""
+        """An edge takes no device before it knows the revocations and a model. The device uses another edge."""
         if not (self._has_policy.is_set() and self._has_model.is_set()):
             missing = "a model from a coordinator" if self._has_policy.is_set() else "the policy from an accountant"
             raise UnavailableError(f"the edge {self._runtime.name} is waiting for {missing}")

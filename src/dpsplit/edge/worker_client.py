@@ -70,7 +70,7 @@ async def spawn_worker() -> AsyncIterator[WorkerClient]:
     control_socket, worker_socket = socket.socketpair()
     with worker_socket:
         process = await asyncio.create_subprocess_exec(
-            sys.executable, "-P", "-m", "dpsplit.edge.worker", stdin=worker_socket
+            sys.executable, "-P", "-m", "dpsplit.edge.worker", stdin=worker_socket.fileno()
         )
     reader, writer = await asyncio.open_connection(sock=control_socket)
     try:

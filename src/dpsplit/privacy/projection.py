@@ -58,8 +58,8 @@ class Projection:
     def project_cells(self, clipped_cells: NDArray[np.float32]) -> NDArray[np.int64]:
         """Return the convolution of the output of `clip_cells`, flattened in (row, column, channel) order."""
         row_count, column_count, _ = self.output_shape
-        blocks = clipped_cells.reshape(row_count, self.stride, column_count, -1).transpose(0, 2, 1, 3)
-        blocks = blocks.astype(np.float64, order="C").reshape(row_count * column_count, -1)
+        block_grid = clipped_cells.reshape(row_count, self.stride, column_count, -1).transpose(0, 2, 1, 3)
+        blocks = block_grid.astype(np.float64, order="C").reshape(row_count * column_count, -1)
         terms = np.empty((len(blocks) + 1, self._block_matrix.shape[1]))
         terms[-1] = 0
         np.matmul(blocks, self._block_matrix, out=terms[:-1])

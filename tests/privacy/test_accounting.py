@@ -1,0 +1,67 @@
+import json
+import math
+import subprocess
+import sys
+from fractions import Fraction
+
+import opendp.prelude as opendp
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from scipy.stats import norm
+
+from dpsplit.privacy import accounting
+from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
+
+opendp.enable_features("contrib")
+
+
+def compute_opendp_epsilon(rho, delta):
+    space = opendp.atom_domain(T=float, nan=False), opendp.absolute_distance(T=float)
+    measurement = opendp.m.make_gaussian(*space, scale=1 / math.sqrt(2 * rho))
+    return opendp.c.make_zCDP_to_approxDP(measurement).map(1.0).epsilon(delta)
+
+
+@pytest.mark.parametrize("delta", [1e-3, 1e-6, 1e-10])
+@pytest.mark.parametrize("rho", [1e-4, 0.01, 0.25, 1, 8, 32, 158, 4000])
+def test_epsilon_equals_opendp(rho, delta):
+    expected = compute_opendp_epsilon(rho, delta)
+    assert accounting.compute_epsilon(rho=rho, delta=delta) == pytest.approx(expected, rel=1e-6)
+
+
+@given(st.floats(1e-3, 200))
+def test_epsilon_is_not_below_the_exact_gaussian_curve(rho):
+    epsilon, mu = accounting.compute_epsilon(rho=rho), math.sqrt(2 * rho)
+    exact_delta = norm.cdf(mu / 2 - epsilon / mu) - math.exp(epsilon + norm.logcdf(-mu / 2 - epsilon / mu))
+    assert exact_delta <= accounting.DEFAULT_DELTA
+
+
+@pytest.mark.parametrize(("name", "epsilon"), PROFILE_EPSILONS.items())
+def test_profile_cap_is_the_largest_cost_within_its_epsilon(name, epsilon):
+    rho = accounting.convert_cost_to_rho(get_profile(name).cap)
+    assert compute_opendp_epsilon(rho, 1e-6) <= epsilon < compute_opendp_epsilon(rho + 2e-6, 1e-6)
+
+
+@given(st.floats(0.01, 1000))
+def test_update_cost_is_rounded_up(noise_multiplier):
+    exact_cost = accounting.COST_PER_RHO / (2 * Fraction(noise_multiplier) ** 2)
+    assert exact_cost <= accounting.compute_update_cost(noise_multiplier=noise_multiplier) < exact_cost + 1
+    assert accounting.compute_training_frame_cost(noise_multiplier=noise_multiplier) >= 4 * exact_cost
+
+
+def run_epsilon_command(*arguments):
+    return subprocess.run([sys.executable, "-m", "dpsplit", "epsilon", *arguments], capture_output=True, text=True)
+
+
+def test_command_prints_epsilon():
+    output = run_epsilon_command("--rho", "1", "--delta", "1e-6", "--json").stdout
+    assert json.loads(output)["epsilon"] == pytest.approx(7.766, abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("rho", "delta", "cause"), [("-1", "1e-6", "rho"), ("nan", "1e-6", "rho"), ("1", "0", "delta"), ("1", "1", "delta")]
+)
+def test_command_refuses_values_outside_the_domain(rho, delta, cause):
+    result = run_epsilon_command("--rho", rho, "--delta", delta)
+    assert result.returncode == 2
+    assert f"{cause} must be" in result.stderr

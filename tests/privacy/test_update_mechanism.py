@@ -1,0 +1,59 @@
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from dpsplit.privacy.update_mechanism import UpdateMechanism
+
+
+def build_mechanism(clip_norm=1.0, noise_multiplier=2.5, planned_count=300):
+    return UpdateMechanism(clip_norm=clip_norm, noise_multiplier=noise_multiplier, planned_count=planned_count)
+
+
+@given(arrays(np.float64, st.integers(1, 3000)), st.floats(1e-6, 1e6), st.floats(0.3, 5000))
+def test_clipped_update_is_within_the_norm_after_rounding(update, clip_norm, noise_multiplier):
+    mechanism = build_mechanism(clip_norm, noise_multiplier)
+    steps = mechanism.clip_update(update)
+    assert sum(int(value) ** 2 for value in steps) <= mechanism.clip_steps**2
+
+
+def test_update_within_the_norm_keeps_its_scale():
+    mechanism, update = build_mechanism(clip_norm=4), np.array([0.5, -2, 1])
+    np.testing.assert_allclose(mechanism.convert_steps(mechanism.clip_update(update)), update, atol=1e-3)
+
+
+@pytest.mark.parametrize(("clip_norm", "contributor_count"), [(1, 210), (7, 210), (1, 200), (1, 300)])
+def test_sum_has_the_declared_noise_after_dropout(clip_norm, contributor_count):
+    mechanism = build_mechanism(clip_norm)
+    zero_update = mechanism.clip_update(np.zeros(30_000))
+    total = sum(mechanism.add_noise_share(zero_update) for _ in range(contributor_count))
+    total += mechanism.sample_dropout_noise(contributor_count=contributor_count, value_count=len(total))
+    assert mechanism.convert_steps(total).std() == pytest.approx(2.5 * clip_norm, rel=0.03)
+    assert abs(np.corrcoef(total[:15_000], total[15_000:])[0, 1]) < 0.06
+
+
+@pytest.mark.parametrize("noise_multiplier", [0.3, 1, 30])
+def test_largest_sum_of_aligned_updates_fits_32_bits(noise_multiplier):
+    mechanism = build_mechanism(noise_multiplier=noise_multiplier, planned_count=40_000)
+    largest_value = int(mechanism.clip_update(np.array([1e9]))[0])
+    assert largest_value == mechanism.clip_steps
+    count = mechanism.max_contributor_count
+    noise_sigma = np.sqrt(count * mechanism.share_sigma_steps**2 + (noise_multiplier * largest_value) ** 2)
+    assert count >= 40_000
+    assert count * largest_value + 30 * noise_sigma < 2**31
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"clip_norm": 0},
+        {"clip_norm": np.nan},
+        {"noise_multiplier": 0},
+        {"planned_count": 199},
+        {"planned_count": 10**7},
+    ],
+)
+def test_invalid_round_parameters_are_rejected(options):
+    with pytest.raises(ValueError, match=next(iter(options))):
+        build_mechanism(**options)
