@@ -1,0 +1,1 @@
+"""Per-device budgets: the ledger, the server that charges it, and the operator's client."""

@@ -1,0 +1,249 @@
+"""An operator's changes to accounts and to the fleet policy. Each is logged in the transaction that makes it.
+
+An operator writes to the store directly, so accountants need no write access to the policy or the log. Every change
+is idempotent: an interrupted command is completed by repeating it.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from dpsplit.accountant import ledger, records
+from dpsplit.accountant.ledger import Account, BudgetPlan
+from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.errors import InvalidInputError, UnavailableError
+from dpsplit.protocol.rpc_client import generate_backoff_delays
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.protocol.tasks import run_concurrently
+from dpsplit.store.client import connect_store
+from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Entry, Store, Transaction
+
+MAX_REASON_LENGTH = 500
+_RETRY_TIMEOUT_S = 10
+_CONCURRENT_BATCH_COUNT = 32
+_MIN_SCAN_DEVICE_COUNT = 500
+_MAX_SHOWN_ERROR_COUNT = 5
+# Each device takes its account's key and at most one revoked key; the log entry and the marker take two more.
+_BATCH_DEVICE_COUNT = (MAX_TRANSACTION_KEY_COUNT - 2) // 2
+_LOGGED_FIELDS = ("key_digest", "is_revoked", "feature_budget", "training_budget", "planned_frame_count")
+
+ResultT = TypeVar("ResultT")
+_Transition = Callable[[str, Account | None], Account]
+
+
+class Enrollment(NamedTuple):
+    key_digest: bytes
+    plan: BudgetPlan
+
+
+@contextlib.asynccontextmanager
+async def open_operator_client(runtime: Runtime) -> AsyncIterator["OperatorClient"]:
+    store = connect_store(runtime)
+    try:
+        yield OperatorClient(runtime, store)
+    finally:
+        await store.close()
+        await runtime.client.close()
+
+
+async def retry_unavailable(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    """Repeat an idempotent `operation` for long enough to outlast a store failover."""
+    deadline_s, delays_s = time.monotonic() + _RETRY_TIMEOUT_S, generate_backoff_delays()
+    while True:
+        try:
+            return await operation()
+        except UnavailableError:
+            if time.monotonic() > deadline_s:
+                raise
+            await asyncio.sleep(next(delays_s))
+
+
+class OperatorClient:
+    """Methods that change accounts validate every device before they write, and return the devices that changed."""
+
+    def __init__(self, runtime: Runtime, store: Store) -> None:
+        self.runtime = runtime
+        self.store = store
+
+    async def read_accounts(self, device_ids: Collection[str] | None = None) -> dict[str, Account]:
+        """Return the accounts of `device_ids`, which must be enrolled, or a snapshot of all accounts."""
+        if device_ids is None:
+            return await retry_unavailable(lambda: records.read_accounts(self.store))
+        return _apply_transition(await self._read_entries(device_ids), _require_account)
+
+    async def read_switches(self) -> records.Switches:
+        return (await retry_unavailable(lambda: records.read_switches(self.store)))[0]
+
+    async def read_actions(self) -> list[OperatorAction]:
+        """Return the log in time order, with the entries of one command merged."""
+        actions: dict[str, OperatorAction] = {}
+        for key, entry in (await retry_unavailable(lambda: self.store.scan_prefix(records.ACTION_PREFIX))).items():
+            action = records.decode_record(key, entry.value, OperatorAction)
+            actions.setdefault(action.action_id, action).changes.update(action.changes)
+        return sorted(actions.values(), key=lambda action: action.time_s)
+
+    async def enroll_devices(
+        self, enrollments: Mapping[str, Enrollment], *, replace_keys: bool = False, reason: str = ""
+    ) -> list[str]:
+        """Open the missing accounts. An existing account keeps its budgets and spend, whatever its new plan says.
+
+        With `replace_keys` every device must have an account, which moves to the new key; the old key is revoked.
+        """
+        revoked_key_digests = await retry_unavailable(lambda: records.read_revoked_key_digests(self.store))
+
+        def enroll_device(device_id: str, account: Account | None) -> Account:
+            key_digest, plan = enrollments[device_id]
+            if key_digest in revoked_key_digests:
+                raise InvalidInputError(f"the key of device {device_id} is revoked; generate a new key")
+            if replace_keys:
+                return ledger.replace_key(_require_account(device_id, account), key_digest)
+            if account and account.key_digest != key_digest:
+                raise InvalidInputError(
+                    f"device {device_id} is enrolled with another key; --replace moves its account to a new board"
+                )
+            return account or ledger.create_account(device_id, key_digest, plan)
+
+        action = self.build_action("replace_board" if replace_keys else "enroll", reason)
+        return await self._update_accounts(enrollments, enroll_device, action)
+
+    async def revoke_devices(self, device_ids: Collection[str], *, reason: str = "") -> list[str]:
+        return await self._update_accounts(
+            device_ids,
+            lambda device_id, account: ledger.revoke_device(_require_account(device_id, account)),
+            self.build_action("revoke", reason),
+        )
+
+    async def raise_budgets(self, plans: Mapping[str, BudgetPlan], *, reason: str = "") -> list[str]:
+        """Raise each device's totals to those of its plan. A total that is higher already stays."""
+        return await self._update_accounts(
+            plans,
+            lambda device_id, account: ledger.raise_budget(_require_account(device_id, account), plans[device_id]),
+            self.build_action("raise_budget", reason),
+        )
+
+    async def set_offloading_stopped(self, is_stopped: bool, *, reason: str = "") -> None:
+        action = self.build_action("stop_offloading" if is_stopped else "resume_offloading", reason)
+        await retry_unavailable(lambda: self._set_switch("is_offloading_stopped", is_stopped, action))
+
+    async def set_training_paused(self, is_paused: bool, *, reason: str = "") -> None:
+        action = self.build_action("pause_rounds" if is_paused else "resume_rounds", reason)
+        await retry_unavailable(lambda: self._set_switch("is_training_paused", is_paused, action))
+
+    async def log_action(self, action: OperatorAction) -> None:
+        """Log an action that changes nothing in the store, such as signing a server's certificate."""
+        transaction = Transaction({}, build_log_put(action))
+        await retry_unavailable(lambda: self.store.commit_transaction(transaction))
+
+    def build_action(self, name: str, reason: str) -> OperatorAction:
+        if len(reason) > MAX_REASON_LENGTH or not reason.isprintable():
+            raise InvalidInputError(
+                f"reason must be one printable line of at most {MAX_REASON_LENGTH} characters, got {reason[:60]!r}"
+            )
+        return OperatorAction(
+            action_id=secrets.token_hex(8),
+            time_s=self.runtime.get_wall_time_s(),
+            operator=self.runtime.name,
+            action=name,
+            reason=reason,
+        )
+
+    async def _set_switch(self, name: str, value: bool, action: OperatorAction) -> None:
+        while True:
+            switches, revision = await records.read_switches(self.store)
+            if getattr(switches, name) == value:
+                return
+            puts = {records.SWITCHES_KEY: encode_message(replace(switches, **{name: value}))} | build_log_put(action)
+            if await self.store.commit_transaction(Transaction({records.SWITCHES_KEY: revision}, puts)):
+                return
+
+    async def _read_entries(self, device_ids: Collection[str]) -> dict[str, Entry | None]:
+        keys = [records.get_account_key(device_id) for device_id in device_ids]
+        if len(keys) >= _MIN_SCAN_DEVICE_COUNT:
+            snapshot = await retry_unavailable(lambda: self.store.scan_prefix(records.ACCOUNT_PREFIX))
+            entries = [snapshot.get(key) for key in keys]
+        else:
+            entries = await retry_unavailable(lambda: asyncio.gather(*map(self.store.get_entry, keys)))
+        return dict(zip(device_ids, entries, strict=True))
+
+    async def _update_accounts(
+        self, device_ids: Collection[str], transition: _Transition, action: OperatorAction
+    ) -> list[str]:
+        entries = await self._read_entries(device_ids)
+        new_accounts = _apply_transition(entries, transition)
+        changed_ids = [name for name, entry in entries.items() if new_accounts[name] != _decode_entry(name, entry)]
+        batch_starts = iter(range(0, len(changed_ids), _BATCH_DEVICE_COUNT))
+
+        async def commit_batches() -> None:
+            for start in batch_starts:
+                batch = {name: entries[name] for name in changed_ids[start : start + _BATCH_DEVICE_COUNT]}
+                await self._commit_batch(batch, transition, action)
+
+        await run_concurrently(*(commit_batches() for _ in range(_CONCURRENT_BATCH_COUNT)))
+        return changed_ids
+
+    async def _commit_batch(
+        self, entries: dict[str, Entry | None], transition: _Transition, action: OperatorAction
+    ) -> None:
+        while transaction := _build_transaction(entries, transition, action):
+            # A repeat of a commit that took effect fails its comparison, and the next pass finds nothing to change.
+            if await retry_unavailable(lambda: self.store.commit_transaction(transaction)):
+                return
+            entries = await self._read_entries(entries)
+
+
+def build_log_put(action: OperatorAction) -> dict[str, bytes]:
+    """Return the write that appends `action` to the log, for the transaction that makes its change."""
+    return {f"{records.ACTION_PREFIX}{action.action_id}/{min(action.changes, default='')}": encode_message(action)}
+
+
+def _build_transaction(
+    entries: Mapping[str, Entry | None], transition: _Transition, action: OperatorAction
+) -> Transaction | None:
+    expected_revisions, puts, changes = {}, {}, {}
+    for device_id, entry in entries.items():
+        account = _decode_entry(device_id, entry)
+        new_account = transition(device_id, account)
+        if new_account == account:
+            continue
+        key = records.get_account_key(device_id)
+        expected_revisions[key], puts[key] = records.get_revision(entry), encode_message(new_account)
+        changes[device_id] = {
+            name: value.hex() if isinstance(value, bytes) else value
+            for name in _LOGGED_FIELDS
+            if (value := getattr(new_account, name)) != getattr(account, name, None)
+        }
+        if account and (new_account.is_revoked or new_account.key_digest != account.key_digest):
+            puts[records.REVOKED_KEY_PREFIX + account.key_digest.hex()] = account.key_digest
+            puts[records.REVOCATION_MARKER_KEY] = secrets.token_bytes(16)
+    return Transaction(expected_revisions, puts | build_log_put(replace(action, changes=changes))) if puts else None
+
+
+def _apply_transition(entries: Mapping[str, Entry | None], transition: _Transition) -> dict[str, Account]:
+    """Return every new account, or raise one error that describes the first few refused devices."""
+    accounts, messages = {}, []
+    for device_id, entry in entries.items():
+        try:
+            accounts[device_id] = transition(device_id, _decode_entry(device_id, entry))
+        except InvalidInputError as error:
+            messages.append(str(error))
+    if messages:
+        omitted_count = len(messages) - _MAX_SHOWN_ERROR_COUNT
+        suffix = f"; and {omitted_count} more devices" if omitted_count > 0 else ""
+        raise InvalidInputError("; ".join(messages[:_MAX_SHOWN_ERROR_COUNT]) + suffix)
+    return accounts
+
+
+def _decode_entry(device_id: str, entry: Entry | None) -> Account | None:
+    return records.decode_record(records.get_account_key(device_id), entry.value, Account) if entry else None
+
+
+def _require_account(device_id: str, account: Account | None) -> Account:
+    if account is None:
+        raise InvalidInputError(f"device {device_id} is not enrolled")
+    return account

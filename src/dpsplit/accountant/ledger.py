@@ -1,0 +1,187 @@
+"""One device's account, and every transition of it. Nothing here does I/O.
+
+No transition lowers a spend, a budget, an incarnation or a frame limit, and none lets a spend exceed its budget.
+Every transition is idempotent, so a caller that does not know whether a commit took effect can repeat it.
+"""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from dpsplit.protocol.errors import (
+    BudgetExhaustedError,
+    ConflictError,
+    FencedError,
+    InvalidInputError,
+    PermissionDeniedError,
+)
+from dpsplit.protocol.messages import OpenIncarnationRequest, Receipt, ReserveBudgetRequest
+
+FORMAT_VERSION = 1
+MAX_SOURCE_COUNT = 1000
+MAX_COUNT = 2**63 - 1
+
+
+class BudgetPlan(Struct, frozen=True, kw_only=True):
+    """Two budgets in cost units, which protect different units and are never summed, and a lifetime in frames."""
+
+    feature_budget: int
+    training_budget: int
+    planned_frame_count: int
+
+    def __post_init__(self) -> None:
+        for name in self.__struct_fields__:
+            value = getattr(self, name)
+            if not isinstance(value, int) or not 0 <= value <= MAX_COUNT:
+                raise InvalidInputError(f"{name} must be an integer between 0 and {MAX_COUNT}, got {value!r}")
+
+
+class Account(Struct, frozen=True, kw_only=True):
+    """`feature_spend` counts every grant in full, used or not. An empty `nonce` means that no run is open."""
+
+    format_version: int = FORMAT_VERSION
+    device_id: str
+    key_digest: bytes
+    is_revoked: bool = False
+    feature_budget: int
+    feature_spend: int = 0
+    training_budget: int
+    training_spend: int = 0
+    planned_frame_count: int
+    earlier_frame_count: int = 0  # captured by all fenced runs
+    incarnation: int = 0
+    nonce: bytes = b""
+    incarnation_total: int = 0
+    incarnation_frame_count: int = 0
+    frame_limits: Mapping[bytes, int] = {}  # by the keyed identifier of a recorded source
+    last_round_number: int = 0
+    last_parameters_digest: bytes = b""
+    last_upload_digest: bytes = b""
+
+    @property
+    def unreserved_budget(self) -> int:
+        return self.feature_budget - self.feature_spend
+
+    @property
+    def remaining_training_budget(self) -> int:
+        return self.training_budget - self.training_spend
+
+    @property
+    def captured_frame_count(self) -> int:
+        return self.earlier_frame_count + self.incarnation_frame_count
+
+
+def create_account(device_id: str, key_digest: bytes, plan: BudgetPlan) -> Account:
+    return Account(
+        device_id=device_id,
+        key_digest=key_digest,
+        feature_budget=plan.feature_budget,
+        training_budget=plan.training_budget,
+        planned_frame_count=plan.planned_frame_count,
+    )
+
+
+def check_device_key(account: Account, key_digest: bytes) -> None:
+    if key_digest != account.key_digest:
+        raise PermissionDeniedError(f"the certificate's key is not the enrolled key of device {account.device_id}")
+    if account.is_revoked:
+        raise PermissionDeniedError(f"device {account.device_id} is revoked")
+
+
+def fence_incarnation(account: Account, *, increment: int = 1) -> Account:
+    """End the open run, if any. Its grant stays charged, and no run holds the new incarnation."""
+    return replace(
+        account,
+        incarnation=account.incarnation + increment,
+        nonce=b"",
+        incarnation_total=0,
+        earlier_frame_count=account.captured_frame_count,
+        incarnation_frame_count=0,
+    )
+
+
+def open_incarnation(account: Account, request: OpenIncarnationRequest) -> Account:
+    """Start the run of `request.nonce` if the expected incarnation is current. The result's nonce tells if it is open."""
+    if request.nonce == account.nonce or request.expected_incarnation != account.incarnation:
+        return account
+    _check_source_capacity(account, request.source_id)
+    return replace(fence_incarnation(account), nonce=request.nonce)
+
+
+def reserve_budget(account: Account, request: ReserveBudgetRequest, *, is_offloading_stopped: bool = False) -> Account:
+    """Raise the run's total to `request.cumulative_total`, or to what fits, and charge the difference."""
+    if request.incarnation != account.incarnation or not account.nonce:
+        raise FencedError(
+            f"incarnation {request.incarnation} of device {account.device_id} is not open; "
+            f"the account is at incarnation {account.incarnation}"
+        )
+    frame_limits = account.frame_limits
+    if request.source_id is not None and request.frame_limit > frame_limits.get(request.source_id, 0):
+        _check_source_capacity(account, request.source_id)
+        frame_limits = {**frame_limits, request.source_id: request.frame_limit}
+    available_budget = 0 if is_offloading_stopped else account.unreserved_budget
+    charge = max(0, min(request.cumulative_total - account.incarnation_total, available_budget))
+    frame_count = min(request.frame_count, MAX_COUNT - account.earlier_frame_count)
+    return replace(
+        account,
+        feature_spend=account.feature_spend + charge,
+        incarnation_total=account.incarnation_total + charge,
+        incarnation_frame_count=max(account.incarnation_frame_count, frame_count),
+        frame_limits=frame_limits,
+    )
+
+
+def charge_update(account: Account, receipt: Receipt, *, cost: int) -> Account:
+    """Charge the upload that `receipt` names. A device has one upload per round, and its rounds only increase."""
+    charged_upload = (account.last_round_number, account.last_parameters_digest, account.last_upload_digest)
+    if (receipt.round_number, receipt.parameters_digest, receipt.upload_digest) == charged_upload:
+        return account
+    if receipt.round_number <= account.last_round_number:
+        raise ConflictError(
+            f"device {account.device_id} cannot be charged for this upload of round {receipt.round_number}: "
+            f"it was charged for another upload in round {account.last_round_number}"
+        )
+    if cost > account.remaining_training_budget:
+        raise BudgetExhaustedError(
+            f"an upload of round {receipt.round_number} costs {cost}, "
+            f"and device {account.device_id} has a remaining training budget of {account.remaining_training_budget}"
+        )
+    return replace(
+        account,
+        training_spend=account.training_spend + cost,
+        last_round_number=receipt.round_number,
+        last_parameters_digest=receipt.parameters_digest,
+        last_upload_digest=receipt.upload_digest,
+    )
+
+
+def raise_budget(account: Account, plan: BudgetPlan) -> Account:
+    """Raise each total that is below the plan's. The others stay."""
+    return replace(
+        account,
+        feature_budget=max(account.feature_budget, plan.feature_budget),
+        training_budget=max(account.training_budget, plan.training_budget),
+        planned_frame_count=max(account.planned_frame_count, plan.planned_frame_count),
+    )
+
+
+def revoke_device(account: Account) -> Account:
+    return account if account.is_revoked else replace(fence_incarnation(account), is_revoked=True)
+
+
+def replace_key(account: Account, key_digest: bytes) -> Account:
+    """Move the account, with all its spend, to a new board. This also ends a revocation."""
+    if key_digest == account.key_digest:
+        return account
+    return replace(fence_incarnation(account), key_digest=key_digest, is_revoked=False)
+
+
+def _check_source_capacity(account: Account, source_id: bytes | None) -> None:
+    """A new source is refused when the table is full: an evicted limit would let a frame be released twice."""
+    is_new_source = source_id is not None and source_id not in account.frame_limits
+    if is_new_source and len(account.frame_limits) >= MAX_SOURCE_COUNT:
+        raise ConflictError(
+            f"device {account.device_id} has released frames of {MAX_SOURCE_COUNT} recorded sources, "
+            "which is the limit; enrol another device for further files"
+        )

@@ -1,0 +1,142 @@
+"""The accountant: a stateless shell that applies ledger transitions to the store by compare-and-swap.
+
+Every reply derives from an account that was read linearizably, or committed, while the request was in progress.
+Replicas therefore need no coordination, and a restart loses nothing.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from dpsplit.accountant import ledger, records
+from dpsplit.accountant.ledger import Account
+from dpsplit.accountant.summary import summarize_fleet
+from dpsplit.privacy.accounting import compute_update_cost
+from dpsplit.protocol import messages
+from dpsplit.protocol.account_messages import GET_FLEET_SUMMARY, FleetSummary
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.errors import InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.rpc_server import Handlers, serve_methods
+from dpsplit.protocol.runtime import READY_EVENT, Runtime
+from dpsplit.protocol.signatures import Signed, Signer, verify_statement
+from dpsplit.store.client import connect_store
+from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Entry, Store, Transaction
+
+_MAX_COMMIT_ATTEMPT_COUNT = 16
+
+
+async def run_accountant(runtime: Runtime) -> None:
+    async with contextlib.AsyncExitStack() as stack:
+        store = connect_store(runtime)
+        stack.push_async_callback(store.close)
+        accountant = _Accountant(runtime, store)
+        handlers: Handlers = {
+            messages.OPEN_INCARNATION: accountant.open_incarnation,
+            messages.RESERVE_BUDGET: accountant.reserve_budget,
+            messages.CHARGE_UPDATE: accountant.charge_update,
+            messages.GET_FLEET_POLICY: accountant.get_fleet_policy,
+            GET_FLEET_SUMMARY: accountant.get_fleet_summary,
+        }
+        await stack.enter_async_context(
+            serve_methods(runtime, handlers, check_health=lambda: records.read_switches(store))
+        )
+        runtime.report_event(READY_EVENT)
+        await asyncio.Future()
+
+
+class _Accountant:
+    def __init__(self, runtime: Runtime, store: Store) -> None:
+        self._runtime = runtime
+        self._store = store
+        self._signer = Signer(runtime.credentials)
+        # The last revision at which offloading was seen running. Each commit compares it, which saves a read.
+        self._running_revision: int | None = ABSENT_REVISION
+        self._revocations: tuple[Entry | None, frozenset[bytes]] = (None, frozenset())
+
+    async def open_incarnation(
+        self, caller: Identity, request: messages.OpenIncarnationRequest
+    ) -> messages.OpenIncarnationResponse:
+        account = await self._update_account(caller, lambda account, _: ledger.open_incarnation(account, request))
+        # Read after the fence, so that the version is at least any that an earlier run used before it.
+        entry = await self._store.get_entry(LATEST_VERSION_KEY)
+        latest = entry and decode_message(decode_message(entry.value, Signed).body, messages.ModelVersion)
+        return messages.OpenIncarnationResponse(
+            is_opened=account.nonce == request.nonce,
+            incarnation=account.incarnation,
+            latest_version=latest.version if latest else 0,
+            frame_limit=account.frame_limits.get(request.source_id or b"", 0),
+        )
+
+    async def reserve_budget(
+        self, caller: Identity, request: messages.ReserveBudgetRequest
+    ) -> messages.ReserveBudgetResponse:
+        account = await self._update_account(
+            caller,
+            lambda account, is_stopped: ledger.reserve_budget(account, request, is_offloading_stopped=is_stopped),
+        )
+        grant = messages.Grant(account.device_id, account.incarnation, account.incarnation_total)
+        frame_count = account.earlier_frame_count + request.frame_count
+        return messages.ReserveBudgetResponse(
+            grant=self._signer.sign_statement(grant),
+            unreserved_budget=account.unreserved_budget,
+            remaining_frame_count=max(0, account.planned_frame_count - frame_count),
+        )
+
+    async def charge_update(self, caller: Identity, request: messages.ChargeUpdateRequest) -> Signed:
+        trust = self._runtime.credentials.trust
+        parameters = verify_statement(request.round_parameters, messages.RoundParameters, trust)
+        try:
+            cost = compute_update_cost(noise_multiplier=parameters.noise_multiplier)
+        except ValueError as error:
+            raise InvalidInputError(str(error)) from error
+        receipt = messages.Receipt(
+            caller.name, parameters.round_number, request.round_parameters.digest, request.upload_digest
+        )
+        await self._update_account(caller, lambda account, _: ledger.charge_update(account, receipt, cost=cost))
+        return self._signer.sign_statement(receipt)
+
+    async def get_fleet_policy(self, caller: Identity, request: messages.Empty) -> messages.FleetPolicy:
+        switches, _ = await records.read_switches(self._store)
+        marker = await self._store.get_entry(records.REVOCATION_MARKER_KEY)
+        cached_marker, key_digests = self._revocations
+        if marker != cached_marker:
+            key_digests = await records.read_revoked_key_digests(self._store)
+            self._revocations = (marker, key_digests)
+        return messages.FleetPolicy(key_digests, switches.is_offloading_stopped, switches.is_training_paused)
+
+    async def get_fleet_summary(self, caller: Identity, request: messages.Empty) -> FleetSummary:
+        switches, _ = await records.read_switches(self._store)
+        return summarize_fleet((await records.read_accounts(self._store)).values(), switches)
+
+    async def _update_account(self, caller: Identity, transition: Callable[[Account, bool], Account]) -> Account:
+        """Return the caller's account after `transition(account, is_offloading_stopped)`, once that is durable."""
+        key = records.get_account_key(caller.name)
+        switches_revision, is_stopped = self._running_revision, False
+        for _ in range(_MAX_COMMIT_ATTEMPT_COUNT):
+            if switches_revision is None:
+                switches, switches_revision = await records.read_switches(self._store)
+                is_stopped = switches.is_offloading_stopped
+                self._running_revision = None if is_stopped else switches_revision
+            entry = await self._store.get_entry(key)
+            if entry is None:
+                raise PermissionDeniedError(f"device {caller.name} is not enrolled")
+            account = records.decode_record(key, entry.value, Account)
+            ledger.check_device_key(account, caller.key_digest)
+            new_account = transition(account, is_stopped)
+            if new_account == account:
+                return account
+            expected_revisions = {key: entry.revision, records.SWITCHES_KEY: switches_revision}
+            if await self._store.commit_transaction(
+                Transaction(expected_revisions, {key: encode_message(new_account)})
+            ):
+                self._report_charge(account, new_account)
+                return new_account
+            switches_revision = None
+        raise UnavailableError(f"the account of {caller.name} changed during {_MAX_COMMIT_ATTEMPT_COUNT} attempts")
+
+    def _report_charge(self, account: Account, new_account: Account) -> None:
+        if new_account.feature_spend > account.feature_spend:
+            self._runtime.report_event("charge_committed", device_id=account.device_id, kind="feature")
+        if new_account.training_spend > account.training_spend:
+            self._runtime.report_event("charge_committed", device_id=account.device_id, kind="training")

@@ -1,0 +1,55 @@
+"""Enrols devices in a `Deployment` whose store is running, and calls the accountants as one of them."""
+
+import secrets
+
+from dpsplit.accountant.client import open_operator_client
+from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.cluster.enrollment import build_default_plan, enroll_local_devices
+from dpsplit.protocol import messages
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.signatures import verify_statement
+
+SMALL_PLAN = BudgetPlan(feature_budget=1000, training_budget=1_000_000, planned_frame_count=500)
+CALL_TIMEOUT_S = 60
+
+
+async def enroll_devices(deployment, device_ids, plan=None):
+    plans = dict.fromkeys(device_ids, plan or build_default_plan(deployment.configuration))
+    return await enroll_local_devices(deployment.build_runtime(Role.OPERATOR), deployment.authority, plans)
+
+
+def open_operator(deployment, **runtime_options):
+    return open_operator_client(deployment.build_runtime(Role.OPERATOR, **runtime_options))
+
+
+class DeviceRun:
+    """One process run of a device, reduced to its calls of the accountants."""
+
+    def __init__(self, runtime):
+        self.runtime = runtime
+        self.nonce = secrets.token_bytes(32)
+        self.incarnation = 0
+
+    async def call_method(self, method, request, replica_index=0):
+        endpoint = self.runtime.configuration.accountants[replica_index]
+        return await self.runtime.client.call_method(endpoint, method, request, timeout_s=CALL_TIMEOUT_S)
+
+    async def open_incarnation(self, source_id=None, replica_index=0):
+        while True:
+            request = messages.OpenIncarnationRequest(self.incarnation, self.nonce, source_id)
+            response = await self.call_method(messages.OPEN_INCARNATION, request, replica_index)
+            self.incarnation = response.incarnation
+            if response.is_opened:
+                return response
+
+    async def reserve_budget(self, total, frame_count=0, replica_index=0, **fields):
+        """Return the verified grant's total, and the response."""
+        request = messages.ReserveBudgetRequest(self.incarnation, total, frame_count, **fields)
+        response = await self.call_method(messages.RESERVE_BUDGET, request, replica_index)
+        grant = verify_statement(response.grant, messages.Grant, self.runtime.credentials.trust)
+        assert (grant.device_id, grant.incarnation) == (self.runtime.name, self.incarnation)
+        return grant.cumulative_total, response
+
+    async def charge_update(self, parameters, upload_digest, replica_index=0):
+        request = messages.ChargeUpdateRequest(parameters, upload_digest)
+        return await self.call_method(messages.CHARGE_UPDATE, request, replica_index)
