@@ -4,10 +4,11 @@ import numpy as np
 
 from dpsplit.data.frames import Pixels
 
-CANARY_BITS = np.unpackbits(np.frombuffer(bytes.fromhex("b38e4d196ac5372c"), np.uint8))
-CANARY_LEVELS = (23, 229)
+# The pattern repeats after 32 pixels: the scan's fast path relies on that.
+CANARY_BITS = np.unpackbits(np.frombuffer(bytes.fromhex("b38e4d1a") * 2, np.uint8))
+# Both levels take one byte in MessagePack.
+CANARY_VALUES = np.array((11, 125), np.uint8)[CANARY_BITS]
 CANARY_ROW_COUNT = 2
-CANARY_VALUES = np.array(CANARY_LEVELS, np.uint8)[CANARY_BITS]
 
 
 def plant_canary(frames: Pixels) -> None:

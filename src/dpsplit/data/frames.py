@@ -33,20 +33,25 @@ class Clip:
 
 @dataclass(frozen=True)
 class Letterbox:
-    """Maps a source image to the detector input: scaled to fit, centred, and padded with gray."""
+    """Maps a source image to the detector input: scaled to fit, centred, and padded with gray.
+
+    `pixel_aspect_ratio` is the displayed width of a source pixel divided by its height.
+    """
 
     source_width: int
     source_height: int
+    pixel_aspect_ratio: float = 1.0
 
     @property
     def scale(self) -> float:
-        """Input pixels per source pixel."""
-        return min(FRAME_WIDTH / self.source_width, FRAME_HEIGHT / self.source_height)
+        """Input rows per source row."""
+        return min(FRAME_WIDTH / (self.source_width * self.pixel_aspect_ratio), FRAME_HEIGHT / self.source_height)
 
     @property
     def content_size(self) -> tuple[int, int]:
         """(width, height) of the scaled image, in input pixels."""
-        return max(1, round(self.source_width * self.scale)), max(1, round(self.source_height * self.scale))
+        width = self.source_width * self.pixel_aspect_ratio * self.scale
+        return max(1, round(width)), max(1, round(self.source_height * self.scale))
 
     @property
     def offset(self) -> tuple[int, int]:
@@ -62,11 +67,12 @@ class Letterbox:
         axis_scale = max(width / self.source_width, height / self.source_height)
         return int(np.ceil(source_size_pixels * axis_scale)) + 1
 
-    def resize_image(self, image: Pixels) -> Pixels:
+    def resize_image(self, image: Pixels | Image.Image) -> Pixels:
         """Return the input frame of an RGB `image`. The box filter assigns each source pixel to one input pixel."""
         (width, height), (left, top) = self.content_size, self.offset
         frame = np.full((FRAME_HEIGHT, FRAME_WIDTH, 3), PADDING_VALUE, np.uint8)
-        resized = Image.fromarray(image).resize((width, height), Image.Resampling.BOX)
+        source = image if isinstance(image, Image.Image) else Image.fromarray(image)
+        resized = source.resize((width, height), Image.Resampling.BOX)
         frame[top : top + height, left : left + width] = np.asarray(resized)
         return frame
 

@@ -18,6 +18,7 @@ from dpsplit.data.tracks import SCORED_MARGIN, Track, TrackSampler
 
 Condition: TypeAlias = Literal["day", "night", "rain", "fog"]
 CONDITIONS: tuple[Condition, ...] = get_args(Condition)
+FIRST_UNSEEN_SEED = 2**40
 MAX_CAMERA_SPEED = 6.0
 REFERENCE_DRIFT, STALE_REFERENCE_DRIFT = 0.15, 0.4
 STALE_CLUTTER_FRACTION = 0.3
@@ -68,6 +69,11 @@ class Scene:
     tracks: list[Track]
     lighting: Lighting
     reference: Pixels | None
+
+
+def derive_unseen_seed(purpose: str, seed: int, index: int) -> int:
+    """Return a scene seed outside the range that pretraining uses, independent for different arguments."""
+    return random.Random(f"{purpose} {seed} {index}").randrange(FIRST_UNSEEN_SEED, 2**62)
 
 
 def sample_lighting(generator: random.Random, condition: Condition) -> Lighting:

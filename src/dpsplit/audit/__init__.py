@@ -1,0 +1,1 @@
+"""Checks of the privacy claims: the canary scan of traffic, and trained attacks on releases."""

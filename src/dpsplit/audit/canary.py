@@ -1,0 +1,129 @@
+"""Finds the canary pixels in plaintext.
+
+The scan matches which neighbouring values are equal, not the values. It therefore holds for any number format, byte
+order, channel order and per-channel normalisation. A match fixes 28 byte equalities, so uniformly random bytes match
+with probability below 1e-60 per position.
+"""
+
+import base64
+import io
+import re
+import zlib
+from collections.abc import Iterator
+
+import numpy as np
+from PIL import Image
+
+from dpsplit.data.canary_pixels import CANARY_BITS
+
+# Bytes per pixel: 1, 3 or 4 interleaved channels of 1, 2, 4 or 8 bytes, and MessagePack lists of floats.
+_PIXEL_STRIDES = (1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 16, 24, 27, 28, 32)
+_IS_EQUAL_TO_NEXT = (CANARY_BITS[1:] == CANARY_BITS[:-1]).tolist()
+_MIN_SIZE_BYTES = len(CANARY_BITS)
+_MAX_DATAGRAM_SIZE_BYTES = 2048
+_MAX_DECODED_SIZE_BYTES = 2**24
+_MAX_NESTING_DEPTH = 3
+
+_CONTAINER_SIGNATURES = {
+    b"\x89P": "png",
+    b"\xff\xd8": "jpeg",
+    b"\x1f\x8b": "gzip",
+    **{bytes((0x78, level)): "zlib" for level in (0x01, 0x5E, 0x9C, 0xDA)},
+}
+_SIGNATURE_POSITIONS = {signature[index]: index + 1 for signature in _CONTAINER_SIGNATURES for index in range(2)}
+_SIGNATURE_TABLE = bytes(_SIGNATURE_POSITIONS.get(value, 0) for value in range(256))
+_TEXT_TABLE = bytes(32 <= value < 127 or value in b"\t\r\n" for value in range(256))
+_MIN_TEXT_RUN = b"\1" * 80
+_BASE64_PATTERN = re.compile(rb"[A-Za-z0-9+/_\r\n-]{80,}")
+_HEX_PATTERN = re.compile(rb"[0-9A-Fa-f]{128,}")
+_NUMBER_PATTERN = re.compile(rb"-?[0-9][0-9.e+-]*")
+
+
+def find_canary(data: bytes, depth: int = 0) -> str | None:
+    """Return the encoding in which `data` contains the canary pixels, such as "base64, png, ...", or None."""
+    if len(data) < _MIN_SIZE_BYTES:
+        return None
+    if _may_contain_array(data) and (stride := _find_pixel_stride(data)):
+        return f"array with a {stride}-byte pixel stride"
+    if depth < _MAX_NESTING_DEPTH:
+        for encoding, content in _decode_contents(data):
+            if inner_encoding := find_canary(content, depth + 1):
+                return f"{encoding}, {inner_encoding}"
+    return None
+
+
+def _may_contain_array(data: bytes) -> bool:
+    """The canary's two halves are a multiple of 8 bytes apart, so it repeats at least two distinct 64-bit words."""
+    if len(data) > _MAX_DATAGRAM_SIZE_BYTES:
+        return True
+    words = np.frombuffer(data, np.uint64, len(data) // 8).copy()
+    words.sort()
+    is_repeated = words[1:] == words[:-1]
+    if np.count_nonzero(is_repeated) < 2:
+        return False
+    repeated_words = words[1:][is_repeated]
+    return bool(repeated_words[0] != repeated_words[-1])
+
+
+def _find_pixel_stride(data: bytes) -> int | None:
+    """Match all offsets at once: bit i of `candidates` is set while the canary can still start at byte i."""
+    values = np.frombuffer(data, np.uint8)
+    for stride in _PIXEL_STRIDES:
+        offset_count = len(values) - stride * len(_IS_EQUAL_TO_NEXT)
+        if offset_count <= 0:
+            break
+        equal_bits = int.from_bytes(np.packbits(values[stride:] == values[:-stride], bitorder="little"), "little")
+        candidates = (1 << offset_count) - 1
+        for is_equal in _IS_EQUAL_TO_NEXT:
+            matches = candidates & equal_bits
+            candidates = matches if is_equal else candidates ^ matches
+            if not candidates:
+                break
+            equal_bits >>= stride
+        else:
+            return stride
+    return None
+
+
+def _decode_contents(data: bytes) -> Iterator[tuple[str, bytes]]:
+    markers = data.translate(_SIGNATURE_TABLE)
+    offset = -1
+    while (offset := markers.find(b"\1\2", offset + 1)) >= 0:
+        if container := _CONTAINER_SIGNATURES.get(data[offset : offset + 2]):
+            yield container, _decode_container(container, data, offset)
+    is_text = data.translate(_TEXT_TABLE)
+    end = 0
+    while (start := is_text.find(_MIN_TEXT_RUN, end)) >= 0:
+        end = is_text.find(0, start) % (len(data) + 1)
+        yield from _decode_text(data[start:end])
+
+
+def _decode_container(container: str, data: bytes, offset: int) -> bytes:
+    """Return no bytes if the signature at `offset` is a coincidence."""
+    try:
+        if container in ("zlib", "gzip"):
+            decompressor = zlib.decompressobj(zlib.MAX_WBITS | 32)  # 32 accepts both headers
+            return decompressor.decompress(memoryview(data)[offset:], _MAX_DECODED_SIZE_BYTES)
+        if not data.startswith((b"\x89PNG", b"\xff\xd8\xff"), offset):
+            return b""
+        with Image.open(io.BytesIO(data[offset:]), formats=[container.upper()]) as image:
+            pixels = np.asarray(image.convert("L"))
+    except (zlib.error, OSError, ValueError, Image.DecompressionBombError):
+        return b""
+    if container == "jpeg":  # lossy: restore the two levels
+        corner = pixels[0, : len(CANARY_BITS)]
+        return bytes(corner > corner.mean())
+    return pixels.tobytes()
+
+
+def _decode_text(text: bytes) -> Iterator[tuple[str, bytes]]:
+    for run in _HEX_PATTERN.findall(text):
+        for skip_count in range(2):
+            digits = run[skip_count:]
+            yield "hex", base64.b16decode(digits[: len(digits) // 2 * 2], casefold=True)
+    for run in _BASE64_PATTERN.findall(text):
+        for skip_count in range(4):
+            digits = run.translate(None, b"\r\n")[skip_count:]
+            yield "base64", base64.urlsafe_b64decode(digits + b"A" * (-len(digits) % 4))
+    codes: dict[bytes, int] = {}
+    yield "list of numbers", bytes(codes.setdefault(token, len(codes) % 256) for token in _NUMBER_PATTERN.findall(text))

@@ -1,0 +1,35 @@
+"""Runs independent jobs on every core that this process may use."""
+
+import multiprocessing
+import os
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from typing import Any, TypeVar
+
+JobT = TypeVar("JobT")
+ResultT = TypeVar("ResultT")
+
+_worker_state: dict[str, Any] = {}
+
+
+def count_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def _initialize_worker(function: Callable[[Any], Any], jobs: Sequence[Any]) -> None:
+    _worker_state.update(function=function, jobs=jobs)
+
+
+def _run_job(index: int) -> Any:
+    return _worker_state["function"](_worker_state["jobs"][index])
+
+
+def map_in_processes(function: Callable[[JobT], ResultT], jobs: Sequence[JobT]) -> Iterator[ResultT]:
+    """Yield `function(job)` in the order of `jobs`. Workers are forked, so only the results are serialised."""
+    executor = ProcessPoolExecutor(
+        max(1, min(count_cores(), len(jobs))), multiprocessing.get_context("fork"), _initialize_worker, (function, jobs)
+    )
+    try:
+        yield from executor.map(_run_job, range(len(jobs)))
+    finally:
+        executor.shutdown(cancel_futures=True)

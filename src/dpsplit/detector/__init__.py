@@ -1,0 +1,1 @@
+"""The split detector at run time. It needs ONNX Runtime only."""

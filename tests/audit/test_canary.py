@@ -1,0 +1,72 @@
+import base64
+import gzip
+import io
+import json
+import zlib
+
+import msgspec
+import numpy as np
+import pytest
+from PIL import Image
+
+from dpsplit.audit.canary import find_canary
+from dpsplit.data.scenes import SceneSettings, render_clip
+
+
+def encode_image(frame, image_format, **options):
+    buffer = io.BytesIO()
+    Image.fromarray(frame).save(buffer, image_format, **options)
+    return buffer.getvalue()
+
+
+def normalize_channels(frame):
+    return (frame / 255 - (0.485, 0.456, 0.406)) / (0.229, 0.224, 0.225)
+
+
+ENCODERS = {
+    "uint8": lambda frame: frame.tobytes(),
+    "first datagram": lambda frame: frame.tobytes()[:800],
+    "one planar row": lambda frame: frame[0, :64, 0].tobytes(),
+    "planar": lambda frame: frame.transpose(2, 0, 1).tobytes(),
+    "bgr": lambda frame: frame[..., ::-1].tobytes(),
+    "rgba": lambda frame: Image.fromarray(frame).convert("RGBA").tobytes(),
+    "int64": lambda frame: frame.astype(np.int64).tobytes(),
+    "float16": lambda frame: (frame / 255).astype(np.float16).tobytes(),
+    "float32 datagram": lambda frame: normalize_channels(frame).astype(np.float32).tobytes()[:1024],
+    "big-endian planar float32": lambda frame: (frame.transpose(2, 0, 1) * 0.37 - 5).astype(">f4").tobytes(),
+    "float64": lambda frame: normalize_channels(frame).tobytes(),
+    "base64": lambda frame: b"key" + base64.b64encode(frame.tobytes()),
+    "base64 lines": lambda frame: base64.encodebytes(frame.tobytes()),
+    "url-safe base64 float32": lambda frame: base64.urlsafe_b64encode((frame / 255).astype(np.float32).tobytes()),
+    "hex": lambda frame: b"a" + frame.tobytes().hex().encode(),
+    "json integers": lambda frame: json.dumps(frame[:8].tolist()).encode(),
+    "json floats": lambda frame: json.dumps(normalize_channels(frame[:8]).tolist(), indent=1).encode(),
+    "msgpack integers": lambda frame: msgspec.msgpack.encode(frame[:8].tolist()),
+    "msgpack floats": lambda frame: msgspec.msgpack.encode((frame[:8] / 255).tolist()),
+    "png": lambda frame: encode_image(frame, "PNG"),
+    "jpeg": lambda frame: encode_image(frame, "JPEG", quality=50),
+    "base64 jpeg": lambda frame: base64.b64encode(encode_image(frame, "JPEG")),
+    "zlib": lambda frame: zlib.compress(frame.tobytes()),
+    "gzip json": lambda frame: gzip.compress(json.dumps(frame[:8].tolist()).encode()),
+}
+
+
+@pytest.mark.parametrize("encoding", ENCODERS)
+@pytest.mark.parametrize("has_canary", [True, False])
+def test_frame_is_reported_exactly_if_it_has_the_canary(encoding, has_canary):
+    (frame,) = render_clip(SceneSettings(seed=3, frame_count=1, condition="night", has_canary=has_canary)).frames
+    assert (find_canary(b"\x01\xc4\x07" + ENCODERS[encoding](frame) + b"\x00") is not None) == has_canary
+
+
+@pytest.mark.parametrize("offset", range(17))
+def test_canary_is_found_at_every_alignment(offset):
+    (frame,) = render_clip(SceneSettings(seed=3, frame_count=1, has_canary=True)).frames
+    assert find_canary(bytes(offset) + frame[0, :64, 0].tobytes())
+
+
+@pytest.mark.parametrize("value_count", [1, 2, 16, 256])
+@pytest.mark.parametrize("size_bytes", [0, 64, 800, 2**20])
+def test_random_bytes_raise_no_alarm(value_count, size_bytes):
+    generator = np.random.default_rng(0)
+    for _ in range(2**21 // max(size_bytes, 4096)):
+        assert find_canary(generator.integers(value_count, size=size_bytes, dtype=np.uint8).tobytes()) is None
