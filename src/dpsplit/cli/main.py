@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from dpsplit.cli import epsilon
+from dpsplit.cli import camera, deployment, epsilon
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 
 app = typer.Typer(
@@ -15,6 +15,11 @@ app = typer.Typer(
     rich_markup_mode=None,
 )
 app.callback()(lambda: None)
+app.command("init")(deployment.create_deployment)
+app.command("up")(deployment.run_deployment)
+app.add_typer(deployment.serve_app, name="serve")
+app.command("calibrate")(camera.calibrate_camera)
+app.command("detect")(camera.detect_objects)
 app.command("epsilon")(epsilon.print_epsilon)
 
 

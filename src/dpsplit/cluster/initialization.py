@@ -7,11 +7,13 @@ import pydantic
 import tomli_w
 
 from dpsplit.cluster.authority import Authority
-from dpsplit.cluster.local_configuration import parse_table
-from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, Configuration
+from dpsplit.cluster.local_configuration import build_local_table, parse_table
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
+from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, Configuration, FleetSettings, RoundSettings
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import describe_validation_error, write_file_atomically
 from dpsplit.protocol.identity import Role
+from dpsplit.store.server import initialize_store
 
 AUTHORITY_DIRECTORY_NAME = "authority"
 OPERATOR_NAME = "operator"
@@ -31,6 +33,32 @@ _TABLE_COMMENTS = {
     "aggregation_helper": "Unmasks one sum per round. In production another party operates it.",
     "edges": "One per district. Each finishes detection for its district's devices.",
 }
+
+
+def build_deployment_table(
+    *,
+    edge_count: int = 1,
+    store_kind: str = "sqlite",
+    profile: str | None = None,
+    model_path: Path | None = None,
+    is_detection_only: bool = False,
+    worker_count: int = 1,
+) -> dict[str, Any]:
+    """Return the table of a deployment on this machine, with the settings that an operator changes spelled out."""
+    table = {
+        "privacy": {"profile": profile or DEFAULT_PROFILE_NAME},
+        "fleet": FleetSettings().model_dump(exclude_none=True),
+        "rounds": {"enabled": not is_detection_only, "interval_s": RoundSettings().interval_s},
+    }
+    if model_path is not None:
+        table["model"] = {"path": str(model_path.resolve())}
+    accountant_count = 2 if store_kind == "etcd" else 1
+    table |= build_local_table(
+        edge_count=edge_count, accountant_count=accountant_count, store_kind=store_kind, worker_count=worker_count
+    )
+    if is_detection_only:
+        del table["aggregation_helper"]
+    return table
 
 
 def format_configuration(table: dict[str, Any]) -> str:
@@ -56,8 +84,6 @@ def initialize_deployment(
     The configuration file gets `file_content`, by default `table` with comments. It is written last, so a directory
     that has one is complete.
     """
-    from dpsplit.store.server import initialize_store
-
     try:
         configuration = parse_table(table, directory)
     except pydantic.ValidationError as error:

@@ -1,0 +1,83 @@
+"""The outputs of a camera. They derive from clean frames, so only their owner can read a new file."""
+
+import contextlib
+import dataclasses
+import fractions
+import functools
+import json
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import av
+from PIL import Image, ImageDraw, ImageFont
+
+from dpsplit.data.frames import Letterbox, Pixels
+from dpsplit.device.camera_device import FrameResult
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
+
+_TIME_BASE = fractions.Fraction(1, 90_000)
+_COLORS = {"offloaded": "lime", "local": "orange"}
+
+
+@contextlib.contextmanager
+def open_result_lines(path: Path, *, append: bool) -> Iterator[Callable[[FrameResult, Pixels], None]]:
+    """Yield a function that writes one result as one line of JSON."""
+
+    def write_result(result: FrameResult, image: Pixels) -> None:
+        file.write(json.dumps(dataclasses.asdict(result) | {"boxes": [box._asdict() for box in result.boxes]}) + "\n")
+
+    with open(path, "a" if append else "w", buffering=1, opener=functools.partial(os.open, mode=0o600)) as file:
+        yield write_result
+
+
+@contextlib.contextmanager
+def open_annotated_video(
+    path: Path, letterbox: Letterbox, fps: float
+) -> Iterator[Callable[[FrameResult, Pixels], None]]:
+    """Yield a function that appends one frame, with its boxes and its label, to an H.264 video."""
+    first_timestamp, last_pts = None, -1
+
+    def write_result(result: FrameResult, image: Pixels) -> None:
+        nonlocal first_timestamp, last_pts
+        first_timestamp = result.timestamp if first_timestamp is None else first_timestamp
+        frame = av.VideoFrame.from_image(_draw_result(result, image))
+        # Steps of 1 ms at least, which is the resolution of Matroska.
+        last_pts = max(round((result.timestamp - first_timestamp) / _TIME_BASE), last_pts + 90)
+        frame.pts, frame.time_base = last_pts, _TIME_BASE
+        container.mux(stream.encode(frame))
+
+    if path.suffix.lower() not in (".mp4", ".mkv", ".mov"):
+        raise InvalidInputError(f"{path}: an annotated video's name ends in .mp4, .mkv or .mov")
+    path.touch(mode=0o600)
+    try:
+        with av.open(f"file:{path}", "w") as container:
+            rate = fractions.Fraction(fps).limit_denominator(1001)
+            stream = container.add_stream("libx264", rate, options={"preset": "veryfast"}, time_base=_TIME_BASE)
+            # 4:2:0 chroma needs even sides.
+            stream.width, stream.height = (
+                size + size % 2 for size in (letterbox.source_width, letterbox.source_height)
+            )
+            stream.codec_context.sample_aspect_ratio = fractions.Fraction(
+                letterbox.pixel_aspect_ratio
+            ).limit_denominator(1000)
+            try:
+                yield write_result
+            finally:
+                container.mux(stream.encode())
+    except av.FFmpegError as error:
+        raise DpsplitError(f"{path}: {error.strerror}") from error
+
+
+def _draw_result(result: FrameResult, pixels: Pixels) -> Image.Image:
+    image = Image.fromarray(pixels)
+    draw, color, font = ImageDraw.Draw(image), _COLORS[result.source], _load_font(max(10, image.height // 36))
+    for box in result.boxes:
+        draw.rectangle(box[2:], outline=color, width=max(1, image.height // 240))
+        draw.text((box.x0 + 3, box.y0 + 1), f"{box.class_name} {box.score:.2f}", color, font)
+    label = f"{result.source}: {result.reason}" if result.reason else result.source
+    draw.text((4, 2), label, color, font, stroke_width=1, stroke_fill="black")
+    return image
+
+
+_load_font = functools.cache(ImageFont.load_default)
