@@ -29,6 +29,7 @@ class Clip:
     labels: list[Boxes]
     ignore_regions: list[Boxes]
     reference: Pixels | None
+    frame_rate_hz: float = FRAME_RATE_HZ
 
 
 @dataclass(frozen=True)

@@ -81,7 +81,7 @@ def sample_lighting(generator: random.Random, condition: Condition) -> Lighting:
     white_balance = np.array([generator.uniform(0.85, 1.15) for _ in range(3)], np.float32)
     condition_gain = np.array(_CONDITION_GAINS.get(condition, (1, 1, 1)), np.float32)
     return Lighting(
-        gain=condition_gain * white_balance * generator.uniform(0.35, 1.1) * (1 - haze),
+        gain=(condition_gain * white_balance * generator.uniform(0.35, 1.1) * (1 - haze)).astype(np.float32),
         offset=condition_gain * 180 * haze + _CONDITION_OFFSETS.get(condition, 0.0),
         noise_scale=condition_gain * generator.uniform(0, 8),
         has_rain=condition == "rain",
