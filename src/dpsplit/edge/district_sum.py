@@ -18,11 +18,11 @@ _CHUNK_SIZE_BYTES = 8 * 2**20  # summed without yielding to the event loop, in a
 class DistrictSum:
     """Holds at most one upload for each invited device, and at most `max_size_bytes` of values."""
 
-    def __init__(self, verified_round: VerifiedRound, *, remaining_s: float, max_size_bytes: int) -> None:
+    def __init__(self, verified_round: VerifiedRound, *, max_size_bytes: int) -> None:
         self.round = verified_round
         self.epoch = os.urandom(16)
         self.invited_ids: set[str] = set()
-        self.closes_at_s = time.monotonic() + remaining_s
+        self._closes_at_s = 0.0
         self._uploads: dict[str, Upload] = {}
         self._upload_size_bytes = verified_round.value_count * RESIDUE_TYPE.itemsize
         self._max_size_bytes = max_size_bytes
@@ -31,8 +31,12 @@ class DistrictSum:
     def size_bytes(self) -> int:
         return len(self._uploads) * self._upload_size_bytes
 
+    def apply_announcement(self, announcement: RoundAnnouncement, invited_ids: Sequence[str]) -> None:
+        self._closes_at_s = time.monotonic() + announcement.remaining_s
+        self.invited_ids.update(invited_ids)
+
     def build_announcement(self) -> RoundAnnouncement:
-        return RoundAnnouncement(self.round.signed_parameters, max(0.0, self.closes_at_s - time.monotonic()))
+        return RoundAnnouncement(self.round.signed_parameters, max(0.0, self._closes_at_s - time.monotonic()))
 
     def check_invitation(self, device_id: str) -> None:
         """Raise UnavailableError, which a device retries: its invitation may not have reached this edge yet."""

@@ -30,7 +30,9 @@ _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM
 def parse_residues(data: bytes, value_count: int) -> Residues:
     """Return a read-only view of `data`, or raise InvalidInputError unless it holds exactly `value_count` values."""
     if len(data) != value_count * RESIDUE_TYPE.itemsize:
-        raise InvalidInputError(f"{value_count} values take {value_count * RESIDUE_TYPE.itemsize} bytes, got {len(data)}")
+        raise InvalidInputError(
+            f"{value_count} values take {value_count * RESIDUE_TYPE.itemsize} bytes, got {len(data)}"
+        )
     return np.frombuffer(data, RESIDUE_TYPE)
 
 

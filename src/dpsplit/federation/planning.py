@@ -10,6 +10,7 @@ from dpsplit.protocol.configuration import RoundSettings
 
 MAX_NOISE_MULTIPLIER = 64.0
 MIN_UPDATE_COST = compute_update_cost(noise_multiplier=MAX_NOISE_MULTIPLIER)
+_SAFE_INVITED_COUNT = 3 * MIN_CONTRIBUTOR_COUNT // 2  # commits at 33% dropout
 _FIRST_HORIZON_UPLOAD_COUNT = 64
 _MIN_DURATION_FRACTION = 0.4
 _SUFFICIENT_DURATION_S = 60
@@ -66,7 +67,16 @@ def plan_round(
     candidate_ids = ranked_ids[: settings.max_invited_count]
     upload_count = estimate_remaining_uploads(settings, finished_round_count, len(candidate_ids) / len(ranked_ids))
     target_cost = int(budgets[candidate_ids[len(candidate_ids) // 2]] / upload_count)
-    affordable_cost = budgets[candidate_ids[min(len(candidate_ids), 3 * MIN_CONTRIBUTOR_COUNT // 2) - 1]]
+    affordable_cost = budgets[candidate_ids[min(len(candidate_ids), _SAFE_INVITED_COUNT) - 1]]
     cost = min(max(target_cost, MIN_UPDATE_COST), affordable_cost, frame_cap // 4)
     invited_ids = [device_id for device_id in candidate_ids if budgets[device_id] >= cost]
     return RoundPlan(convert_cost_to_noise_multiplier(cost), invited_ids)
+
+
+def count_replacements(*, planned_count: int, invited_count: int, expected_count: int, max_invited_count: int) -> int:
+    """Return how many more devices to invite, if `expected_count` of the invited have uploaded or are still online.
+
+    Replacements at most double a round, which bounds the memory of the edges and the size of the sum.
+    """
+    target_count = max(planned_count, min(_SAFE_INVITED_COUNT, max_invited_count))
+    return max(0, min(target_count - expected_count, 2 * target_count - invited_count))

@@ -8,10 +8,22 @@ from msgspec.structs import replace
 
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.errors import ConflictError
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import UploadHeader
 from dpsplit.protocol.signatures import Signed
 
 RoundState = Literal["open", "fixed", "committed", "aborted"]
+
+# The events between each two steps of a round, in order, and the role that reports each.
+CLOSE_EVENTS = {
+    "round_opened": Role.COORDINATOR,
+    "uploads_listed": Role.COORDINATOR,
+    "districts_summed": Role.COORDINATOR,
+    "manifest_fixed": Role.COORDINATOR,
+    "answer_stored": Role.AGGREGATION_HELPER,
+    "sum_unmasked": Role.COORDINATOR,
+    "version_committed": Role.COORDINATOR,
+}
 
 
 class RoundRecord(Struct, frozen=True):
@@ -25,6 +37,7 @@ class RoundRecord(Struct, frozen=True):
     parameters: Signed
     closes_at_s: float
     blob_digest: bytes
+    invited_count: int
     contributor_count: int = 0
     format_version: Literal[1] = 1
 
@@ -41,13 +54,19 @@ class FixedSum(Struct, frozen=True):
 
 
 def open_round(
-    previous: RoundRecord | None, *, round_number: int, parameters: Signed, closes_at_s: float, blob_digest: bytes
+    previous: RoundRecord | None,
+    *,
+    round_number: int,
+    parameters: Signed,
+    closes_at_s: float,
+    blob_digest: bytes,
+    invited_count: int,
 ) -> RoundRecord:
     if previous is not None:
         _require_state(previous, "committed", "aborted")
         if round_number <= previous.round_number:
             raise ConflictError(f"round_number must exceed {previous.round_number}, got {round_number}")
-    return RoundRecord(round_number, "open", parameters, closes_at_s, blob_digest)
+    return RoundRecord(round_number, "open", parameters, closes_at_s, blob_digest, invited_count)
 
 
 def fix_manifest(record: RoundRecord, fixed_sum: FixedSum, blob_digest: bytes) -> RoundRecord:

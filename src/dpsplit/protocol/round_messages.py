@@ -72,7 +72,7 @@ class RoundAnnouncement(Struct, frozen=True):
 class SyncEdgeRequest(Struct, frozen=True):
     """The coordinator's view. `announcement` is None once round `round_number` needs no more uploads.
 
-    `invited_ids` and `header_count` continue from earlier calls. They apply only if `edge_epoch` is the edge's.
+    `invited_ids` add to those of earlier calls. `header_count` applies only if `edge_epoch` is the edge's.
     """
 
     latest_version: Count
@@ -152,16 +152,17 @@ class VersionSummary(Struct, frozen=True):
 
 
 class GetVersionRequest(Struct, frozen=True):
-    """Selects by `digest_prefix` (a digest's first 8 bytes) if given, else by `version`, where 0 is the latest."""
+    """Selects among the recent versions by `digest_prefix` if it is given, else by `version`, where 0 is the latest."""
 
     version: Count = 0
-    digest_prefix: Annotated[bytes, Meta(max_length=8)] = b""
+    digest_prefix: int | None = None
 
 
 class CommitModelRequest(Struct, frozen=True):
     """Commits `content` as a base model, or else the weights of `source_version`, as `parent_version + 1`."""
 
     parent_version: Count
+    reason: Annotated[str, Meta(max_length=500)] = ""
     source_version: Count = 0
     content: bytes = b""
 
@@ -193,5 +194,5 @@ LIST_OUTCOMES = Method("list_outcomes", PageRequest, list[RoundOutcome], _READER
 LIST_VERSIONS = Method("list_versions", PageRequest, list[VersionSummary], _READERS, 4096, _MAX_PAGE_BYTES)
 GET_VERSION = Method("get_version", GetVersionRequest, Signed, [Role.EDGE, *_READERS])
 GET_MANIFEST = Method("get_manifest", int, Manifest, [Role.OPERATOR], 4096, _MAX_HEADERS_BYTES)  # by version
-GET_CONTENT = Method("get_content", bytes, bytes, [Role.EDGE, Role.OPERATOR], 4096, MAX_MODEL_BYTES + 4096)  # by digest
+GET_CONTENT = Method("get_content", int, bytes, [Role.EDGE, Role.OPERATOR], 4096, MAX_MODEL_BYTES + 4096)  # by version
 COMMIT_MODEL = Method("commit_model", CommitModelRequest, Signed, [Role.OPERATOR], MAX_MODEL_BYTES + 4096)

@@ -1,0 +1,251 @@
+"""A device's part in training rounds: one upload per round, stored, then charged, then sent and resent unchanged."""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import random
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import Model
+from dpsplit.device.frames import Frame
+from dpsplit.device.training_data import UpdateSource, get_training_executor
+from dpsplit.federation.masking import VerifiedRound
+from dpsplit.privacy.accounting import compute_training_frame_cost
+from dpsplit.privacy.profiles import Profile
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.configuration import Endpoint
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.protocol.files import write_file_atomically
+from dpsplit.protocol.messages import CHARGE_UPDATE, ChargeUpdateRequest, ModelVersion
+from dpsplit.protocol.method import Method, RequestT, ResponseT
+from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD, Upload, UploadHeader, compute_upload_digest
+from dpsplit.protocol.rpc_client import ReplicaClient, generate_backoff_delays
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.protocol.signatures import Signed
+
+UPLOAD_FILE_NAME = "upload.msgpack"
+_POLL_INTERVAL_S = 0.1
+_MAX_COMPUTE_TIME_S = 60
+_MIN_RESEND_TIME_S = 60
+_MAX_RESEND_SPREAD_S = 10
+_EDGE_TIMEOUT_S = 10
+
+_logger = logging.getLogger(__name__)
+
+
+class StoredUpload(Struct, frozen=True):
+    format_version: Literal[1]
+    parameters: Signed
+    values: bytes
+    sealed_seed: bytes
+
+
+class Schedule(NamedTuple):
+    """Three consecutive durations. The upload is created when the last has passed."""
+
+    delay_s: float
+    capture_s: float
+    compute_s: float
+
+
+def draw_schedule(remaining_s: float, *, frame_count: int, fps: float) -> Schedule:
+    """Spread a fleet's work over the first 80% of the remaining time. No frame's content enters the schedule."""
+    capture_s = min(2 * frame_count / fps, 0.2 * remaining_s)
+    compute_s = min(_MAX_COMPUTE_TIME_S, 0.15 * remaining_s)
+    return Schedule(random.SystemRandom().uniform(0, 0.8 * remaining_s - capture_s - compute_s), capture_s, compute_s)
+
+
+class Trainer:
+    def __init__(
+        self,
+        runtime: Runtime,
+        *,
+        graphs: Graphs,
+        profile: Profile,
+        reference: NDArray[np.uint8] | None,
+        label_directory: Path | None,
+        get_model: Callable[[], tuple[ModelVersion, Model] | None],
+        get_edge: Callable[[], Endpoint | None],
+    ) -> None:
+        self._runtime = runtime
+        self._settings = runtime.configuration.rounds
+        self._frame_cap = profile.cap
+        self._source = UpdateSource(
+            graphs=graphs,
+            reference=reference,
+            label_directory=label_directory,
+            use_teacher_labels=self._settings.use_teacher_labels,
+            cost=profile.cap,
+        )
+        self._get_model = get_model
+        self._get_edge = get_edge
+        self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
+        self._path = runtime.data_directory / UPLOAD_FILE_NAME
+        self._invited_round = 0
+        self._has_invitation_changed = asyncio.Event()
+        self._has_edge_changed = asyncio.Event()
+        self._frames: list[Frame] | None = None  # a list while frames are being set aside
+        self._has_all_frames = asyncio.Event()
+
+    def observe_invitation(self, round_number: int) -> None:
+        """0 means that the round has ended, or that the edge has restarted and does not know of it yet."""
+        self._invited_round = round_number
+        self._has_invitation_changed.set()
+
+    def observe_edge_change(self) -> None:
+        self._has_edge_changed.set()
+
+    def offer_frame(self, frame: Frame) -> bool:
+        """Return whether the frame is set aside for training, and so must not be released."""
+        if self._frames is None or self._has_all_frames.is_set():
+            return False
+        self._frames.append(frame._replace(pixels=frame.pixels.copy()))
+        if len(self._frames) == self._settings.training_frame_count:
+            self._has_all_frames.set()
+        return True
+
+    async def run(self) -> None:
+        """Join each round once. A failure costs that round only."""
+        round_number = 0
+        while True:
+            await self._wait_for_invitation(round_number + 1)
+            round_number = self._invited_round
+            async with asyncio.TaskGroup() as task_group:
+                task = task_group.create_task(self._join_round(round_number))
+                await self._wait_for_invitation(round_number + 1)
+                task.cancel()
+
+    async def _wait_for_invitation(self, min_round_number: int) -> None:
+        while self._invited_round < min_round_number or not self._settings.enabled:
+            self._has_invitation_changed.clear()
+            await self._has_invitation_changed.wait()
+
+    async def _join_round(self, round_number: int) -> None:
+        try:
+            await asyncio.sleep(random.uniform(0, min(self._settings.interval_s / 20, _MAX_RESEND_SPREAD_S)))
+            announcement = await self._call_edge(GET_ROUND, round_number)
+            closes_at_s = time.monotonic() + announcement.remaining_s
+            verified_round = self._verify_round(announcement.parameters, round_number)
+            stored = self._read_upload(announcement.parameters)
+            if stored is None:
+                async with asyncio.timeout(announcement.remaining_s):
+                    stored = await self._create_upload(verified_round, closes_at_s)
+            async with asyncio.timeout(closes_at_s - time.monotonic()):
+                upload = await self._charge_upload(stored, round_number)
+            async with asyncio.timeout(closes_at_s - time.monotonic() + _MIN_RESEND_TIME_S):
+                await self._send_upload(upload)
+        except TimeoutError:
+            pass
+        except (DpsplitError, OSError) as error:
+            _logger.info("this device leaves round %d: %s", round_number, error)
+        with contextlib.suppress(OSError):
+            self._path.unlink()
+
+    def _verify_round(self, parameters: Signed, round_number: int) -> VerifiedRound:
+        verified_round = VerifiedRound(parameters, self._runtime.credentials.trust)
+        if verified_round.round_number != round_number:
+            raise InvalidInputError(
+                f"expected the parameters of round {round_number}, got {verified_round.round_number}"
+            )
+        noise_multiplier = verified_round.parameters.noise_multiplier
+        if compute_training_frame_cost(noise_multiplier=noise_multiplier) > self._frame_cap:
+            raise PermissionDeniedError(f"at noise_multiplier {noise_multiplier}, a frame would cost more than the cap")
+        return verified_round
+
+    def _read_upload(self, parameters: Signed) -> StoredUpload | None:
+        """If the file is lost, the accountant's receipt still keeps a second upload from being sent."""
+        with contextlib.suppress(OSError, InvalidInputError):
+            stored = decode_message(self._path.read_bytes(), StoredUpload)
+            return stored if stored.parameters == parameters else None
+        return None
+
+    async def _create_upload(self, verified_round: VerifiedRound, closes_at_s: float) -> StoredUpload:
+        parameters = verified_round.parameters
+        while not (current := self._get_model()) or current[1].digest != parameters.parent_digest:  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        if len(current[1].get_trainable_vector()) != parameters.value_count:
+            raise InvalidInputError(f"the parent model does not have value_count = {parameters.value_count} values")
+        clipped_update = await self._compute_update(verified_round, current[1], closes_at_s - time.monotonic())
+        noised_update = await asyncio.to_thread(verified_round.mechanism.add_noise_share, clipped_update)
+        values, sealed_seed = verified_round.mask_update(self._runtime.name, noised_update)
+        self._runtime.report_event(
+            "upload_created",
+            round_number=parameters.round_number,
+            parameters=parameters,
+            upload_digest=compute_upload_digest(hashlib.sha256(values).digest(), sealed_seed),
+            clipped_update=clipped_update,
+            noised_update=noised_update,
+            values=values,
+        )
+        stored = StoredUpload(1, verified_round.signed_parameters, values, sealed_seed)
+        await asyncio.to_thread(write_file_atomically, self._path, encode_message(stored))
+        self._runtime.report_event("upload_stored", round_number=parameters.round_number)
+        return stored
+
+    async def _compute_update(
+        self, verified_round: VerifiedRound, model: Model, remaining_s: float
+    ) -> NDArray[np.int64]:
+        """Return the clipped update at the scheduled time. It is zero without frames, on a failure, or if it is late."""
+        fps = self._runtime.configuration.fleet.fps
+        schedule = draw_schedule(remaining_s, frame_count=self._settings.training_frame_count, fps=fps)
+        ends_at_s = time.monotonic() + sum(schedule)
+        await asyncio.sleep(schedule.delay_s)
+        update = np.zeros(verified_round.value_count, np.int64)
+        if frames := await self._collect_frames(schedule.capture_s):
+            future = get_training_executor().submit(
+                self._source.compute_update, model, frames, verified_round.mechanism
+            )
+            del frames
+            try:
+                update = await asyncio.wait_for(asyncio.wrap_future(future), ends_at_s - time.monotonic())
+            except Exception as error:  # whether a device sends must not depend on its frames or labels
+                _logger.warning("the update of round %d is zero: %s", verified_round.round_number, type(error).__name__)
+        await asyncio.sleep(ends_at_s - time.monotonic())
+        return update
+
+    async def _collect_frames(self, timeout_s: float) -> list[Frame]:
+        self._frames = frames = []
+        self._has_all_frames.clear()
+        try:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._has_all_frames.wait(), timeout_s)
+        finally:
+            self._frames = None
+        return frames
+
+    async def _charge_upload(self, stored: StoredUpload, round_number: int) -> Upload:
+        """Pay only while an edge shows the invitation, so that an aborted round or a lost link costs nothing."""
+        while self._invited_round != round_number or self._get_edge() is None:  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        values_digest = hashlib.sha256(stored.values).digest()
+        request = ChargeUpdateRequest(stored.parameters, compute_upload_digest(values_digest, stored.sealed_seed))
+        receipt = await self._accountants.call_until_answered(CHARGE_UPDATE, request)
+        header = UploadHeader(self._runtime.name, values_digest, stored.sealed_seed, receipt.signature)
+        return Upload(round_number, header, stored.values)
+
+    async def _send_upload(self, upload: Upload) -> None:
+        """Send once in each session, until an edge answers that the round has ended."""
+        while True:
+            self._has_edge_changed.clear()
+            await self._call_edge(SEND_UPLOAD, upload)
+            self._runtime.report_event("upload_sent", round_number=upload.round_number)
+            await self._has_edge_changed.wait()
+            await asyncio.sleep(random.uniform(0, min(self._settings.interval_s / 20, _MAX_RESEND_SPREAD_S)))
+
+    async def _call_edge(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT:
+        """Repeat the call, on whichever edge is current, until one answers."""
+        delays_s = generate_backoff_delays(max_delay_s=min(self._settings.interval_s / 20, _MAX_RESEND_SPREAD_S))
+        while True:
+            if edge := self._get_edge():
+                with contextlib.suppress(UnavailableError):
+                    return await self._runtime.client.call_method(edge, method, request, timeout_s=_EDGE_TIMEOUT_S)
+            await asyncio.sleep(next(delays_s))

@@ -1,0 +1,101 @@
+"""An edge's part in training: it serves the latest model, passes on invitations, and sums its district's uploads."""
+
+from collections.abc import Awaitable, Callable, Collection
+
+from dpsplit.detector.model import Model
+from dpsplit.edge.district_sum import DistrictSum
+from dpsplit.edge.model_cache import ModelCache
+from dpsplit.federation.masking import VerifiedRound
+from dpsplit.protocol import round_messages
+from dpsplit.protocol.errors import ConflictError, UnavailableError
+from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.messages import GET_MODEL, Empty, ModelVersion
+from dpsplit.protocol.round_messages import (
+    RoundAnnouncement,
+    SumUploadsRequest,
+    SyncEdgeRequest,
+    SyncEdgeResponse,
+    Upload,
+)
+from dpsplit.protocol.rpc_server import Handlers
+from dpsplit.protocol.runtime import Runtime
+
+
+class EdgeFederation:
+    """Follows the highest round that any coordinator has named, so a stale coordinator cannot reopen an ended one."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        *,
+        get_online_devices: Callable[[], Collection[str]],
+        on_model: Callable[[ModelVersion, Model], Awaitable[None]],
+        on_invitations: Callable[[], None],
+    ) -> None:
+        self._runtime = runtime
+        self._get_online_devices = get_online_devices
+        self._on_invitations = on_invitations
+        self._models = ModelCache(runtime, on_model)
+        self._round_number = 0
+        self._district_sum: DistrictSum | None = None
+        self.handlers: Handlers = {
+            GET_MODEL: self._models.get_model,
+            round_messages.GET_ROUND: self._get_round,
+            round_messages.SEND_UPLOAD: self._receive_upload,
+            round_messages.SYNC_EDGE: self._sync_round,
+            round_messages.SUM_UPLOADS: self._sum_uploads,
+        }
+
+    @property
+    def upload_size_bytes(self) -> int:
+        return self._district_sum.size_bytes if self._district_sum else 0
+
+    async def run(self) -> None:
+        await self._models.run()
+
+    def get_invited_round(self, device_id: str) -> int:
+        return self._round_number if self._district_sum and device_id in self._district_sum.invited_ids else 0
+
+    def request_model(self, digest_prefix: int) -> None:
+        """Fetch the recent committed version with this digest prefix, if there is one."""
+        self._models.request_model(digest_prefix)
+
+    async def _sync_round(self, caller: Identity, request: SyncEdgeRequest) -> SyncEdgeResponse:
+        self._models.observe_version(request.latest_version)
+        previous_sum, announcement = self._district_sum, request.announcement
+        if request.round_number > self._round_number and announcement:
+            self._district_sum = DistrictSum(
+                VerifiedRound(announcement.parameters, self._runtime.credentials.trust),
+                max_size_bytes=self._runtime.configuration.rounds.max_edge_upload_bytes,
+            )
+        elif request.round_number >= self._round_number and not announcement:
+            self._district_sum = None
+        self._round_number = max(self._round_number, request.round_number)
+        district_sum = self._district_sum if request.round_number == self._round_number else None
+        response = SyncEdgeResponse(b"", list(self._get_online_devices()), [])
+        if district_sum and announcement:
+            district_sum.apply_announcement(announcement, request.invited_ids)
+            headers = district_sum.list_headers(request.header_count if request.edge_epoch == district_sum.epoch else 0)
+            response = SyncEdgeResponse(district_sum.epoch, response.online_ids, headers)
+        if self._district_sum is not previous_sum or (district_sum and request.invited_ids):
+            self._on_invitations()
+        return response
+
+    async def _get_round(self, caller: Identity, round_number: int) -> RoundAnnouncement:
+        district_sum = self._get_district_sum(round_number)
+        district_sum.check_invitation(caller.name)
+        return district_sum.build_announcement()
+
+    async def _receive_upload(self, caller: Identity, upload: Upload) -> Empty:
+        self._get_district_sum(upload.round_number).add_upload(caller.name, upload)
+        return Empty()
+
+    async def _sum_uploads(self, caller: Identity, request: SumUploadsRequest) -> bytes:
+        return (await self._get_district_sum(request.round_number).sum_uploads(request.device_ids)).tobytes()
+
+    def _get_district_sum(self, round_number: int) -> DistrictSum:
+        if round_number > self._round_number:
+            raise UnavailableError(f"no coordinator has announced round {round_number} to this edge yet")
+        if round_number < self._round_number or self._district_sum is None:
+            raise ConflictError(f"round {round_number} takes no more uploads")
+        return self._district_sum

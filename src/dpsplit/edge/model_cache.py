@@ -1,0 +1,85 @@
+"""An edge's copy of the committed models."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable
+
+from dpsplit.detector.model import Model, parse_model
+from dpsplit.federation.registry_client import RegistryClient
+from dpsplit.protocol.errors import DpsplitError, UnavailableError
+from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.messages import GetModelRequest, GetModelResponse, ModelVersion
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.protocol.signatures import Signed
+
+MODEL_POLL_INTERVAL_S = 2.0
+_MODEL_FETCH_INTERVAL_S = 0.1
+_MAX_REQUESTED_MODEL_COUNT = 8
+
+_logger = logging.getLogger(__name__)
+
+
+class ModelCache:
+    """Holds the content of the latest version. `on_model` has returned for a version before a device can get it."""
+
+    def __init__(self, runtime: Runtime, on_model: Callable[[ModelVersion, Model], Awaitable[None]]) -> None:
+        self._registry = RegistryClient(runtime)
+        self._on_model = on_model
+        self._latest: tuple[ModelVersion, Signed, Model] | None = None
+        self._is_outdated = asyncio.Event()
+        self._requested_prefixes: set[int] = set()
+
+    @property
+    def latest_version(self) -> int:
+        return self._latest[0].version if self._latest else 0
+
+    def observe_version(self, version: int) -> None:
+        if version > self.latest_version:
+            self._is_outdated.set()
+
+    def request_model(self, digest_prefix: int) -> None:
+        if len(self._requested_prefixes) < _MAX_REQUESTED_MODEL_COUNT:
+            self._requested_prefixes.add(digest_prefix)
+            self._is_outdated.set()
+
+    async def get_model(self, caller: Identity, request: GetModelRequest) -> GetModelResponse:
+        self.observe_version(request.minimum_version)
+        if self._latest is None or self.latest_version < request.minimum_version:
+            raise UnavailableError(f"this edge has version {self.latest_version}, not yet {request.minimum_version}")
+        statement, signed, model = self._latest
+        return GetModelResponse(signed, b"" if statement.digest == request.held_digest else model.content)
+
+    async def run(self) -> None:
+        """Poll for the latest version. Hints and requests shorten the wait, to at most 10 passes a second."""
+        last_error = ""
+        while True:
+            self._is_outdated.clear()
+            try:
+                await self._load_latest_model()
+                if self._requested_prefixes:
+                    await self._load_model(await self._registry.get_signed_version(0, self._requested_prefixes.pop()))
+                last_error = ""
+            except DpsplitError as error:
+                if str(error) != last_error:
+                    _logger.warning("no model from the coordinators: %s", error)
+                last_error = str(error)
+            await asyncio.sleep(_MODEL_FETCH_INTERVAL_S)
+            if self._latest and not self._requested_prefixes:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._is_outdated.wait(), MODEL_POLL_INTERVAL_S)
+
+    async def _load_latest_model(self) -> None:
+        signed = await self._registry.get_signed_version()
+        if self._registry.verify_version(signed).version > self.latest_version:
+            await self._load_model(signed)
+
+    async def _load_model(self, signed: Signed) -> None:
+        statement = self._registry.verify_version(signed)
+        if self._latest and self._latest[0].digest == statement.digest:
+            model = self._latest[2]
+        else:
+            model = parse_model(await self._registry.get_content(statement))
+        await self._on_model(statement, model)
+        if statement.version > self.latest_version:
+            self._latest = statement, signed, model

@@ -1,0 +1,40 @@
+"""Typed records and numbered blobs in a store.
+
+Blobs lie under the number of their round or version. Numbers are never reused, so even a stale server can delete the
+blobs of a finished number without harming a later one.
+"""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
+from dpsplit.store.interface import ABSENT_REVISION, MAX_TRANSACTION_KEY_COUNT, Store, Transaction
+
+RecordT = TypeVar("RecordT")
+
+
+def build_key(prefix: str, number: int) -> str:
+    return f"{prefix}{number:012d}/"
+
+
+async def read_record(store: Store, key: str, record_type: type[RecordT]) -> tuple[RecordT | None, int]:
+    """Return the record, or None if the key is absent, and the revision that a transaction must expect."""
+    entry = await store.get_entry(key)
+    if entry is None:
+        return None, ABSENT_REVISION
+    try:
+        return decode_message(entry.value, record_type), entry.revision
+    except InvalidInputError as error:
+        raise DpsplitError(f"the store's key {key} has an unknown format: {error}") from error
+
+
+async def delete_keys(store: Store, prefix: str, is_obsolete: Callable[[str], bool]) -> None:
+    keys = list(filter(is_obsolete, await store.scan_prefix(prefix)))
+    for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
+        await store.commit_transaction(Transaction({}, deletes=keys[start : start + MAX_TRANSACTION_KEY_COUNT]))
+
+
+async def delete_earlier_blobs(store: Store, prefix: str, number: int) -> None:
+    """Delete everything under `prefix` whose number is below `number`."""
+    await delete_keys(store, prefix, lambda key: key < build_key(prefix, number))

@@ -1,0 +1,197 @@
+"""The committed model versions in the store.
+
+Size: each version keeps its record (300 bytes) and its manifest (36 bytes plus the name for each contributor, who
+paid for that entry from a fixed training budget). Weights are kept for base models, for the last 16 versions, and for
+8 more in each doubling of age: 16 + 8 log2(n / 16) of n versions. Only the last two keep their optimiser state.
+"""
+
+import asyncio
+import hashlib
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec import Struct
+
+from dpsplit.federation.records import build_key, delete_keys, read_record
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.errors import NotFoundError
+from dpsplit.protocol.messages import ModelVersion
+from dpsplit.protocol.round_messages import MAX_PAGE_SIZE, Manifest, VersionSummary
+from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.store.blobs import delete_blob, get_blob, get_blob_prefix, put_blob
+from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Store, Transaction
+
+RECENT_VERSION_COUNT = 16
+_VERSION_PREFIX = "models/versions/"
+_BLOB_PREFIX = "models/blobs/"
+
+
+class VersionRecord(Struct, frozen=True):
+    """The weights descend from `base_version`. The manifest is stored under `manifest_version`, or 0 if none is."""
+
+    signed_statement: Signed
+    committed_at_s: float
+    base_version: int
+    manifest_version: int
+    source_version: int
+    optimizer_digest: bytes
+    format_version: Literal[1] = 1
+
+    @property
+    def statement(self) -> ModelVersion:
+        return decode_message(self.signed_statement.body, ModelVersion)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Candidate:
+    """A version that is not committed yet. A rollback names its `source`, and has no `manifest` of its own."""
+
+    parent_version: int
+    content: bytes
+    origin: Literal["base", "round", "rollback"]
+    base_version: int
+    round_number: int = 0
+    manifest: Manifest | None = None
+    optimizer_state: bytes = b""
+    source: VersionRecord | None = None
+
+
+def is_content_retained(statement: ModelVersion, latest_version: int) -> bool:
+    """A version stays for 16 times the largest power of two that divides its number."""
+    version = statement.version
+    return statement.origin == "base" or latest_version - version < RECENT_VERSION_COUNT * (version & -version)
+
+
+class Registry:
+    """Every read goes to the store, so no coordinator serves an uncommitted or an outdated latest version."""
+
+    def __init__(self, store: Store, signer: Signer) -> None:
+        self._store = store
+        self._signer = signer
+
+    async def read_latest_version(self) -> int:
+        """Return 0 for an empty registry."""
+        signed, _ = await read_record(self._store, LATEST_VERSION_KEY, Signed)
+        return decode_message(signed.body, ModelVersion).version if signed else 0
+
+    async def read_version(self, version: int) -> VersionRecord:
+        record, _ = await read_record(self._store, build_key(_VERSION_PREFIX, version), VersionRecord)
+        if record is None:
+            raise NotFoundError(f"the registry has no version {version}")
+        return record
+
+    async def list_versions(self, first_version: int) -> list[VersionSummary]:
+        latest_version = await self.read_latest_version()
+        records: list[VersionRecord] = []
+        while not records and first_version <= latest_version:  # a restore from a backup skips version numbers
+            versions = range(first_version, min(latest_version + 1, first_version + MAX_PAGE_SIZE))
+            records, first_version = await self.read_versions(versions), versions.stop
+        return [
+            VersionSummary(
+                record.signed_statement,
+                record.committed_at_s,
+                is_content_retained(record.statement, latest_version),
+                record.source_version,
+            )
+            for record in records
+        ]
+
+    async def read_versions(self, versions: range | list[int]) -> list[VersionRecord]:
+        """Return the records of those `versions` that exist."""
+        keys = [build_key(_VERSION_PREFIX, version) for version in versions if version > 0]
+        results = await asyncio.gather(*(read_record(self._store, key, VersionRecord) for key in keys))
+        return [record for record, _ in results if record]
+
+    async def read_content(self, statement: ModelVersion) -> bytes:
+        try:
+            return await self._read_blob(statement.version, statement.digest)
+        except NotFoundError:
+            raise NotFoundError(f"the registry no longer holds the weights of version {statement.version}") from None
+
+    async def read_manifest(self, record: VersionRecord) -> Manifest:
+        if not record.manifest_version:
+            raise NotFoundError(f"version {record.statement.version} holds no device update, and has no manifest")
+        content = await self._read_blob(record.manifest_version, record.statement.manifest_digest)
+        return decode_message(content, Manifest)
+
+    async def read_optimizer_state(self, record: VersionRecord) -> bytes:
+        if not record.optimizer_digest:
+            return b""
+        return await self._read_blob(record.statement.version, record.optimizer_digest)
+
+    async def commit_version(
+        self, candidate: Candidate, committed_at_s: float, companion: Transaction | None = None
+    ) -> VersionRecord | None:
+        """Commit `candidate` as `parent_version + 1`, atomically with `companion`.
+
+        Return None, with nothing committed, if that version exists or a comparison of `companion` fails.
+        """
+        if candidate.parent_version != await self.read_latest_version():
+            return None
+        if candidate.parent_version:
+            await self._delete_obsolete_blobs(await self.read_version(candidate.parent_version))
+        record = await self._write_blobs(candidate, committed_at_s)
+        key, companion = build_key(_VERSION_PREFIX, candidate.parent_version + 1), companion or Transaction({})
+        transaction = Transaction(
+            {key: ABSENT_REVISION, **companion.expected_revisions},
+            {
+                key: encode_message(record),
+                LATEST_VERSION_KEY: encode_message(record.signed_statement),
+                **companion.puts,
+            },
+            companion.deletes,
+        )
+        return record if await self._store.commit_transaction(transaction) is not None else None
+
+    async def _write_blobs(self, candidate: Candidate, committed_at_s: float) -> VersionRecord:
+        version = candidate.parent_version + 1
+        manifest_version, manifest_digest, contributor_count = 0, b"", 0
+        round_number, source_version = candidate.round_number, 0
+        blobs = [candidate.content, candidate.optimizer_state]
+        if candidate.manifest:
+            blobs.append(encode_message(candidate.manifest))
+            manifest_version, manifest_digest = version, hashlib.sha256(blobs[-1]).digest()
+            contributor_count = len(candidate.manifest.contributions)
+        elif candidate.source:
+            source = candidate.source.statement
+            manifest_version, manifest_digest = candidate.source.manifest_version, source.manifest_digest
+            round_number, source_version, contributor_count = (
+                source.round_number,
+                source.version,
+                source.contributor_count,
+            )
+        prefix = build_key(_BLOB_PREFIX, version)
+        await asyncio.gather(*(put_blob(self._store, prefix, blob) for blob in blobs if blob))
+        statement = ModelVersion(
+            version,
+            hashlib.sha256(candidate.content).digest(),
+            candidate.parent_version,
+            candidate.origin,
+            round_number,
+            manifest_digest,
+            contributor_count,
+        )
+        optimizer_digest = hashlib.sha256(candidate.optimizer_state).digest() if candidate.optimizer_state else b""
+        signed_statement = self._signer.sign_statement(statement)
+        return VersionRecord(
+            signed_statement, committed_at_s, candidate.base_version, manifest_version, source_version, optimizer_digest
+        )
+
+    async def _delete_obsolete_blobs(self, latest: VersionRecord) -> None:
+        """Delete what the commit of `latest` made obsolete. This precedes the next commit, so a crash skips nothing."""
+        statement = latest.statement
+        version, prefix = statement.version, build_key(_BLOB_PREFIX, statement.version)
+        digests = (statement.digest, statement.manifest_digest, latest.optimizer_digest)
+        used_prefixes = tuple(get_blob_prefix(prefix, digest) for digest in digests if digest)
+        await delete_keys(self._store, prefix, lambda key: not key.startswith(used_prefixes))  # of failed attempts
+        expiring_versions = [version - (RECENT_VERSION_COUNT << shift) for shift in range(version.bit_length())]
+        for record in await self.read_versions([version - 1, *expiring_versions]):
+            earlier = record.statement
+            prefix = build_key(_BLOB_PREFIX, earlier.version)
+            if record.optimizer_digest:
+                await delete_blob(self._store, prefix, record.optimizer_digest)
+            if not is_content_retained(earlier, version):
+                await delete_blob(self._store, prefix, earlier.digest)
+
+    async def _read_blob(self, version: int, digest: bytes) -> bytes:
+        return await get_blob(self._store, build_key(_BLOB_PREFIX, version), digest)
