@@ -16,6 +16,8 @@ app = typer.Typer(
 )
 app.callback()(lambda: None)
 app.command("init")(deployment.create_deployment)
+app.command("init-helper")(deployment.create_helper)
+app.command("certify")(deployment.renew_certificates)
 app.command("up")(deployment.run_deployment)
 app.add_typer(deployment.serve_app, name="serve")
 app.command("calibrate")(camera.calibrate_camera)

@@ -56,17 +56,18 @@ class Authority:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         try:
-            self._certificate_pem = (directory / credentials.AUTHORITY_FILE_NAME).read_bytes()
-            self._trust_json = (directory / credentials.TRUST_FILE_NAME).read_bytes()
+            self.certificate_pem = (directory / credentials.AUTHORITY_FILE_NAME).read_bytes()
+            self.trust_json = (directory / credentials.TRUST_FILE_NAME).read_bytes()
             key = serialization.load_pem_private_key((directory / credentials.KEY_FILE_NAME).read_bytes(), None)
         except (OSError, ValueError) as error:
             raise InvalidInputError(f"{directory}: cannot read the certificate authority: {error}") from error
         assert isinstance(key, ec.EllipticCurvePrivateKey)
         self._key = key
-        self._subject = x509.load_pem_x509_certificate(self._certificate_pem).subject
+        self._subject = x509.load_pem_x509_certificate(self.certificate_pem).subject
 
     @classmethod
-    def create(cls, directory: Path) -> Self:
+    def create(cls, directory: Path, helper_key: bytes | None = None) -> Self:
+        """`helper_key` is the public key of an aggregation helper whose private key the authority must not hold."""
         key = generate_tls_key()
         subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "dpsplit authority")])
         certificate = (
@@ -79,34 +80,43 @@ class Authority:
         role_keys: dict[Role, ed25519.Ed25519PrivateKey | x25519.X25519PrivateKey] = {
             Role.ACCOUNTANT: ed25519.Ed25519PrivateKey.generate(),
             Role.COORDINATOR: ed25519.Ed25519PrivateKey.generate(),
-            Role.AGGREGATION_HELPER: x25519.X25519PrivateKey.generate(),
         }
+        if helper_key is None:
+            role_keys[Role.AGGREGATION_HELPER] = x25519.X25519PrivateKey.generate()
         write_tls_key(directory, key)
         for role, role_key in role_keys.items():
             write_private_file(directory / f"{role}.key", role_key.private_bytes_raw())
         public_keys = {role: role_key.public_key().public_bytes_raw() for role, role_key in role_keys.items()}
+        if helper_key is not None:
+            public_keys[Role.AGGREGATION_HELPER] = helper_key
         trust = credentials.Trust(credentials.FORMAT_VERSION, public_keys)
         (directory / credentials.TRUST_FILE_NAME).write_bytes(msgspec.json.encode(trust))
         (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(certificate.public_bytes(_PEM))
         return cls(directory)
 
-    def issue_certificate(
-        self, directory: Path, role: Role, name: str, public_key: ec.EllipticCurvePublicKey, hosts: Iterable[str] = ()
+    def sign_certificate(
+        self, role: Role, name: str, public_key: ec.EllipticCurvePublicKey, hosts: Iterable[str] = ()
     ) -> x509.Certificate:
-        """Write the public files of a credential directory. `hosts` are addresses that etcd or Prometheus verify."""
+        """`hosts` are addresses that etcd or Prometheus verify."""
         alternative_names = [x509.DNSName(role.server_name), *map(_build_alternative_name, hosts)]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH, *([] if role is Role.DEVICE else [ExtendedKeyUsageOID.SERVER_AUTH])]
-        certificate = (
+        return (
             _start_certificate(build_subject(role, name), self._subject, public_key, CERTIFICATE_LIFETIME_DAYS)
             .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False)
             .sign(self._key, hashes.SHA256())
         )
+
+    def issue_certificate(
+        self, directory: Path, role: Role, name: str, public_key: ec.EllipticCurvePublicKey, hosts: Iterable[str] = ()
+    ) -> x509.Certificate:
+        """Write the public files of a credential directory."""
+        certificate = self.sign_certificate(role, name, public_key, hosts)
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         (directory / credentials.CERTIFICATE_FILE_NAME).write_bytes(certificate.public_bytes(_PEM))
-        (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(self._certificate_pem)
-        (directory / credentials.TRUST_FILE_NAME).write_bytes(self._trust_json)
+        (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(self.certificate_pem)
+        (directory / credentials.TRUST_FILE_NAME).write_bytes(self.trust_json)
         return certificate
 
     def issue_credentials(self, directory: Path, role: Role, name: str, hosts: Iterable[str] = ()) -> x509.Certificate:

@@ -29,7 +29,7 @@ from dpsplit.protocol.rpc_server import Handlers, serve_methods
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import get_blob, put_blob
-from dpsplit.store.client import connect_store
+from dpsplit.store.embedded_backend import connect_helper_store
 from dpsplit.store.interface import Store, Transaction
 
 ANSWER_KEY = "answers/latest"
@@ -45,7 +45,7 @@ class AnswerRecord(Struct, frozen=True):
 
 async def run_aggregation_helper(runtime: Runtime) -> None:
     """Serve until cancelled."""
-    store = connect_store(runtime)
+    store = connect_helper_store(runtime)
     try:
         helper = _AggregationHelper(runtime, store)
         async with serve_methods(runtime, helper.handlers, check_health=helper.read_answer_record):

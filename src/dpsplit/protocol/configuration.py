@@ -73,6 +73,7 @@ class StoreSettings(Settings):
 
 class AggregationHelperEndpoint(Endpoint):
     role: ClassVar[Role] = Role.AGGREGATION_HELPER
+    public_keys: str | None = None  # of a helper that another party operates; default: keys from the authority
 
 
 class PrivacySettings(Settings):
