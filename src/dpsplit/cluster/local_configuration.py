@@ -33,9 +33,7 @@ def build_local_table(
         ]
 
     is_replicated = store_kind == "etcd"
-    members = (
-        list_endpoints("store", 3, "peer_port", "supervisor_port") if is_replicated else list_endpoints("store", 1)
-    )
+    members = list_endpoints("store", 3, "peer_port") if is_replicated else list_endpoints("store", 1)
     return {
         "format_version": 1,
         "store": {"kind": store_kind, "members": members},

@@ -54,7 +54,7 @@ class CoordinatorEndpoint(Endpoint):
 class StoreEndpoint(Endpoint):
     role: ClassVar[Role] = Role.STORE
     peer_port: Port | None = None  # etcd only
-    supervisor_port: Port | None = None  # etcd only
+    peer_listen_port: Port | None = None  # etcd only: the port to bind, if `peer_port` is forwarded to it
 
 
 class StoreSettings(Settings):
@@ -66,8 +66,8 @@ class StoreSettings(Settings):
         expected_count = 3 if self.kind == "etcd" else 1
         if len(self.members) != expected_count:
             raise ValueError(f"kind = {self.kind!r} needs {expected_count} members, got {len(self.members)}")
-        if self.kind == "etcd" and not all(member.peer_port and member.supervisor_port for member in self.members):
-            raise ValueError("each etcd member needs peer_port and supervisor_port")
+        if self.kind == "etcd" and not all(member.peer_port for member in self.members):
+            raise ValueError("each etcd member needs peer_port")
         return self
 
 
