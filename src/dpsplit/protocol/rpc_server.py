@@ -54,7 +54,7 @@ async def serve_methods(
         router.handle_request, access_log=None, keepalive_timeout=_KEEPALIVE_TIMEOUT_S, auto_decompress=False
     )
     context = runtime.credentials.server_context
-    with _open_listener(runtime.endpoint.bind_host, port or runtime.endpoint.port) as listener:
+    with open_listener(runtime.endpoint.bind_host, port or runtime.endpoint.port) as listener:
         accept_task = asyncio.create_task(_accept_connections(listener, server, context))
         try:
             yield
@@ -65,7 +65,7 @@ async def serve_methods(
             await server.shutdown(0.1)
 
 
-def _open_listener(host: str, port: int) -> socket.socket:
+def open_listener(host: str, port: int) -> socket.socket:
     try:
         family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         listener = socket.create_server(address, family=family, backlog=_BACKLOG_SIZE)
