@@ -1,7 +1,6 @@
 """Reading settings files, and writing files so that a crash leaves the old content or the new."""
 
 import os
-import tempfile
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
@@ -43,17 +42,21 @@ def describe_validation_error(error: pydantic.ValidationError) -> str:
 
 
 def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], None] = lambda: None) -> None:
-    """Replace `path` durably with a file that only its owner can read. `on_written` is called before the sync."""
-    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    """Replace `path` durably with a file that only its owner can read. A path has one writer at a time.
+
+    `on_written` is called before the content is synchronised.
+    """
+    temporary_path = path.with_name(f".{path.name}.partial")  # one name, so that crashes leave at most one such file
+    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600)
     try:
         with os.fdopen(descriptor, "wb") as file:
             file.write(content)
             file.flush()
             on_written()
             os.fsync(descriptor)
-        Path(temporary_path).replace(path)
+        temporary_path.replace(path)
     finally:
-        Path(temporary_path).unlink(missing_ok=True)
+        temporary_path.unlink(missing_ok=True)
     directory_descriptor = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(directory_descriptor)
