@@ -1,5 +1,6 @@
 """Records what one process of a simulation does, for the checker."""
 
+import hashlib
 import itertools
 import random
 import time
@@ -7,15 +8,19 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
+from dpsplit.data.frames import Boxes
+from dpsplit.device.frames import DetectionResult, Frame
 from dpsplit.privacy.feature_mechanism import FeatureMechanism, Release
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.network import Network
 from dpsplit.simulation.history import list_process_runs, read_udp_drop_count
 from dpsplit.simulation.history_events import Event, EventWriter
 from dpsplit.simulation.history_frames import FrameWriter, RecordKind
-from dpsplit.simulation.recorder_network import RecordingNetwork, compute_body_digest
+from dpsplit.simulation.recorder_network import RecordingNetwork, compute_body_digest, get_high_bytes
 
 ACCURACY_SAMPLE_FRACTION = 1 / 8
 RELEASE_SAMPLE_INTERVAL = 256
@@ -38,14 +43,16 @@ class Recorder:
         self._event_writer = EventWriter(path)
         self._frame_writer = FrameWriter(path.with_suffix(".frames")) if role == Role.DEVICE else None
         self._reason_indexes: dict[str, int] = {}
-        self._labels_by_frame_index: dict[int, tuple[Any, bool]] = {}
+        self._labels_by_frame_index: dict[int, tuple[Boxes | None, Boxes | None, bool]] = {}
         self._release_count = self._controller_event_count = 0
         self._model_digest = b""
+        self._network: RecordingNetwork | None = None
         self._append_event("run_started", udp_drop_count=read_udp_drop_count() if role == Role.EDGE else None)
 
     def wrap_network(self, network: Network) -> Network:
         """Return the network to give to the role. Injected delays and losses belong in `network`."""
-        return RecordingNetwork(network, self._append_event, self._frame_writer)
+        self._network = RecordingNetwork(network, self._append_event, self._frame_writer)
+        return self._network
 
     def report_event(self, name: str, /, **values: Any) -> None:
         if name == "release_created":
@@ -53,11 +60,16 @@ class Recorder:
         elif name in _CONTROLLER_EVENTS:
             if self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT:
                 self._controller_event_count += 1
-                self._append_event(name, **values)
+                reply = self._network.latest_reply_body if self._network and name == "scores_observed" else None
+                self._append_event(name, **values, reply=reply)
+        elif name == "upload_created":
+            self._record_upload(**values)
         else:
+            values.pop("content", None)  # the weights of a version
             self._append_event(name, **values)
 
-    def record_capture(self, frame: Any) -> None:
+    def record_capture(self, frame: Frame, ignore_regions: Boxes | None = None) -> None:
+        """`ignore_regions` are those of the frame's clip. Without them, the report understates accuracy."""
         self._append_record(
             RecordKind.CAPTURE,
             value=frame.captured_at_s,
@@ -65,12 +77,12 @@ class Recorder:
             spend=round(frame.timestamp_s * 1e6) % 2**64,
         )
         if random.random() < ACCURACY_SAMPLE_FRACTION and len(self._labels_by_frame_index) < _MAX_PENDING_LABEL_COUNT:
-            self._labels_by_frame_index[frame.index] = (frame.labels, True)
+            self._labels_by_frame_index[frame.index] = (frame.labels, ignore_regions, True)
 
     def record_skipped_frames(self, first_index: int, count: int) -> None:
         self._append_record(RecordKind.SKIP, frame_index=first_index, size=count)
 
-    def record_result(self, result: Any) -> None:
+    def record_result(self, result: DetectionResult) -> None:
         reason = str(result.reason or "")
         if reason not in self._reason_indexes:
             self._reason_indexes[reason] = len(self._reason_indexes)
@@ -80,7 +92,8 @@ class Recorder:
             value=result.latency_ms,
             frame_index=result.frame_index,
             sequence=result.sequence or 0,
-            model_prefix=get_digest_prefix(result.model_digest or b""),
+            body_digest=compute_body_digest(result.reply) if result.reply else 0,
+            model_prefix=get_digest_prefix(result.model_digest),
             version=result.model_version or 0,
             status=result.source == "offloaded",
             reason=self._reason_indexes[reason],
@@ -91,7 +104,8 @@ class Recorder:
                 frame_index=result.frame_index,
                 version=result.model_version or 0,
                 labels=entry[0],
-                is_uniform=entry[1],
+                ignore_regions=entry[1],
+                is_uniform=entry[2],
                 boxes=result.boxes,
                 reply=result.reply,
             )
@@ -103,12 +117,12 @@ class Recorder:
     def _record_release(
         self,
         *,
-        frame: Any,
+        frame: Frame,
         incarnation: int,
         sequence: int,
         release: Release,
         cumulative_spend: int,
-        cells: Any,
+        cells: NDArray[np.float32],
         mechanism: FeatureMechanism,
         version: int,
         digest: bytes,
@@ -139,8 +153,10 @@ class Recorder:
                 "pixels": frame.pixels,
                 "weights": projection.weights,
                 "stride": projection.stride,
+                "region": (mechanism.region.height, mechanism.region.width),
+                "mask": mechanism.mask,
             }
-            self._labels_by_frame_index.setdefault(frame.index, (frame.labels, False))
+            self._labels_by_frame_index.setdefault(frame.index, (frame.labels, None, False))
         clean_values = mechanism.compute_clean_values(cells, cost=release.cost).astype(np.int32)
         self._append_event(
             "release_sampled",
@@ -149,6 +165,27 @@ class Recorder:
             payload=release.payload,
             clean_values=clean_values,
             **details,
+        )
+
+    def _record_upload(
+        self,
+        *,
+        parameters: RoundParameters,
+        upload_digest: bytes,
+        clipped_update: NDArray[np.int64],
+        noised_update: NDArray[np.int64],
+        values: bytes,
+        **_: Any,
+    ) -> None:
+        step_type = np.min_scalar_type(-1 - max(np.abs(clipped_update).max(), np.abs(noised_update).max()))
+        self._append_event(
+            "upload_created",
+            parameters=parameters,
+            upload_digest=upload_digest,
+            clipped_update=clipped_update.astype(step_type),
+            noised_update=noised_update.astype(step_type),
+            values_digest=hashlib.sha256(values).digest(),
+            high_bytes=get_high_bytes(values),
         )
 
     def _append_record(self, kind: RecordKind, **fields: Any) -> None:

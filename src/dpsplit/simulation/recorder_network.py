@@ -6,22 +6,29 @@ import time
 from collections.abc import Awaitable, Callable
 
 from dpsplit.audit.canary import find_canary
-from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.configuration import Endpoint
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, ReplyHeader, RequestHeader, get_digest_prefix
 from dpsplit.protocol.errors import DpsplitError
 from dpsplit.protocol.messages import GET_MODEL, GetModelResponse, SessionTicket
 from dpsplit.protocol.network import Channel, Network
+from dpsplit.protocol.round_messages import SEND_UPLOAD, SUM_UPLOADS, SumUploadsRequest, Upload
 from dpsplit.simulation.history_frames import FrameWriter, RecordKind
 
 MAX_RECORDED_BODY_BYTES = 4096
 MALFORMED_KIND = 255
+_SCAN_REPORT_INTERVAL = 1024
 
 AppendEvent = Callable[..., None]
 
 
 def compute_body_digest(body: bytes) -> int:
     return get_digest_prefix(hashlib.sha256(body).digest())
+
+
+def get_high_bytes(masked_values: bytes) -> bytes:
+    """Return the most significant byte of each 32-bit value. It is uniform under a mask, and 0 or 255 without one."""
+    return masked_values[3::4]
 
 
 class RecordingNetwork(Network):
@@ -31,14 +38,21 @@ class RecordingNetwork(Network):
         self._network = network
         self._append_event = append_event
         self._frame_writer = frame_writer
-        self._identifiers = itertools.count(1)
+        self._call_ids, self._channel_ids = itertools.count(1), itertools.count(1)
+        self._reported_call_count = 0
+        self.latest_reply_body = b""
 
     async def exchange(
         self, endpoint: Endpoint, method_name: str, request: bytes, send: Callable[[], Awaitable[bytes]]
     ) -> bytes:
-        call_id = next(self._identifiers)
+        call_id = next(self._call_ids)
         self._scan_message(request, method_name)
+        if call_id & (call_id - 1) == 0 or call_id % _SCAN_REPORT_INTERVAL == 0:
+            self._append_event("calls_scanned", message_count=call_id - self._reported_call_count)
+            self._reported_call_count = call_id
         self._record_call("call_started", call_id, request, method=method_name, server=endpoint.name)
+        if method_name == SEND_UPLOAD.name:
+            self._record_upload(request)
         try:
             response = await self._network.exchange(endpoint, method_name, request, send)
         except DpsplitError as error:
@@ -50,6 +64,13 @@ class RecordingNetwork(Network):
             model = decode_message(response, GetModelResponse)
             content_digest = hashlib.sha256(model.content).digest() if model.content else None
             self._append_event("model_downloaded", statement=model.version.body, content_digest=content_digest)
+        elif method_name == SUM_UPLOADS.name:
+            self._append_event(
+                "district_sum_received",
+                round_number=decode_message(request, SumUploadsRequest).round_number,
+                edge=endpoint.name,
+                high_bytes=get_high_bytes(decode_message(response, bytes)),
+            )
         self._record_call("call_answered", call_id, response)
         return response
 
@@ -61,15 +82,30 @@ class RecordingNetwork(Network):
         on_broken: Callable[[], None],
     ) -> Channel:
         assert self._frame_writer is not None, "only a device opens a channel"
-        channel_id = next(self._identifiers)
+        channel_id = next(self._channel_ids)
         self._append_event("channel_opened", channel=channel_id, edge=endpoint.name)
-        channel = _RecordingChannel(channel_id, self._frame_writer, self._scan_message, on_message)
+
+        def deliver_message(plaintext: bytes) -> None:
+            self.latest_reply_body = plaintext[REPLY_STRUCT.size :]
+            on_message(plaintext)
+
+        channel = _RecordingChannel(channel_id, self._frame_writer, self._scan_message, deliver_message)
         channel.inner_channel = self._network.open_channel(endpoint, ticket, channel.receive_message, on_broken)
         return channel
 
     def _scan_message(self, message: bytes, link_name: str) -> None:
         if (encoding := find_canary(message)) is not None:
             self._append_event("canary_found", link=link_name, encoding=encoding)
+
+    def _record_upload(self, request: bytes) -> None:
+        upload = decode_message(request, Upload)
+        self._append_event(
+            "upload_transmitted",
+            round_number=upload.round_number,
+            upload_digest=upload.header.upload_digest,
+            values_digest=hashlib.sha256(upload.values).digest(),
+            is_canonical=encode_message(upload) == request,
+        )
 
     def _record_call(self, name: str, call_id: int, body: bytes, **values: str) -> None:
         if self._frame_writer is not None:

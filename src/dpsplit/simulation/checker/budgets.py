@@ -1,0 +1,230 @@
+"""B1 to B9 for one device: its grants and receipts, what it sent, and its account after recovery."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from dpsplit.accountant.ledger import Account
+from dpsplit.device.frames import Reason
+from dpsplit.protocol import messages
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.errors import BudgetExhaustedError
+from dpsplit.simulation.checker.arithmetic import compute_upload_cost
+from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun
+from dpsplit.simulation.checker.summary import Summary
+
+# The declared bound on the unused part of one run's grant, in seconds of frames at the cap.
+FIRST_BLOCK_S = 10
+MAX_FORFEITED_S = 90
+
+
+@dataclass
+class _Reservation:
+    started_at_s: float
+    request: messages.ReserveBudgetRequest
+    answered_at_s: float = math.inf
+    granted_total: int = 0
+    unreserved_budget: int = 0
+
+
+def _list_reservations(run: ProcessRun) -> list[_Reservation]:
+    reservations = []
+    for call in run.get_calls(messages.RESERVE_BUDGET.name):
+        reservation = _Reservation(
+            call.started_at_s, decode_message(call.request or b"", messages.ReserveBudgetRequest)
+        )
+        if call.response is not None and call.answered_at_s is not None:
+            response = decode_message(call.response, messages.ReserveBudgetResponse)
+            reservation.answered_at_s, reservation.unreserved_budget = call.answered_at_s, response.unreserved_budget
+            reservation.granted_total = decode_message(response.grant.body, messages.Grant).cumulative_total
+        reservations.append(reservation)
+    return reservations
+
+
+def check_budgets(history: DeviceHistory, account: Account | None, summary: Summary) -> None:
+    device = history.device
+    summary.require("B1", account is not None, f"{device.device_id} has no account after recovery")
+    if account is None:
+        return
+    summary.require(
+        "B2",
+        account.feature_spend <= account.feature_budget and account.training_spend <= account.training_budget,
+        f"{device.device_id}: the recorded spends {account.feature_spend} and {account.training_spend} exceed the "
+        f"budgets {account.feature_budget} and {account.training_budget}",
+    )
+    summary.require(
+        "B7",
+        (account.feature_budget, account.training_budget) == (device.feature_budget, device.training_budget)
+        or history.has_operator_action("raise_budget"),
+        f"{device.device_id}: its budgets changed to {account.feature_budget} and {account.training_budget}",
+    )
+    _check_incarnations(history, account, summary)
+    _check_feature_spend(history, account, summary)
+    _check_exhaustion(history, account, summary)
+    _check_training_spend(history, account, summary)
+
+
+def _check_incarnations(history: DeviceHistory, account: Account, summary: Summary) -> None:
+    latest_incarnation = 0
+    for run in history.runs:
+        incarnations = {
+            response.incarnation
+            for call in run.get_calls(messages.OPEN_INCARNATION.name)
+            if call.response and (response := decode_message(call.response, messages.OpenIncarnationResponse)).is_opened
+        }
+        summary.require("B5", len(incarnations) <= 1, f"{run.label} opened the incarnations {sorted(incarnations)}")
+        summary.require(
+            "B8",
+            min(incarnations, default=math.inf) > latest_incarnation and set(run.releases["value"]) <= incarnations,
+            f"{run.label} reuses an incarnation: it opened {sorted(incarnations)} after {latest_incarnation}",
+        )
+        latest_incarnation = max([latest_incarnation, *incarnations])
+    summary.require(
+        "B1",
+        account.incarnation >= latest_incarnation,
+        f"{history.device.device_id}: incarnation {latest_incarnation} was acknowledged, {account.incarnation} is stored",
+    )
+
+
+def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summary) -> None:
+    """One process runs at a time, and it makes one reservation at a time, so each reply is a later read."""
+    device_id, run_record = history.device.device_id, history.run_record
+    first_block = max(2, math.ceil(FIRST_BLOCK_S * run_record.fps)) * run_record.profile.cap
+    earlier_granted = earlier_requested = spent = max_forfeited = 0
+    is_restored = history.has_operator_action("restore")
+    for run in history.runs:
+        reservations, granted, requested = _list_reservations(run), 0, 0
+        for reservation in reservations:
+            requested = max(requested, reservation.request.cumulative_total)
+            if reservation.answered_at_s < math.inf:
+                granted = max(granted, reservation.granted_total)
+                summary.require(
+                    "B7" if earlier_granted else "B1",
+                    reservation.granted_total == granted
+                    and reservation.unreserved_budget <= account.feature_budget - earlier_granted - granted,
+                    f"{run.label}: after grants of {earlier_granted + granted} from a budget of {account.feature_budget}, "
+                    f"a reply grants {reservation.granted_total} and leaves {reservation.unreserved_budget}",
+                )
+                summary.require(
+                    "B5", granted <= requested, f"{run.label}: asked for {requested}, was granted {granted}"
+                )
+        _check_coverage(run, reservations, summary)
+        run_spend = int(run.releases["cost"].sum())
+        earlier_granted, earlier_requested = earlier_granted + granted, earlier_requested + requested
+        spent += run_spend
+        if reservations:
+            max_forfeited += min(first_block * MAX_FORFEITED_S // FIRST_BLOCK_S, run_spend + 2 * first_block)
+    recorded = account.feature_spend
+    summary.require(
+        "B1", recorded >= earlier_granted, f"{device_id}: {earlier_granted} was granted, {recorded} is stored"
+    )
+    summary.require(
+        "B7",
+        spent <= min(recorded, account.feature_budget),
+        f"{device_id}: its runs spent {spent} together, with {recorded} stored and a budget of {account.feature_budget}",
+    )
+    if not is_restored:
+        summary.require(
+            "B5", recorded <= earlier_requested, f"{device_id}: {earlier_requested} was requested, {recorded} is stored"
+        )
+        summary.require(
+            "B6",
+            recorded - spent <= max_forfeited,
+            f"{device_id}: {recorded} is stored and {spent} was spent, which differ by more than {max_forfeited}",
+        )
+    summary.add_total("recorded_feature_spend", float(recorded))
+    summary.add_total("recomputed_feature_spend", float(spent))
+    summary.add_maximum("feature_spend", spent)
+    summary.add_maximum("feature_budget", account.feature_budget)
+    summary.add_maximum("training_spend", account.training_spend)
+    summary.add_maximum("training_budget", account.training_budget)
+
+
+def _check_coverage(run: ProcessRun, reservations: list[_Reservation], summary: Summary) -> None:
+    """Each distinct payload is paid for by a grant that arrived before it left."""
+    sent = run.transmissions
+    sent = sent[np.sort(np.unique(sent["body_digest"], return_index=True)[1])]
+    grants = sorted((reservation.answered_at_s, reservation.granted_total) for reservation in reservations)
+    times_s = np.array([time_s for time_s, _ in grants])
+    totals = np.maximum.accumulate(np.array([0] + [total for _, total in grants], np.uint64))
+    summary.require_all(
+        "B3",
+        np.cumsum(sent["cost"]) <= totals[times_s.searchsorted(sent["time_s"], "right")],
+        f"{run.label}: sequence {{}} left before a grant covered it",
+        sent["sequence"],
+    )
+
+
+def _check_exhaustion(history: DeviceHistory, account: Account, summary: Summary) -> None:
+    exhausted_at_s = math.inf
+    for run in history.runs:
+        exhausted = run.results[run.has_reason(run.results, Reason.BUDGET_EXHAUSTED)]
+        if len(exhausted):
+            exhausted_at_s = min(exhausted_at_s, float(exhausted["time_s"][0]))
+        if not history.has_operator_action("raise_budget"):
+            summary.require_all(
+                "B8",
+                run.releases["time_s"] < exhausted_at_s,
+                f"{run.label}: frame {{}} was released after exhaustion",
+                run.releases["frame_index"],
+            )
+        if len(exhausted) and not history.has_operator_action("raise_budget"):
+            granted = max((reservation.granted_total for reservation in _list_reservations(run)), default=0)
+            spent = int(run.releases["cost"][run.releases["time_s"] < exhausted["time_s"][0]].sum())
+            remaining = granted - spent + account.feature_budget - account.feature_spend
+            summary.require(
+                "B6",
+                remaining < history.run_record.profile.levels[0],
+                f"{run.label}: reported exhaustion at frame {exhausted['frame_index'][0]} with {remaining} left",
+            )
+    summary.add_total("exhausted_device_count", int(exhausted_at_s < math.inf))
+
+
+def _check_training_spend(history: DeviceHistory, account: Account, summary: Summary) -> None:
+    device_id = history.device.device_id
+    requested_costs: dict[int, int] = {}
+    acknowledged_costs: dict[int, int] = {}
+    receipt_times_s: dict[tuple[int, bytes], float] = {}
+    for run in history.runs:
+        for call in run.get_calls(messages.CHARGE_UPDATE.name):
+            request = decode_message(call.request or b"", messages.ChargeUpdateRequest)
+            parameters = decode_message(request.round_parameters.body, messages.RoundParameters)
+            round_number, cost = parameters.round_number, compute_upload_cost(parameters.noise_multiplier)
+            requested_costs[round_number] = max(cost, requested_costs.get(round_number, 0))
+            if call.answered_at_s is not None:
+                acknowledged_costs[round_number] = cost
+                receipt_times_s.setdefault((round_number, request.upload_digest), call.answered_at_s)
+            elif call.error_code == BudgetExhaustedError.code and not history.has_operator_action("raise_budget"):
+                summary.require(
+                    "B6",
+                    account.training_spend + cost > account.training_budget,
+                    f"{run.label}: round {round_number} was refused as exhausted, but its cost {cost} fits",
+                )
+    summary.require(
+        "B4", len(receipt_times_s) == len(acknowledged_costs), f"{device_id}: holds two receipts for one round"
+    )
+    sent_rounds = set()
+    for time_s, _, upload in history.list_events("upload_transmitted"):
+        sent_rounds.add(upload["round_number"])
+        summary.require(
+            "B3",
+            receipt_times_s.get((upload["round_number"], upload["upload_digest"]), math.inf) <= time_s,
+            f"{device_id}: the upload of round {upload['round_number']} left before its receipt arrived",
+        )
+    summary.add_total("unsent_upload_count", len(acknowledged_costs.keys() - sent_rounds))
+    recorded, acknowledged = account.training_spend, sum(acknowledged_costs.values())
+    for condition in ("B1", "B9"):
+        summary.require(
+            condition,
+            recorded >= acknowledged,
+            f"{device_id}: its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored",
+        )
+    if not history.has_operator_action("restore"):
+        requested = sum(requested_costs.values())
+        for condition in ("B5", "B6"):
+            summary.require(
+                condition,
+                recorded <= requested,
+                f"{device_id}: one upload for each requested round costs {requested}, and {recorded} is stored",
+            )

@@ -1,0 +1,127 @@
+"""One device's history, loaded for the checks."""
+
+import collections
+import hashlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.protocol.datagrams import Kind
+from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, list_process_runs
+from dpsplit.simulation.history_events import Event, read_events
+from dpsplit.simulation.history_frames import RECORD_DTYPE, RecordKind, Records, read_records
+
+
+@dataclass
+class Call:
+    """One procedure call. A body is None if it was too large to record, and `answered_at_s` if no answer arrived."""
+
+    method_name: str
+    started_at_s: float
+    request: bytes | None
+    request_digest: bytes
+    answered_at_s: float | None = None
+    response: bytes | None = None
+    error_code: str | None = None
+
+
+def look_up(keys: NDArray[np.integer], queries: NDArray[np.integer]) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """Return, for each query, the index of the first equal key, and whether there is one."""
+    if not len(keys):
+        return np.zeros(len(queries), np.intp), np.zeros(len(queries), bool)
+    order = keys.argsort(kind="stable")
+    indexes = order.take(keys[order].searchsorted(queries), mode="clip")
+    return indexes, keys[indexes] == queries
+
+
+def join_records(records: Records, field: str, queries: NDArray[np.integer]) -> Records:
+    """Return, for each query, the first record with that value in `field`, or a zero record, whose kind is 0."""
+    indexes, is_found = look_up(records[field], queries)
+    joined = np.zeros(len(queries), RECORD_DTYPE)
+    joined[is_found] = records[indexes[is_found]]
+    return joined
+
+
+def is_first_occurrence(values: NDArray[np.integer]) -> NDArray[np.bool_]:
+    return look_up(values, values)[0] == np.arange(len(values))
+
+
+class ProcessRun:
+    """One process's records, by kind and in time order. `transmissions` and `answers` leave out heartbeats."""
+
+    def __init__(self, events: list[Event], records: Records, *, label: str) -> None:
+        self.label = label
+        self.events: dict[str, list[Event]] = collections.defaultdict(list)
+        for event in events:
+            self.events[event.name].append(event)
+        self.captures, self.skips, self.releases, self.requests, self.replies, self.results = (
+            records[records["kind"] == kind] for kind in RecordKind
+        )
+        self.transmissions = self.requests[self.requests["status"] == Kind.RELEASE]
+        self.answers = self.replies[self.replies["reason"] == Kind.RELEASE]
+        self.reason_names = [event.values["reason"] for event in self.events["reason_named"]]
+        self.is_closed = bool(self.events["run_closed"])
+        self.calls = self._pair_calls()
+
+    def has_reason(self, results: Records, *reasons: str) -> NDArray[np.bool_]:
+        is_listed = np.array([name in reasons for name in self.reason_names] + [False])
+        return is_listed[results["reason"]] & (results["kind"] == RecordKind.RESULT)
+
+    def get_calls(self, method_name: str) -> list[Call]:
+        return [call for call in self.calls if call.method_name == method_name]
+
+    def _pair_calls(self) -> list[Call]:
+        calls = {
+            values["call"]: Call(values["method"], time_s, values["body"], values["digest"])
+            for time_s, _, values in self.events["call_started"]
+        }
+        for time_s, _, values in self.events["call_answered"]:
+            calls[values["call"]].answered_at_s, calls[values["call"]].response = time_s, values["body"]
+        for _, _, values in self.events["call_failed"]:
+            calls[values["call"]].error_code = values["code"]
+        return list(calls.values())
+
+
+@dataclass
+class DeviceHistory:
+    device: DeviceRecord
+    run_record: RunRecord
+    runs: list[ProcessRun]
+
+    @property
+    def own_faults(self) -> list[FaultRecord]:
+        device_id = self.device.device_id
+        return [fault for fault in self.run_record.faults if fault.role == "device" and device_id in fault.names]
+
+    def has_operator_action(self, name: str) -> bool:
+        return name in self.run_record.operator_actions
+
+    def list_events(self, name: str) -> list[Event]:
+        return [event for run in self.runs for event in run.events[name]]
+
+    def is_during(
+        self, times_s: NDArray[np.float64], faults: list[FaultRecord], *, margin_s: float
+    ) -> NDArray[np.bool_]:
+        """Return which monotonic times lie within `margin_s` of one of `faults`."""
+        run_times_s = times_s - self.run_record.start_monotonic_s
+        is_during = np.zeros(len(times_s), bool)
+        for fault in faults:
+            end_s = np.inf if fault.end_s is None else fault.end_s
+            is_during |= (run_times_s >= fault.start_s - margin_s) & (run_times_s <= end_s + margin_s)
+        return is_during
+
+    def create_generator(self, purpose: str) -> np.random.Generator:
+        """Return a generator that is independent of the noise, and the same whenever this history is checked."""
+        digest = hashlib.sha256(f"{self.device.device_id}/{purpose}".encode()).digest()
+        return np.random.default_rng(int.from_bytes(digest))
+
+
+def load_device_history(history_directory: Path, device: DeviceRecord, run_record: RunRecord) -> DeviceHistory:
+    runs = []
+    for index, path in enumerate(list_process_runs(history_directory / "device" / device.device_id)):
+        frame_path = path.with_suffix(".frames")
+        records = read_records(frame_path) if frame_path.exists() else np.zeros(0, RECORD_DTYPE)
+        runs.append(ProcessRun(read_events(path), records, label=f"{device.device_id} run {index}"))
+    return DeviceHistory(device, run_record, runs)

@@ -1,0 +1,135 @@
+"""One device's part of the figures that depend on free CPU: rates over time, latency and recovery. And its samples."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.device.frames import Reason
+from dpsplit.protocol.datagrams import DEADLINE_MS, ENVELOPE_STRUCT, REPLY_STRUCT, REQUEST_STRUCT, TAG_BYTES
+from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, join_records
+from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.history import FaultRecord, RunRecord
+
+LATENCY_BIN_MS = 0.25
+LATENCY_BIN_COUNT = 4000
+RECOVERY_BIN_S = 0.1
+RECOVERY_BIN_COUNT = 600
+SPEND_POINT_COUNT = 120
+# A device that did not run for this long around a frame is exempt from the count of late results.
+_PAUSE_MARGIN_S = 0.5
+_INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.TRAINING)
+
+
+def get_second_count(run_record: RunRecord) -> int:
+    return max(1, math.ceil(run_record.duration_s))
+
+
+def _count_in_bins(positions: NDArray[np.floating], bin_count: int) -> NDArray[np.int64]:
+    return np.bincount(np.clip(positions, 0, bin_count - 1).astype(np.intp), minlength=bin_count)
+
+
+def add_figures(history: DeviceHistory, summary: Summary) -> None:
+    summary.add_total(f"device_count/{history.device.district}", 1)
+    for run in history.runs:
+        _add_frames(history, run, summary)
+        _add_bandwidth(run, summary)
+    for index, fault in enumerate(history.run_record.faults):
+        if fault.role == "edge" and not history.own_faults:
+            _add_failover(history, index, fault, summary)
+    if not history.own_faults:
+        for time_s, _, values in history.list_events("model_activated"):
+            summary.add_maximum(f"activated_at_s/{values['version']}", time_s - history.run_record.start_monotonic_s)
+    _add_samples(history, summary)
+
+
+def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> None:
+    run_record, district = history.run_record, history.device.district
+    second_count, captures = get_second_count(run_record), run.captures
+    results = join_records(run.results, "frame_index", captures["frame_index"])
+    times_s = captures["value"] - run_record.start_monotonic_s
+    has_result, is_offloaded = results["kind"] > 0, results["status"] == 1
+    latencies_ms = (results["time_s"] - captures["value"]) * 1000
+    pauses = [fault for fault in history.own_faults if fault.action == "pause"]
+    is_timed = has_result & ~history.is_during(captures["value"], pauses, margin_s=_PAUSE_MARGIN_S)
+    is_eligible = ~run.has_reason(results, *_INELIGIBLE_REASONS)
+
+    exhausted_at_s = captures["value"][run.has_reason(results, Reason.BUDGET_EXHAUSTED)].min(initial=np.inf)
+    skip_times_s = np.concatenate(
+        [[], *(skip["time_s"] - np.arange(skip["size"]) / run_record.fps for skip in run.skips)]
+    )
+    is_skip_eligible = (skip_times_s < exhausted_at_s) & ~history.is_during(skip_times_s, pauses, margin_s=0)
+    eligible_times_s = np.concatenate(
+        [times_s[is_eligible], skip_times_s[is_skip_eligible] - run_record.start_monotonic_s]
+    )
+
+    summary.add_total("captured_count", len(captures))
+    summary.add_total("skipped_count", len(skip_times_s))
+    summary.add_total("local_count", int((has_result & ~is_offloaded).sum()))
+    summary.add_total("late_count", int((is_timed & (latencies_ms > DEADLINE_MS)).sum()))
+    summary.add_total(f"eligible/{district}", _count_in_bins(eligible_times_s, second_count))
+    summary.add_total(f"offloaded/{district}", _count_in_bins(times_s[is_offloaded], second_count))
+    summary.add_total("latency_counts", _count_in_bins(latencies_ms[is_timed] / LATENCY_BIN_MS, LATENCY_BIN_COUNT))
+    summary.add_maximum("latency_ms", float(latencies_ms[is_timed].max(initial=0)))
+    for reason in filter(None, run.reason_names):
+        summary.add_total(f"reason/{reason}", _count_in_bins(times_s[run.has_reason(results, reason)], second_count))
+    for cost, count in zip(*np.unique(run.releases["cost"], return_counts=True), strict=True):
+        summary.add_total(f"cost/{cost}", int(count))
+
+
+def _add_bandwidth(run: ProcessRun, summary: Summary) -> None:
+    envelope_bytes = ENVELOPE_STRUCT.size + TAG_BYTES
+    for name, records, header_bytes, event_name in (
+        ("sent_bytes", run.requests, REQUEST_STRUCT.size, "call_started"),
+        ("received_bytes", run.replies, REPLY_STRUCT.size, "call_answered"),
+    ):
+        call_bytes = sum(event.values["size"] for event in run.events[event_name])
+        summary.add_total(
+            name, int(records["size"].sum()) + len(records) * (envelope_bytes + header_bytes) + call_bytes
+        )
+
+
+def _add_failover(history: DeviceHistory, fault_index: int, fault: FaultRecord, summary: Summary) -> None:
+    """For a device that was offloading to the failed edge, count the time until a later frame is offloaded."""
+    start_s = history.run_record.start_monotonic_s + fault.start_s
+    end_s = math.inf if fault.end_s is None else history.run_record.start_monotonic_s + fault.end_s
+    for run in history.runs:
+        channels = [event for event in run.events["channel_opened"] if event.time_s < start_s]
+        is_exhausted = run.has_reason(run.results, Reason.BUDGET_EXHAUSTED)
+        if not channels or channels[-1].values["edge"] not in fault.names:
+            continue
+        offloaded = run.results[(run.results["status"] == 1) & (run.results["time_s"] > start_s)]
+        reply_channels = join_records(run.answers, "sequence", offloaded["sequence"])["channel"]
+        times_s = offloaded["time_s"][
+            (reply_channels != channels[-1].values["channel"]) | (offloaded["time_s"] > end_s)
+        ]
+        if len(times_s) or not is_exhausted.any():
+            delay_s = times_s.min(initial=np.inf) - start_s
+            counts = _count_in_bins(np.array([delay_s / RECOVERY_BIN_S]), RECOVERY_BIN_COUNT + 1)
+            summary.add_total(f"failover/{fault_index}", counts)
+
+
+def _add_samples(history: DeviceHistory, summary: Summary) -> None:
+    generator, run_record = history.create_generator("samples"), history.run_record
+    results = {event.values["frame_index"]: event.values for event in history.list_events("result_sampled")}
+    for result in results.values():
+        if result["is_uniform"] and result["labels"] is not None:
+            summary.add_sample("accuracy", generator.random(), result)
+    scenes = [
+        {key: sample[key] for key in ("pixels", "payload", "cost", "stride")}
+        | {key: result[key] for key in ("labels", "boxes", "reply")}
+        | {"condition": history.device.condition, "is_fixed_camera": history.device.is_fixed_camera}
+        for _, _, sample in history.list_events("release_sampled")
+        if "pixels" in sample and (result := results.get(sample["frame_index"])) and result["reply"]
+    ]
+    # The picture is the latest one with an object in view. It is not chosen by how well the edge did.
+    scenes = [scene for scene in scenes if scene["labels"] is not None and len(scene["labels"])] or scenes
+    if scenes:
+        summary.add_sample("scenes", generator.random(), scenes[-1])
+    if history.runs:
+        releases = np.concatenate([run.releases for run in history.runs])
+        times_s = run_record.start_monotonic_s + np.linspace(0, run_record.duration_s, SPEND_POINT_COUNT)
+        spends = np.concatenate([[0.0], np.cumsum(releases["cost"])])[releases["time_s"].searchsorted(times_s)]
+        is_exhausted = any(Reason.BUDGET_EXHAUSTED in run.reason_names for run in history.runs)
+        summary.add_total("spend_curve", spends)
+        summary.add_sample("exhausted_curves" if is_exhausted else "spend_curves", generator.random(), spends)

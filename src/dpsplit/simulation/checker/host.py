@@ -1,0 +1,105 @@
+"""Checks one host's history, device by device and in parallel, into a summary."""
+
+import concurrent.futures
+import multiprocessing
+import os
+import secrets
+from pathlib import Path
+
+from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.files import write_file_atomically
+from dpsplit.protocol.identity import Role
+from dpsplit.simulation.checker import budgets, figures, noise, releases, results, rounds, traffic, uploads, versions
+from dpsplit.simulation.checker.device_history import load_device_history
+from dpsplit.simulation.checker.summary import Summary, encode_summary
+from dpsplit.simulation.final_read import FinalState, load_final_state
+from dpsplit.simulation.history import RunRecord, list_process_runs, read_run_record
+from dpsplit.simulation.history_events import read_events
+
+SUMMARY_FILE_PATTERN = "summary-*.msgpack"
+# Starting a worker process costs about as much as checking this many frames.
+_MIN_FRAME_COUNT_PER_WORKER = 300_000
+_FRAME_COUNT_PER_DEVICE_OVERHEAD = 2000
+_HOST_SAMPLE_LIMIT = 512
+
+
+def summarize_history(history_directory: Path) -> Summary:
+    """Run every check that needs only this host's files."""
+    run_record, state = read_run_record(history_directory), load_final_state(history_directory)
+    frame_count = len(run_record.devices) * (run_record.fps * run_record.duration_s + _FRAME_COUNT_PER_DEVICE_OVERHEAD)
+    worker_count = min(len(os.sched_getaffinity(0)), int(frame_count // _MIN_FRAME_COUNT_PER_WORKER))
+    if worker_count < 2:
+        summary = _check_devices(history_directory, 0, 1)
+    else:
+        summary = Summary()
+        # The caller may have threads, so the workers are not forked.
+        with concurrent.futures.ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as pool:
+            parts = [
+                pool.submit(_check_devices, history_directory, index, worker_count) for index in range(worker_count)
+            ]
+            for part in parts:
+                summary.merge(part.result())
+    _check_servers(history_directory, run_record, state, summary)
+    traffic.check_resources(run_record, summary)
+    summary.add_total("host_count", 1)
+    summary.add_total("device_process_count", run_record.device_process_count)
+    for role, cpu_seconds in run_record.cpu_seconds.items():
+        summary.add_total(f"cpu_seconds/{role}", cpu_seconds)
+    return summary
+
+
+def write_host_summary(history_directory: Path) -> Path:
+    """Write the summary of a host other than the main one. The main host merges the copies in its history directory."""
+    summary = summarize_history(history_directory)
+    for name in summary.samples:
+        summary.get_samples(name)
+        if len(summary.samples[name]) > _HOST_SAMPLE_LIMIT:
+            summary.add_maximum(f"negative_priority_limit/{name}", -summary.samples[name][_HOST_SAMPLE_LIMIT][0])
+            del summary.samples[name][_HOST_SAMPLE_LIMIT:]
+    summary.add_fact("hosts", get_host_key(read_run_record(history_directory)), True)
+    path = history_directory / SUMMARY_FILE_PATTERN.replace("*", secrets.token_hex(8))
+    write_file_atomically(path, encode_summary(summary))
+    return path
+
+
+def get_host_key(run_record: RunRecord) -> str:
+    """Return a value that tells the hosts of one run apart, so that none is merged twice."""
+    return f"{run_record.start_monotonic_s!r}/{run_record.devices[0].device_id if run_record.devices else ''}"
+
+
+def _check_devices(history_directory: Path, first_index: int, step: int) -> Summary:
+    run_record, state = read_run_record(history_directory), load_final_state(history_directory)
+    registry, summary = versions.Registry(state), Summary()
+    for device in run_record.devices[first_index::step]:
+        history = load_device_history(history_directory, device, run_record)
+        traffic.check_device_traffic(history, summary)
+        try:
+            results.check_results(history, summary)
+            releases.check_releases(history, summary)
+            noise.check_noise(history, summary)
+            uploads.check_uploads(history, registry, summary)
+            versions.check_seen_versions(history, registry, summary)
+            budgets.check_budgets(history, state.accounts.get(device.device_id), summary)
+        except InvalidInputError as error:
+            summary.add_violation("P2", f"{device.device_id} exchanged a message outside the protocol: {error}")
+        figures.add_figures(history, summary)
+    return summary
+
+
+def _check_servers(history_directory: Path, run_record: RunRecord, state: FinalState, summary: Summary) -> None:
+    registry, first_drop_count = versions.Registry(state), run_record.udp_drop_count
+    rounds.summarize_manifests(registry, summary)
+    for role in set(Role) - {Role.DEVICE}:
+        for process_directory in (history_directory / role.value).glob("*"):
+            for path in list_process_runs(process_directory):
+                label, events = f"{role} {process_directory.name}", read_events(path)
+                traffic.check_canaries(events, label, summary)
+                for event in events:
+                    rounds.summarize_round_event(event, label, summary)
+                    if event.name == "run_started" and event.values["udp_drop_count"] is not None:
+                        first_drop_count = min(first_drop_count, event.values["udp_drop_count"])
+                    elif event.name == "version_committed" and event.time_s < state.read_at_s:
+                        version = event.values["version"]
+                        registry.check_acknowledgement(version, event.values["digest"], label, summary)
+                        summary.add_fact("commit_times_s", str(version), event.time_s - run_record.start_monotonic_s)
+    summary.add_total("udp_drop_count", run_record.udp_drop_count - first_drop_count)

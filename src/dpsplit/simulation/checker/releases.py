@@ -1,0 +1,183 @@
+"""What a device's datagrams may hold, and when: P2, P5, B4, B8, B9, and the per-frame limits of B2."""
+
+import numpy as np
+
+from dpsplit.detector.replies import get_class_scores
+from dpsplit.device.frames import Reason
+from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.privacy.controller import NoiseController
+from dpsplit.protocol import messages
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.datagrams import Kind
+from dpsplit.simulation.checker.arithmetic import compute_window_excesses
+from dpsplit.simulation.checker.device_history import (
+    DeviceHistory,
+    ProcessRun,
+    is_first_occurrence,
+    join_records,
+    look_up,
+)
+from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.recorder_network import compute_body_digest
+
+# An event loop's timers count whole milliseconds of a coarse clock.
+_TIMER_RESOLUTION_S = 0.003
+_REASONS_WITHOUT_RELEASE = (
+    Reason.STARTING,
+    Reason.TRAINING,
+    Reason.BUDGET_EXHAUSTED,
+    Reason.BUDGET_UNAVAILABLE,
+    Reason.EDGE_UNREACHABLE,
+    Reason.OFFLOADING_STOPPED,
+    Reason.REPEATED_FRAME,
+)
+
+
+def check_releases(history: DeviceHistory, summary: Summary) -> None:
+    for run in history.runs:
+        _check_datagrams(run, summary)
+        _check_schedule(run, summary)
+        _replay_controller(history, run, summary)
+    if history.runs:
+        _check_frames_across_runs(history, summary)
+
+
+def _check_datagrams(run: ProcessRun, summary: Summary) -> None:
+    sent, sequences = run.transmissions, run.transmissions["sequence"]
+    created = join_records(run.releases, "sequence", sequences)
+    first_sent = join_records(sent, "sequence", sequences)
+    summary.require_all(
+        "P2",
+        (created["kind"] > 0) & (created["body_digest"] == sent["body_digest"]),
+        f"{run.label}: sequence {{}} carries bytes that the mechanism did not create for it",
+        sequences,
+    )
+    grant_digests = [compute_body_digest(b"")] + [
+        compute_body_digest(encode_message(decode_message(call.response, messages.ReserveBudgetResponse).grant))
+        for call in run.get_calls(messages.RESERVE_BUDGET.name)
+        if call.response is not None
+    ]
+    others = run.requests[run.requests["status"] != Kind.RELEASE]
+    summary.require_all(
+        "P2",
+        (others["status"] == Kind.HEARTBEAT)
+        & np.isin(others["body_digest"], np.array(grant_digests, np.uint64))
+        & (others["cost"] | others["spend"] | others["model_prefix"] == 0),
+        f"{run.label}: datagram {{}} is neither a release nor a heartbeat with at most a grant",
+        others["sequence"],
+    )
+    summary.require_all(
+        "B4",
+        first_sent["body_digest"] == sent["body_digest"],
+        f"{run.label}: sequence {{}} was sent with two payloads",
+        sequences,
+    )
+    summary.require_all(
+        "B8",
+        is_first_occurrence(run.releases["sequence"]),
+        f"{run.label}: sequence {{}} identifies two releases",
+        run.releases["sequence"],
+    )
+    summary.require_all(
+        "B9",
+        (created["cost"] == sent["cost"]) & (created["spend"] == sent["spend"]),
+        f"{run.label}: sequence {{}} states another cost than its noise was drawn for",
+        sequences,
+    )
+    summary.require_all(
+        "B9",
+        np.cumsum(run.releases["cost"]) == run.releases["spend"],
+        f"{run.label}: the cumulative spend at sequence {{}} is not the sum of the releases' costs",
+        run.releases["sequence"],
+    )
+    summary.require_all(
+        "M9",
+        created["model_prefix"] == sent["model_prefix"],
+        f"{run.label}: sequence {{}} names another model than the one that produced it",
+        sequences,
+    )
+
+
+def _check_schedule(run: ProcessRun, summary: Summary) -> None:
+    releases, frame_indexes = run.releases, run.releases["frame_index"]
+    summary.require_all(
+        "P5",
+        releases["size"] == releases["size"][look_up(releases["model_prefix"], releases["model_prefix"])[0]],
+        f"{run.label}: the payload size of frame {{}} differs from that of the model's other releases",
+        frame_indexes,
+    )
+    first_sent = join_records(run.transmissions, "sequence", releases["sequence"])
+    is_sent = first_sent["kind"] > 0
+    offsets_s = first_sent["time_s"] - join_records(run.captures, "frame_index", frame_indexes)["value"]
+    results = join_records(run.results, "frame_index", frame_indexes)
+    session_times_s = np.array([event.time_s for event in run.events["channel_opened"]])
+    has_new_session = session_times_s.searchsorted(results["time_s"]) > session_times_s.searchsorted(releases["time_s"])
+    may_stay_unsent = run.has_reason(results, Reason.EDGE_UNREACHABLE, Reason.OFFLOADING_STOPPED)
+    summary.require_all(
+        "P5",
+        np.where(
+            is_sent,
+            offsets_s >= RELEASE_OFFSET_S - _TIMER_RESOLUTION_S,
+            may_stay_unsent | has_new_session | (results["kind"] == 0),
+        ),
+        f"{run.label}: the release of frame {{}} left before the fixed offset, or was withheld from an open session",
+        frame_indexes,
+    )
+    unreleased = run.results[~look_up(frame_indexes, run.results["frame_index"])[1]]
+    is_overdue = run.has_reason(unreleased, Reason.DEVICE_OVERLOADED) & (unreleased["value"] > REPLY_TIMEOUT_S * 1000)
+    summary.require_all(
+        "P5",
+        run.has_reason(unreleased, *_REASONS_WITHOUT_RELEASE) | is_overdue,
+        f"{run.label}: frame {{}} has no release, and no reason that is independent of its content",
+        unreleased["frame_index"],
+    )
+
+
+def _replay_controller(history: DeviceHistory, run: ProcessRun, summary: Summary) -> None:
+    """A second controller, which is given only the edge's replies and the budget, must choose the same costs."""
+    controller, costs = NoiseController(history.run_record.profile), []
+    for _, name, values in sorted(run.events["cost_chosen"] + run.events["scores_observed"], key=lambda e: e.time_s):
+        if name == "cost_chosen":
+            costs.append(controller.choose_cost(**values["arguments"]))
+            continue
+        controller.observe_scores(**values["arguments"])
+        summary.require(
+            "P5",
+            values["reply"] and set(values["arguments"].values()) <= set(map(float, get_class_scores(values["reply"]))),
+            f"{run.label}: the controller read {values['arguments']}, which reply {values['sequence']} does not hold",
+        )
+    replayed_costs = np.array([cost for cost in costs if cost][: len(run.releases)], np.uint64)
+    releases = run.releases[: len(replayed_costs)]
+    summary.require_all(
+        "P5",
+        replayed_costs == releases["cost"],
+        f"{run.label}: the cost of frame {{}} does not follow from the budget and the edge's replies",
+        releases["frame_index"],
+    )
+
+
+def _check_frames_across_runs(history: DeviceHistory, summary: Summary) -> None:
+    device_id, profile = history.device.device_id, history.run_record.profile
+    releases = np.concatenate([run.releases for run in history.runs])
+    summary.require_all(
+        "B4",
+        is_first_occurrence(releases["frame_index"]),
+        f"{device_id}: frame {{}} was noised twice",
+        releases["frame_index"],
+    )
+    summary.require_all(
+        "P4",
+        is_first_occurrence(releases["body_digest"]),
+        f"{device_id}: the payload of frame {{}} equals an earlier payload",
+        releases["frame_index"],
+    )
+    frame_indexes = np.concatenate([run.captures["frame_index"] for run in history.runs])
+    costs = np.concatenate(
+        [join_records(run.releases, "frame_index", run.captures["frame_index"])["cost"] for run in history.runs]
+    ).astype(np.int64)
+    summary.require_all(
+        "B2",
+        (costs <= profile.cap) & (compute_window_excesses(costs, rate=profile.rate) <= profile.burst),
+        f"{device_id}: frame {{}} exceeds the cap {profile.cap}, or ends a window above the token bucket's bound",
+        frame_indexes,
+    )

@@ -1,0 +1,98 @@
+"""Tests of noise with proven false-alarm rates.
+
+An observation becomes a quantile of its declared distribution, drawn uniformly within the interval that quantisation
+leaves open. If the declaration is true, the quantiles are exactly independent and uniform, whatever the clean values
+and the saturation. Every test then applies a finite-sample tail bound, never a normal approximation.
+"""
+
+import functools
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+# The false-alarm probability of one comparison. A run of the full fleet makes fewer than 10^11, so its total is below 1e-9.
+FALSE_ALARM_PROBABILITY = 1e-20
+SURPRISE_LIMIT = -math.log(FALSE_ALARM_PROBABILITY)
+QUANTILE_BIN_COUNT = 32
+_TAIL_SIGMA_COUNT = 12
+
+
+@functools.lru_cache(maxsize=16)
+def _tabulate_cdf(sigma: float) -> NDArray[np.float64]:
+    radius = math.ceil(_TAIL_SIGMA_COUNT * sigma)
+    weights = np.exp(-0.5 * (np.arange(-radius, radius + 1) / sigma) ** 2)
+    return np.concatenate([[0], np.cumsum(weights) / weights.sum()])
+
+
+def compute_probability_below(limits: NDArray[np.int64], *, sigma: float) -> NDArray[np.float64]:
+    """Return the probability that a discrete Gaussian sample is strictly below each limit."""
+    cdf = _tabulate_cdf(sigma)
+    return cdf.take(limits + (len(cdf) - 2) // 2, mode="clip")
+
+
+def draw_quantiles(
+    lower_limits: NDArray[np.int64], upper_limits: NDArray[np.int64], *, sigma: float, generator: np.random.Generator
+) -> NDArray[np.float64]:
+    """Return a quantile for each noise value that is known to lie in [lower limit, upper limit)."""
+    lower, upper = (compute_probability_below(limits, sigma=sigma) for limits in (lower_limits, upper_limits))
+    return lower + (upper - lower) * generator.random(len(lower))
+
+
+def count_quantiles(quantiles: NDArray[np.float64]) -> NDArray[np.int64]:
+    bins = np.minimum((quantiles * QUANTILE_BIN_COUNT).astype(np.intp), QUANTILE_BIN_COUNT - 1)
+    return np.bincount(bins, minlength=QUANTILE_BIN_COUNT)
+
+
+def is_uniform(bin_counts: NDArray[np.int64]) -> bool:
+    """Apply Chernoff's bound to each bin, each lower tail and each central interval."""
+    total_count, half_count = int(bin_counts.sum()), QUANTILE_BIN_COUNT // 2
+    central_counts = np.cumsum(bin_counts[half_count:] + bin_counts[half_count - 1 :: -1])
+    fractions = np.concatenate([bin_counts, np.cumsum(bin_counts)[:-1], central_counts[:-1]]) / max(total_count, 1)
+    fractions = np.clip(fractions, 1e-300, 1 - 1e-16)
+    widths = [np.ones(QUANTILE_BIN_COUNT), np.arange(1, QUANTILE_BIN_COUNT), 2 * np.arange(1, half_count)]
+    expected = np.concatenate(widths) / QUANTILE_BIN_COUNT
+    divergences = fractions * np.log(fractions / expected) + (1 - fractions) * np.log((1 - fractions) / (1 - expected))
+    return bool(total_count * divergences.max() < SURPRISE_LIMIT + math.log(2 * len(expected)))
+
+
+def describe_central_mass(bin_counts: NDArray[np.int64]) -> str:
+    quarter_count = QUANTILE_BIN_COUNT // 4
+    fraction = bin_counts[quarter_count:-quarter_count].sum() / bin_counts.sum()
+    return f"{fraction:.1%} of {bin_counts.sum()} values lie between the declared quartiles"
+
+
+def has_independent_signs(signs: NDArray[np.bool_]) -> bool:
+    """Apply Hoeffding's bound to the sum of products of signs at every lag."""
+    count = len(signs)
+    spectrum = np.fft.rfft(np.where(signs, 1.0, -1.0), 1 << (2 * count).bit_length())
+    sums = np.fft.irfft(np.abs(spectrum) ** 2)[1:count]
+    limits = 2 * np.arange(count - 1, 0, -1) * (SURPRISE_LIMIT + math.log(2 * count))
+    return bool((sums**2 < limits).all())
+
+
+def find_correlated_pair(packed_signs: list[bytes]) -> tuple[int, int] | None:
+    """Return two sequences of signs that agree, or disagree, more often than Hoeffding's bound allows."""
+    if len(packed_signs) < 2:
+        return None
+    size_bytes = min(map(len, packed_signs))
+    packed = np.frombuffer(b"".join(signs[:size_bytes] for signs in packed_signs), np.uint8).reshape(-1, size_bytes)
+    matrix = np.unpackbits(packed, axis=1).astype(np.float32) * 2 - 1
+    sums = np.abs(matrix @ matrix.T)
+    np.fill_diagonal(sums, 0)
+    first_index, second_index = divmod(int(sums.argmax()), len(sums))
+    is_correlated = sums[first_index, second_index] ** 2 > 16 * size_bytes * (SURPRISE_LIMIT + math.log(2))
+    return (first_index, second_index) if is_correlated else None
+
+
+def has_improbable_run(is_equal: NDArray[np.bool_], probabilities: NDArray[np.float64]) -> bool:
+    """Return whether consecutive equalities, of the given independent probabilities, are too unlikely to be chance."""
+    surprises = np.cumsum(np.where(is_equal, -np.log(np.maximum(probabilities, 1e-300)), 0))
+    run_surprises = surprises - np.maximum.accumulate(np.where(is_equal, 0, surprises))
+    return bool(run_surprises.max() > SURPRISE_LIMIT + math.log(len(is_equal)))
+
+
+def bound_variance_ratio(value_count: int) -> tuple[float, float]:
+    """Return the interval for a mean square of Gaussian values over their variance (Laurent and Massart, 2000)."""
+    deviation = math.sqrt(SURPRISE_LIMIT / value_count)
+    return 1 - 2 * deviation, 1 + 2 * deviation + 2 * deviation**2

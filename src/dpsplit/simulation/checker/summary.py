@@ -1,0 +1,108 @@
+"""What remains of any number of devices' histories after they are checked. Its size does not grow with theirs."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from dpsplit.simulation.history_events import decode_values, encode_values
+
+MAX_DETAIL_COUNT = 10
+SAMPLE_LIMITS = {
+    "noise_signs": 3072,
+    "share_signs": 1024,
+    "accuracy": 4000,
+    "scenes": 3,
+    "spend_curves": 16,
+    "exhausted_curves": 6,
+}
+
+
+class Summary(msgspec.Struct):
+    """Merging is associative and commutative, apart from which violations keep their detail.
+
+    `evidence_counts` has a key for each condition whose check ran, and counts the items that the check examined.
+    `samples` keeps, under each name of `SAMPLE_LIMITS`, the (priority, value) pairs of lowest priority.
+    """
+
+    violations: dict[str, list[str]] = {}
+    violation_counts: dict[str, int] = {}
+    evidence_counts: dict[str, int] = {}
+    totals: dict[str, Any] = {}
+    maxima: dict[str, float] = {}
+    samples: dict[str, list[tuple[float, Any]]] = {}
+    facts: dict[str, dict[str, Any]] = {}
+
+    def add_evidence(self, condition: str, count: int = 1) -> None:
+        self.evidence_counts[condition] = self.evidence_counts.get(condition, 0) + int(count)
+
+    def add_violation(self, condition: str, detail: str, count: int = 1) -> None:
+        self.add_evidence(condition, 0)
+        self.violation_counts[condition] = self.violation_counts.get(condition, 0) + count
+        details = self.violations.setdefault(condition, [])
+        if len(details) < MAX_DETAIL_COUNT:
+            details.append(detail)
+
+    def require(self, condition: str, is_met: object, detail: str) -> None:
+        self.add_evidence(condition)
+        if not is_met:
+            self.add_violation(condition, detail)
+
+    def require_all(self, condition: str, is_met: NDArray[np.bool_], detail: str, identifiers: ArrayLike) -> None:
+        """Check one item per element. `detail` has a `{}` for the identifier of the first item that fails."""
+        self.add_evidence(condition, len(is_met))
+        if not is_met.all():
+            count = int((~is_met).sum())
+            message = detail.replace("{}", str(np.asarray(identifiers)[is_met.argmin()]))
+            self.add_violation(condition, message + (f" (and {count - 1} more)" if count > 1 else ""), count)
+
+    def add_total(self, name: str, value: Any) -> None:
+        """Add a number, or an array elementwise."""
+        self.totals[name] = self.totals.get(name, 0) + value
+
+    def add_maximum(self, name: str, value: float) -> None:
+        self.maxima[name] = max(self.maxima.get(name, value), value)
+
+    def add_sample(self, name: str, priority: float, value: Any) -> None:
+        samples = self.samples.setdefault(name, [])
+        samples.append((priority, value))
+        if len(samples) > 2 * SAMPLE_LIMITS[name]:
+            self.get_samples(name)
+
+    def get_samples(self, name: str) -> list[Any]:
+        """Return the sampled values, and discard those beyond the limit."""
+        self.samples[name] = sorted(self.samples.get(name, []), key=lambda sample: sample[0])[: SAMPLE_LIMITS[name]]
+        return [value for _, value in self.samples[name]]
+
+    def add_fact(self, table_name: str, key: str, value: Any) -> None:
+        """Keep a value that a check across hosts needs. A table has one entry per round, fault or host."""
+        self.facts.setdefault(table_name, {})[key] = value
+
+    def merge(self, other: "Summary") -> None:
+        for condition, details in other.violations.items():
+            self.violations[condition] = (self.violations.get(condition, []) + details)[:MAX_DETAIL_COUNT]
+            self.violation_counts[condition] = (
+                self.violation_counts.get(condition, 0) + other.violation_counts[condition]
+            )
+        for condition, count in other.evidence_counts.items():
+            self.add_evidence(condition, count)
+        for name, value in other.totals.items():
+            self.add_total(name, value)
+        for name, value in other.maxima.items():
+            self.add_maximum(name, value)
+        for name, samples in other.samples.items():
+            for priority, value in samples:
+                self.add_sample(name, priority, value)
+        for name, table in other.facts.items():
+            self.facts.setdefault(name, {}).update(table)
+
+
+def encode_summary(summary: Summary) -> bytes:
+    for name in summary.samples:
+        summary.get_samples(name)
+    return encode_values(summary)
+
+
+def decode_summary(content: bytes) -> Summary:
+    return msgspec.convert(decode_values(content), Summary)

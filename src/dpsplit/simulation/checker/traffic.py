@@ -1,0 +1,100 @@
+"""P1 on every process, P2 on a device's procedure calls, and the bounds of L4."""
+
+import numpy as np
+
+from dpsplit.protocol import messages, round_messages
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.method import Method
+from dpsplit.simulation.checker.device_history import Call, DeviceHistory
+from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.history import RunRecord
+from dpsplit.simulation.history_events import Event
+
+MAX_TRANSMISSION_COUNT = 3
+CALL_WINDOW_S = 10
+MAX_CALL_COUNT = 500
+MAX_QUEUED_S = 10
+MAX_DEVICE_PROCESS_BYTES = 512 * 2**20
+MAX_BYTES_PER_DEVICE = 8 * 2**20
+MAX_SERVER_PROCESS_BYTES = 8 * 2**30
+MAX_STORE_BYTES = 3 * 2**30
+
+_DEVICE_METHODS = {
+    method.name: method
+    for module in (messages, round_messages)
+    for method in vars(module).values()
+    if isinstance(method, Method) and Role.DEVICE in method.callers
+}
+
+
+def check_canaries(events: list[Event], label: str, summary: Summary) -> None:
+    summary.add_evidence("P1", 0)
+    for event in events:
+        if event.name == "canary_found":
+            link, encoding = event.values["link"], event.values["encoding"]
+            summary.add_violation("P1", f"{label}: {link} carried the canary pixels as {encoding}")
+        elif event.name == "calls_scanned":
+            summary.add_evidence("P1", event.values["message_count"])
+
+
+def check_device_traffic(history: DeviceHistory, summary: Summary) -> None:
+    for run in history.runs:
+        check_canaries(run.events["canary_found"] + run.events["calls_scanned"], run.label, summary)
+        summary.add_evidence("P1", len(run.requests) + len(run.replies))
+        for call in run.calls:
+            summary.require(
+                "P2", _is_declared(call), f"{run.label}: a {call.method_name} request holds undeclared content"
+            )
+        sequences, counts = np.unique(run.transmissions["sequence"], return_counts=True)
+        summary.add_total("release_retransmission_count", int(counts.sum()) - len(counts))
+        summary.add_maximum("transmission_count", int(counts.max(initial=0)))
+        summary.require_all(
+            "L4",
+            counts <= MAX_TRANSMISSION_COUNT,
+            f"{run.label}: sequence {{}} was sent more than {MAX_TRANSMISSION_COUNT} times",
+            sequences,
+        )
+        times_s = np.array([call.started_at_s for call in run.calls])
+        call_count = int((times_s.searchsorted(times_s + CALL_WINDOW_S) - np.arange(len(times_s))).max(initial=0))
+        summary.add_maximum("call_count", call_count)
+        summary.require("L4", call_count <= MAX_CALL_COUNT, f"{run.label}: {call_count} calls in {CALL_WINDOW_S} s")
+        delivered_counts = run.results["time_s"].searchsorted(run.captures["time_s"])
+        queued_count = int((np.arange(1, len(run.captures) + 1) - delivered_counts).max(initial=0))
+        summary.add_maximum("queued_frame_count", queued_count)
+        summary.require(
+            "L4",
+            queued_count <= MAX_QUEUED_S * max(history.run_record.fps, 1),
+            f"{run.label}: {queued_count} frames waited for their results at once",
+        )
+
+
+def _is_declared(call: Call) -> bool:
+    """Return whether the request holds the fields of its declared type and nothing else. `uploads.py` checks uploads."""
+    if call.method_name not in _DEVICE_METHODS or call.request is None:
+        return call.method_name == round_messages.SEND_UPLOAD.name
+    try:
+        request = decode_message(call.request, _DEVICE_METHODS[call.method_name].request_type)
+    except InvalidInputError:
+        return False
+    return encode_message(request) == call.request
+
+
+def check_resources(run_record: RunRecord, summary: Summary) -> None:
+    devices_per_process = len(run_record.devices) / max(run_record.device_process_count, 1)
+    max_device_bytes = MAX_DEVICE_PROCESS_BYTES + MAX_BYTES_PER_DEVICE * devices_per_process
+    for memory in run_record.memory_samples:
+        summary.add_maximum(f"pss_bytes/{memory.role}", memory.max_pss_bytes)
+        summary.require(
+            "L4",
+            memory.max_pss_bytes <= (max_device_bytes if memory.role == Role.DEVICE else MAX_SERVER_PROCESS_BYTES),
+            f"a {memory.role} process held {memory.max_pss_bytes} bytes at {memory.time_s:.0f} s",
+        )
+    for store in run_record.store_samples:
+        summary.add_maximum("store_bytes", store.size_bytes)
+        summary.require(
+            "L4",
+            store.size_bytes <= MAX_STORE_BYTES,
+            f"the store held {store.size_bytes} bytes at {store.time_s:.0f} s",
+        )

@@ -1,0 +1,90 @@
+"""One device's uploads: P2, P3, P4, B4, and its part of M1, M2 and M9."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
+from dpsplit.simulation.checker import statistics
+from dpsplit.simulation.checker.device_history import DeviceHistory
+from dpsplit.simulation.checker.noise import MAX_SIGN_COUNT, check_independence, check_quantiles
+from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.checker.versions import Registry
+
+_MIN_SHARE_SIGMA_STEPS = 2
+
+
+def compute_share_sigma(planned_count: int) -> int:
+    return max(_MIN_SHARE_SIGMA_STEPS, math.ceil(FULL_SIGMA_STEPS / math.sqrt(planned_count)))
+
+
+def is_masked(high_bytes: bytes) -> bool:
+    """Return whether the values' high bytes are uniform, with no run of the 0 and 255 that unmasked values have."""
+    values = np.frombuffer(high_bytes, np.uint8)
+    has_clear_run = statistics.has_improbable_run((values == 0) | (values == 255), np.full(len(values), 2 / 256))
+    return not has_clear_run and statistics.is_uniform(statistics.count_quantiles(values / 256))
+
+
+def check_uploads(history: DeviceHistory, registry: Registry, summary: Summary) -> None:
+    device_id, generator = history.device.device_id, history.create_generator("uploads")
+    created = {event.values["upload_digest"]: event.values for event in history.list_events("upload_created")}
+    labels, signs = [], []
+    for upload in created.values():
+        label = f"{device_id} round {upload['parameters']['round_number']}"
+        quantiles = _check_upload(upload, label, generator, summary)
+        mask_signs = np.frombuffer(upload["high_bytes"], np.uint8) > 127
+        for part_label, part_signs in ((label, quantiles > 0.5), (f"{label} (mask)", mask_signs)):
+            labels.append(part_label)
+            signs.append(np.packbits(part_signs[: min(len(part_signs) // 8 * 8, MAX_SIGN_COUNT)]).tobytes())
+            summary.add_sample("share_signs", generator.random(), (part_label, signs[-1]))
+    check_independence(labels, signs, summary)
+
+    sent_digests: dict[int, bytes] = {}
+    for _, _, sent in history.list_events("upload_transmitted"):
+        label = f"{device_id} round {sent['round_number']}"
+        summary.add_total("upload_retransmission_count", int(sent["round_number"] in sent_digests))
+        first_digest = sent_digests.setdefault(sent["round_number"], sent["upload_digest"])
+        summary.require("B4", first_digest == sent["upload_digest"], f"{label}: two different uploads were sent")
+        summary.require(
+            "P2",
+            sent["is_canonical"]
+            and created.get(sent["upload_digest"], {}).get("values_digest") == sent["values_digest"],
+            f"{label}: the upload carries bytes other than the masked update that was created",
+        )
+
+    listed = registry.uploads_by_device.get(device_id, [])
+    summary.require(
+        "M2", len({digest for _, digest in listed}) == len(listed), f"{device_id}: one upload is listed twice"
+    )
+    for statement, digest in listed:
+        round_number = statement.round_number
+        is_sent = sent_digests.get(round_number) == digest and digest in created
+        for condition in ("M1", "M9"):
+            summary.require(
+                condition, is_sent, f"version {statement.version} lists an upload that {device_id} did not send"
+            )
+        if is_sent:
+            summary.add_total(f"listed_count/{round_number}", 1)
+            summary.add_total(f"clipped_sum/{round_number}", created[digest]["clipped_update"].astype(np.int64))
+            summary.add_total(f"noised_sum/{round_number}", created[digest]["noised_update"].astype(np.int64))
+
+
+def _check_upload(
+    upload: dict[str, Any], label: str, generator: np.random.Generator, summary: Summary
+) -> NDArray[np.float64]:
+    parameters, clipped_update = upload["parameters"], upload["clipped_update"].astype(np.int64)
+    norm, max_norm = math.sqrt(clipped_update @ clipped_update), FULL_SIGMA_STEPS / parameters["noise_multiplier"]
+    for condition in ("P3", "B9"):
+        summary.require(
+            condition,
+            norm <= max_norm * (1 + 1e-12),
+            f"{label}: the update's norm is {norm:.1f} steps, and its charge pays for {max_norm:.1f}",
+        )
+    summary.require("P2", is_masked(upload["high_bytes"]), f"{label}: the upload, or a part of it, has no mask")
+    noise = upload["noised_update"] - clipped_update
+    sigma = compute_share_sigma(parameters["planned_count"])
+    quantiles = statistics.draw_quantiles(noise, noise + 1, sigma=sigma, generator=generator)
+    check_quantiles(quantiles, label, "share_quantile_counts", summary)
+    return quantiles

@@ -1,0 +1,92 @@
+"""The read of every account and version after recovery, as an operator."""
+
+import asyncio
+import time
+from pathlib import Path
+
+import msgspec
+
+from dpsplit.accountant.client import open_operator_client
+from dpsplit.accountant.ledger import Account
+from dpsplit.federation.registry_client import RegistryClient
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError, UnavailableError
+from dpsplit.protocol.files import write_file_atomically
+from dpsplit.protocol.messages import ModelVersion
+from dpsplit.protocol.round_messages import Manifest, RoundOutcome
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.simulation.history import read_run_record
+
+FINAL_STATE_FILE_NAME = "final.msgpack"
+_RECOVERY_TIMEOUT_S = 180
+_RETRY_INTERVAL_S = 0.5
+# Older weights may be thinned out while the read is in progress.
+_VERIFIED_CONTENT_COUNT = 8
+
+
+class StoredVersion(msgspec.Struct, frozen=True):
+    """`read_error` says why the weights or the manifest do not match the signed statement."""
+
+    statement: ModelVersion
+    committed_at_s: float
+    manifest: Manifest | None = None
+    source_version: int = 0
+    read_error: str = ""
+
+
+class FinalState(msgspec.Struct, frozen=True):
+    """Everything that was acknowledged on this host before `read_at_s` must be in it."""
+
+    read_at_s: float
+    accounts: dict[str, Account]
+    versions: list[StoredVersion]
+    outcomes: list[RoundOutcome]
+    latest_content: bytes = b""
+
+
+async def record_final_state(history_directory: Path, runtime: Runtime) -> None:
+    """Write the final state of the devices in this host's run record. `runtime` is an operator's."""
+    device_ids = [device.device_id for device in read_run_record(history_directory).devices]
+    timeout_at_s = time.monotonic() + _RECOVERY_TIMEOUT_S
+    while True:
+        try:
+            write_final_state(history_directory, await _read_final_state(runtime, device_ids))
+            return
+        except UnavailableError:
+            if time.monotonic() > timeout_at_s:
+                raise
+        await asyncio.sleep(_RETRY_INTERVAL_S)
+
+
+def write_final_state(history_directory: Path, state: FinalState) -> None:
+    write_file_atomically(history_directory / FINAL_STATE_FILE_NAME, encode_message(state))
+
+
+def load_final_state(history_directory: Path) -> FinalState:
+    path = history_directory / FINAL_STATE_FILE_NAME
+    try:
+        return decode_message(path.read_bytes(), FinalState)
+    except (OSError, InvalidInputError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
+async def _read_final_state(runtime: Runtime, device_ids: list[str]) -> FinalState:
+    read_at_s, registry = time.monotonic(), RegistryClient(runtime)
+    async with open_operator_client(runtime) as client:
+        accounts = await client.read_accounts()
+    outcomes = await registry.list_outcomes()
+    entries, versions, content = await registry.list_versions(), [], b""
+    for index, (statement, summary) in enumerate(entries):
+        manifest, read_error = None, ""
+        try:
+            if statement.manifest_digest:
+                manifest = await registry.get_manifest(statement)
+            if index >= len(entries) - _VERIFIED_CONTENT_COUNT:
+                content = await registry.get_content(statement)
+        except UnavailableError:
+            raise
+        except DpsplitError as error:
+            read_error = str(error)
+        versions.append(StoredVersion(statement, summary.committed_at_s, manifest, summary.source_version, read_error))
+    own_accounts = {device_id: accounts[device_id] for device_id in device_ids if device_id in accounts}
+    return FinalState(read_at_s, own_accounts, versions, outcomes, content)
