@@ -57,7 +57,12 @@ def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], N
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    synchronize_directory(path.parent)
+
+
+def synchronize_directory(path: Path) -> None:
+    """Make the creation, renaming and removal of the directory's entries durable."""
+    directory_descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(directory_descriptor)
     finally:
