@@ -37,14 +37,18 @@ def assert_expected_content(path):
 @pytest.mark.parametrize(
     ("table", "image_name", "label_name"),
     [
-        ("path: /exported/elsewhere\nval: images/val\ntest:\nnames:\n  1: bike\n  0: person", "images/val/a.jpg", "labels/val/a.txt"),
+        (
+            "path: /exported/elsewhere\nval: images/val\ntest:\nnames:\n  1: bike\n  0: person",
+            "images/val/a.jpg",
+            "labels/val/a.txt",
+        ),
         ("path: set\nval: [images]\n" + NAMES, "set/images/day/a.b.PNG", "set/labels/day/a.b.txt"),
         ("train: ../train/images\nval: ../valid/images\nnc: 2\n" + NAMES, "valid/images/a.jpg", "valid/labels/a.txt"),
         ("path: .\nValidation: list.txt\n" + NAMES, "images/Validation/a.jpg", "labels/Validation/a.txt"),
         ("\ufefftrain: .\\all\r\n" + NAMES, "all/a.jpg", "all/a.txt"),
     ],
     ids=["ultralytics", "nested", "roboflow", "cvat", "windows"],
-)  # fmt: skip
+)
 def test_yolo_layouts_read_alike(tmp_path, table, image_name, label_name):
     write_image(tmp_path / image_name)
     write_file(tmp_path / label_name, LABEL)

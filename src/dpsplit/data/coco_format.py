@@ -36,7 +36,7 @@ class _Annotation(msgspec.Struct):
     category_id: int | str
     bbox: list[float] | None = None
     segmentation: list[list[float] | float] | dict[str, Any] | None = None
-    iscrowd: bool | None = False
+    iscrowd: bool | float | None = False
 
 
 class _Document(msgspec.Struct):
@@ -121,4 +121,4 @@ def read_coco(path: Path) -> LabelledImages:
             for is_crowd in (False, True)
         )
         images.append(LabelledImage(image_path, labels, ignore_regions))
-    return LabelledImages(tuple(category.name for category in categories), images, None)
+    return LabelledImages(tuple(category.name.strip() for category in categories), images, None)

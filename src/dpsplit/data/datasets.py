@@ -82,8 +82,8 @@ class Dataset:
 
     def map_classes(self, class_names: Sequence[str]) -> "Dataset":
         """Renumber labels by name, in any letter case, and drop the labels of classes outside `class_names`."""
-        indexes = {name.strip().casefold(): index for index, name in enumerate(class_names)}
-        new_indexes = np.array([indexes.get(name.strip().casefold(), -1) for name in self.class_names])
+        indexes = {name.casefold(): index for index, name in enumerate(class_names)}
+        new_indexes = np.array([indexes.get(name.casefold(), -1) for name in self.class_names])
 
         def map_boxes(boxes: Boxes) -> Boxes:
             mapped_boxes = boxes.copy()
@@ -119,7 +119,8 @@ def _group_sequences(images: list[LabelledImage], settings_path: Path) -> list[I
             raise InvalidInputError(
                 f"{settings_path}: sequences.{index}.reference = {str(declaration.reference)!r}: no such file"
             )
-        members, other_images = [], []
+        members: list[LabelledImage] = []
+        other_images: list[LabelledImage] = []
         for image in images:
             (members if image.path.match(declaration.images) else other_images).append(image)
         images = other_images
