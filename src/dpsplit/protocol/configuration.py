@@ -102,11 +102,30 @@ class FleetSettings(Settings):
 class RoundSettings(Settings):
     enabled: bool = True
     interval_s: float = Field(default=600, ge=5)
+    max_invited_count: int = Field(default=1500, ge=200, le=2**16)
+    planned_round_count: int | None = Field(default=None, ge=1)  # spend the training budgets by then; default: no end
+    clip_norm: float = Field(default=0.01, gt=0)
+    step_size: float = Field(default=0.002, gt=0)
+    training_frame_count: int = Field(default=4, ge=1, le=16)
+    use_teacher_labels: bool = False  # ignore other labels even where a device has them
+    validation_data: RelativePath | None = None  # public YOLO or COCO data; default: synthetic daylight clips
+    max_edge_upload_bytes: int = Field(default=2**31, ge=2**20)
 
 
 class ModelSettings(Settings):
     path: RelativePath | None = None  # the first version; default: the packaged model of the profile
     graph_directory: RelativePath | None = None  # default: the packaged graphs
+
+
+class FeedSettings(Settings):
+    """The MQTT broker to which each edge publishes its detections, over mutual TLS."""
+
+    host: str = Field(default=LOOPBACK_HOST, min_length=1)
+    port: Port = 8883
+    authority_path: RelativePath | None = None  # signs the broker's certificate; default: the deployment's authority
+    topic_prefix: str = Field(default="dpsplit", pattern=r"^[\w.-]+(/[\w.-]+)*$", max_length=200)
+    interval_s: float = Field(default=1, ge=0.1, le=60)
+    min_score: float = Field(default=0.3, ge=0, le=1)
 
 
 class Configuration(Settings):
@@ -117,6 +136,7 @@ class Configuration(Settings):
     fleet: FleetSettings = FleetSettings()
     rounds: RoundSettings = RoundSettings()
     model: ModelSettings = ModelSettings()
+    feed: FeedSettings | None = None
     store: StoreSettings
     accountants: tuple[AccountantEndpoint, ...] = Field(min_length=1)
     coordinators: tuple[CoordinatorEndpoint, ...] = Field(min_length=1)
