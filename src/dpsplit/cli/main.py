@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from dpsplit.cli import camera, deployment, epsilon
+from dpsplit.cli import camera, check, demo, deployment, epsilon, simulate
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 
 app = typer.Typer(
@@ -15,6 +15,8 @@ app = typer.Typer(
     rich_markup_mode=None,
 )
 app.callback()(lambda: None)
+app.command("demo")(demo.run_demo)
+app.command("simulate")(simulate.simulate_scenario)
 app.command("init")(deployment.create_deployment)
 app.command("init-helper")(deployment.create_helper)
 app.command("certify")(deployment.renew_certificates)
@@ -22,6 +24,7 @@ app.command("up")(deployment.run_deployment)
 app.add_typer(deployment.serve_app, name="serve")
 app.command("calibrate")(camera.calibrate_camera)
 app.command("detect")(camera.detect_objects)
+app.command("check")(check.check_recorded_run)
 app.command("epsilon")(epsilon.print_epsilon)
 
 

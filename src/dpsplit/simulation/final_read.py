@@ -41,7 +41,6 @@ class FinalState(msgspec.Struct, frozen=True):
     accounts: dict[str, Account]
     versions: list[StoredVersion]
     outcomes: list[RoundOutcome]
-    latest_content: bytes = b""
 
 
 async def record_final_state(history_directory: Path, runtime: Runtime) -> None:
@@ -75,18 +74,18 @@ async def _read_final_state(runtime: Runtime, device_ids: list[str]) -> FinalSta
     async with open_operator_client(runtime) as client:
         accounts = await client.read_accounts()
     outcomes = await registry.list_outcomes()
-    entries, versions, content = await registry.list_versions(), [], b""
+    entries, versions = await registry.list_versions(), []
     for index, (statement, summary) in enumerate(entries):
         manifest, read_error = None, ""
         try:
             if statement.manifest_digest:
                 manifest = await registry.get_manifest(statement)
             if index >= len(entries) - _VERIFIED_CONTENT_COUNT:
-                content = await registry.get_content(statement)
+                await registry.get_content(statement)
         except UnavailableError:
             raise
         except DpsplitError as error:
             read_error = str(error)
         versions.append(StoredVersion(statement, summary.committed_at_s, manifest, summary.source_version, read_error))
     own_accounts = {device_id: accounts[device_id] for device_id in device_ids if device_id in accounts}
-    return FinalState(read_at_s, own_accounts, versions, outcomes, content)
+    return FinalState(read_at_s, own_accounts, versions, outcomes)

@@ -18,9 +18,6 @@ from msgspec import Struct
 from dpsplit.privacy.profiles import Profile
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import write_file_atomically
-from dpsplit.simulation.history_frames import FrameCounter
-
-__all__ = ["FrameCounter"]
 
 FORMAT_VERSION = 1
 RUN_FILE_NAME = "run.json"

@@ -93,28 +93,8 @@ class FrameWriter:
         return window
 
 
-def read_records(path: Path, *, first_index: int = 0) -> Records:
-    """Return the complete records of `path`, from `first_index` up to the first incomplete one."""
-    records = np.fromfile(path, RECORD_DTYPE, offset=first_index * RECORD_DTYPE.itemsize)
+def read_records(path: Path) -> Records:
+    """Return the complete records of `path`, up to the first incomplete one."""
+    records = np.fromfile(path, RECORD_DTYPE)
     is_incomplete = records["kind"] == 0
     return records[: is_incomplete.argmax()] if is_incomplete.any() else records
-
-
-class FrameCounter:
-    """Counts the results of a run in progress. Each call reads only the records added since the last."""
-
-    def __init__(self, history_directory: Path) -> None:
-        self._device_directory = history_directory / "device"
-        self._record_counts: dict[Path, int] = {}
-        self._offloaded_count = self._local_count = 0
-
-    def count_results(self) -> tuple[int, int]:
-        """Return the numbers of offloaded and of local results so far."""
-        for path in self._device_directory.glob("*/*.frames"):
-            first_index = self._record_counts.get(path, 0)
-            records = read_records(path, first_index=first_index)
-            self._record_counts[path] = first_index + len(records)
-            is_offloaded = records["status"][records["kind"] == RecordKind.RESULT] == 1
-            self._offloaded_count += int(is_offloaded.sum())
-            self._local_count += int((~is_offloaded).sum())
-        return self._offloaded_count, self._local_count

@@ -56,6 +56,6 @@ def compute_upload_cost(noise_multiplier: float) -> int:
 
 
 def compute_window_excesses(costs: NDArray[np.int64], *, rate: int) -> NDArray[np.int64]:
-    """For each frame, return the largest total of (cost - rate) over the windows of consecutive frames that end at it."""
+    """For each frame, return the largest total of (cost - rate) over the windows of frames that end at it."""
     prefix_sums = np.concatenate([[0], np.cumsum(costs - rate)])
     return prefix_sums[1:] - np.minimum.accumulate(prefix_sums[:-1])

@@ -83,7 +83,7 @@ def _check_incarnations(history: DeviceHistory, account: Account, summary: Summa
     summary.require(
         "B1",
         account.incarnation >= latest_incarnation,
-        f"{history.device.device_id}: incarnation {latest_incarnation} was acknowledged, {account.incarnation} is stored",
+        f"{history.device.device_id}: incarnation {latest_incarnation} was opened, {account.incarnation} is stored",
     )
 
 
@@ -103,7 +103,7 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
                     "B7" if earlier_granted else "B1",
                     reservation.granted_total == granted
                     and reservation.unreserved_budget <= account.feature_budget - earlier_granted - granted,
-                    f"{run.label}: after grants of {earlier_granted + granted} from a budget of {account.feature_budget}, "
+                    f"{run.label}: after grants of {earlier_granted + granted} out of {account.feature_budget}, "
                     f"a reply grants {reservation.granted_total} and leaves {reservation.unreserved_budget}",
                 )
                 summary.require(
@@ -122,7 +122,7 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
     summary.require(
         "B7",
         spent <= min(recorded, account.feature_budget),
-        f"{device_id}: its runs spent {spent} together, with {recorded} stored and a budget of {account.feature_budget}",
+        f"{device_id}: its runs spent {spent} in all, with {recorded} stored and a budget of {account.feature_budget}",
     )
     if not is_restored:
         summary.require(

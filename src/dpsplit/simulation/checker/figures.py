@@ -1,6 +1,7 @@
 """One device's part of the figures that depend on free CPU: rates over time, latency and recovery. And its samples."""
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -115,13 +116,14 @@ def _add_samples(history: DeviceHistory, summary: Summary) -> None:
     for result in results.values():
         if result["is_uniform"] and result["labels"] is not None:
             summary.add_sample("accuracy", generator.random(), result)
-    scenes = [
-        {key: sample[key] for key in ("pixels", "payload", "cost", "stride")}
-        | {key: result[key] for key in ("labels", "boxes", "reply")}
-        | {"condition": history.device.condition, "is_fixed_camera": history.device.is_fixed_camera}
-        for _, _, sample in history.list_events("release_sampled")
-        if "pixels" in sample and (result := results.get(sample["frame_index"])) and result["reply"]
-    ]
+    scenes: list[dict[str, Any]] = []
+    for time_s, _, sample in history.list_events("release_sampled"):
+        if "pixels" in sample:
+            summary.add_sample("projections", -time_s, {key: sample[key] for key in ("weights", "stride")})
+            if results.get(sample["frame_index"], {}).get("reply"):
+                scene = {key: sample[key] for key in ("pixels", "payload", "cost", "stride")}
+                camera = {"condition": history.device.condition, "is_fixed_camera": history.device.is_fixed_camera}
+                scenes.append(scene | camera | results[sample["frame_index"]])
     # The picture is the latest one with an object in view. It is not chosen by how well the edge did.
     scenes = [scene for scene in scenes if scene["labels"] is not None and len(scene["labels"])] or scenes
     if scenes:

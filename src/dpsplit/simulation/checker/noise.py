@@ -101,7 +101,7 @@ def _bound_sensitivity(
 
 
 def _check_clean_values(sample: dict[str, Any], label: str, summary: Summary) -> None:
-    """The clean values must be one multiple of the clipped cells' convolution, and the cost must pay for that multiple."""
+    """The clean values must be a multiple of the clipped cells' convolution, and the cost must pay for it."""
     weights, clean_values = sample["weights"].astype(np.float64), sample["clean_values"] + 0.5
     cells = sample["cells"] if sample["mask"] is None else np.where(sample["mask"][..., None], 0, sample["cells"])
     outputs = arithmetic.convolve_cells(cells, weights, stride=sample["stride"], norm_steps=CELL_NORM_STEPS)

@@ -16,7 +16,7 @@ from dpsplit.simulation.checker.summary import Summary
 # A release counts as ignored if the same session answers one that was sent at least this much later.
 _REORDERING_MARGIN_S = 2.0
 _FAULT_MARGIN_S = 3.0
-_KILLING_ACTIONS = ("kill", "wipe_disk", "rollback_disk")
+_SURVIVED_ACTIONS = ("pause", "partition", "drop_replies", "clock_skew")
 
 
 def check_results(history: DeviceHistory, summary: Summary) -> None:
@@ -29,14 +29,14 @@ def check_results(history: DeviceHistory, summary: Summary) -> None:
 
 def _check_completeness(history: DeviceHistory, run: ProcessRun, summary: Summary) -> None:
     captured, delivered = run.captures["frame_index"], run.results["frame_index"]
-    was_killed = not run.is_closed and any(fault.action in _KILLING_ACTIONS for fault in history.own_faults)
+    was_killed = not run.is_closed and any(fault.action not in _SURVIVED_ACTIONS for fault in history.own_faults)
     due = captured[: len(delivered)] if was_killed else captured
     summary.require_all("D1", look_up(delivered, due)[1], f"{run.label}: frame {{}} has no result", due)
     count = min(len(captured), len(delivered))
     summary.require(
         "D1",
         len(delivered) <= len(captured) and (captured[:count] == delivered[:count]).all(),
-        f"{run.label}: the {len(delivered)} results are not one per frame, in the order of the {len(captured)} captures",
+        f"{run.label}: the {len(delivered)} results are not one each, in order, for the {len(captured)} captures",
     )
     if len(captured):
         skipped = run.skips[(run.skips["frame_index"] > captured.min()) & (run.skips["frame_index"] < captured.max())]

@@ -105,7 +105,7 @@ def _check_noise(unmasked_sum: dict[str, Any], contributor_count: int, summary: 
     summary.require(
         "M7",
         total_variance >= min_ratio * 2 * full_variance,
-        f"round {round_number}: the sum's noise has {total_variance / full_variance / 2:.3g} times the declared variance",
+        f"round {round_number}: the sum has {total_variance / full_variance / 2:.3g} times the declared variance",
     )
     return {
         "round_number": round_number,

@@ -11,7 +11,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-# The false-alarm probability of one comparison. A run of the full fleet makes fewer than 10^11, so its total is below 1e-9.
+# For one comparison. A run of the full fleet makes fewer than 10^11, so it has a false alarm with probability < 1e-9.
 FALSE_ALARM_PROBABILITY = 1e-20
 SURPRISE_LIMIT = -math.log(FALSE_ALARM_PROBABILITY)
 QUANTILE_BIN_COUNT = 32

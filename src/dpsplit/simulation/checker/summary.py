@@ -16,6 +16,7 @@ SAMPLE_LIMITS = {
     "scenes": 3,
     "spend_curves": 16,
     "exhausted_curves": 6,
+    "projections": 1,
 }
 
 

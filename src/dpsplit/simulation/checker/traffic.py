@@ -71,7 +71,7 @@ def check_device_traffic(history: DeviceHistory, summary: Summary) -> None:
 
 
 def _is_declared(call: Call) -> bool:
-    """Return whether the request holds the fields of its declared type and nothing else. `uploads.py` checks uploads."""
+    """Return whether the request holds its declared fields and nothing else. `uploads.py` checks uploads."""
     if call.method_name not in _DEVICE_METHODS or call.request is None:
         return call.method_name == round_messages.SEND_UPLOAD.name
     try:

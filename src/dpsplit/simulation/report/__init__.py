@@ -1,0 +1,25 @@
+"""`report.json`, `report.html` and the terminal's table of promises."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from dpsplit.protocol.files import write_file_atomically
+from dpsplit.simulation.checker import check_history
+from dpsplit.simulation.report.conditions import build_promise_table
+from dpsplit.simulation.report.content import build_report
+
+__all__ = ["build_promise_table", "write_report"]
+
+HISTORY_DIRECTORY_NAME = "history"
+
+
+def write_report(output_directory: Path) -> dict[str, Any]:
+    """Check the history in `output_directory`, write both reports beside it, and return the content of the first."""
+    from dpsplit.simulation.report.page import render_page  # Matplotlib takes half a second to import
+
+    checked_run = check_history(output_directory / HISTORY_DIRECTORY_NAME)
+    report = build_report(checked_run)
+    write_file_atomically(output_directory / "report.json", json.dumps(report, indent=1, allow_nan=False).encode())
+    write_file_atomically(output_directory / "report.html", render_page(report, checked_run).encode())
+    return report

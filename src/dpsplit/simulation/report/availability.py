@@ -1,0 +1,124 @@
+"""The figures that depend on free CPU: D5, L1 to L3, and the cost of each fault. Rates are counted by whole seconds."""
+
+import math
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.device.frames import Reason
+from dpsplit.simulation.checker import CheckedRun
+from dpsplit.simulation.checker.figures import RECOVERY_BIN_COUNT, RECOVERY_BIN_S, get_second_count
+from dpsplit.simulation.history import FaultRecord
+
+RECOVERY_LIMIT_S = 10
+MIN_OFFLOADED_FRACTION = 0.99
+MIN_RATE_FRACTION = 0.95
+
+
+def compute_fraction(numerators: NDArray[np.int64], denominators: NDArray[np.int64]) -> float | None:
+    return float(numerators.sum() / denominators.sum()) if denominators.sum() else None
+
+
+def find_percentile_bin(bin_counts: NDArray[np.int64], fraction: float) -> int:
+    return int(np.cumsum(bin_counts).searchsorted(fraction * bin_counts.sum()))
+
+
+class Timeline:
+    """Eligible and offloaded frames, by district and by the second of their capture."""
+
+    def __init__(self, checked_run: CheckedRun) -> None:
+        self._totals, self._faults = checked_run.summary.totals, checked_run.run_record.faults
+        self._second_count = get_second_count(checked_run.run_record)
+        districts = range(checked_run.run_record.district_count)
+        self.eligible = np.array([self.get_counts(f"eligible/{district}") for district in districts])
+        self.offloaded = np.array([self.get_counts(f"offloaded/{district}") for district in districts])
+        self.is_fault_free = np.ones(self._second_count, bool)
+        for fault in self._faults:
+            self.is_fault_free[self.get_seconds(fault, extra_s=RECOVERY_LIMIT_S)] = False
+
+    def get_counts(self, name: str) -> NDArray[np.int64]:
+        return self._totals.get(name, np.zeros(self._second_count, np.int64))
+
+    def get_seconds(self, fault: FaultRecord, *, extra_s: float = 0) -> slice:
+        end_s = self._second_count if fault.end_s is None else math.ceil(fault.end_s + extra_s)
+        return slice(max(0, math.floor(fault.start_s)), end_s)
+
+    def compute_offloaded_fraction(self, districts: Any, seconds: Any) -> float | None:
+        return compute_fraction(self.offloaded[districts][..., seconds], self.eligible[districts][..., seconds])
+
+    def describe_faults(self) -> list[dict[str, Any]]:
+        return [self._describe_fault(index, fault) for index, fault in enumerate(self._faults)]
+
+    def _describe_fault(self, index: int, fault: FaultRecord) -> dict[str, Any]:
+        seconds = self.get_seconds(fault, extra_s=RECOVERY_LIMIT_S)
+        description = msgspec.structs.asdict(fault) | {
+            "names": fault.names[:3],
+            "target_count": len(fault.names),
+            "not_offloaded_count": int((self.eligible - self.offloaded)[:, seconds].sum()),
+            "budget_unavailable_count": int(self.get_counts(f"reason/{Reason.BUDGET_UNAVAILABLE}")[seconds].sum()),
+            "recovery_s": self._measure_recovery_s(fault),
+        }
+        if (bin_counts := self._totals.get(f"failover/{index}")) is not None:
+            bin_index = find_percentile_bin(bin_counts, MIN_RATE_FRACTION)
+            description["failover_device_count"] = int(bin_counts.sum())
+            is_measured = bin_index < RECOVERY_BIN_COUNT
+            description["failover_p95_s"] = round((bin_index + 1) * RECOVERY_BIN_S, 1) if is_measured else None
+        if fault.district is not None:
+            ratios = [
+                during / baseline
+                for district in range(len(self.eligible))
+                if district != fault.district
+                and (baseline := self.compute_offloaded_fraction(district, self.is_fault_free))
+                and (during := self.compute_offloaded_fraction(district, self.get_seconds(fault))) is not None
+            ]
+            description["other_districts_rate"] = min(ratios, default=None)
+        return description
+
+    def _measure_recovery_s(self, fault: FaultRecord) -> float | None:
+        """Return the time from the fault's end to the first second in which every district is back at its rate.
+
+        It is None if the run ends, or another fault is in force, before that.
+        """
+        if fault.end_s is None:
+            return None
+        baselines = [self.compute_offloaded_fraction(index, self.is_fault_free) for index in range(len(self.eligible))]
+        minimums = MIN_RATE_FRACTION * np.array([baseline or 0 for baseline in baselines])[:, None] * self.eligible
+        is_recovered = (self.offloaded >= minimums).all(axis=0)
+        is_faulty = np.zeros(self._second_count, bool)
+        for other in self._faults:
+            is_faulty[self.get_seconds(other)] = True
+        for second in range(math.ceil(fault.end_s), self._second_count):
+            if is_recovered[second] or second - fault.end_s > 3 * RECOVERY_LIMIT_S:
+                return round(second - fault.end_s, 2)
+            if is_faulty[second]:
+                break
+        return None
+
+
+def build_figures(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, dict[str, Any]]:
+    """Return the value of each condition that is a figure, if the run has anything to measure for it."""
+    figures = {}
+
+    def add_figure(condition: str, value: float, is_met: bool, description: str) -> None:
+        figures[condition] = {"value": value, "is_met": is_met, "description": description}
+
+    def collect_values(list_name: str, key: str) -> list[float]:
+        return [item[key] for item in report[list_name] if item.get(key) is not None]
+
+    if values := collect_values("districts", "fault_free_offloaded_fraction"):
+        add_figure("D5", min(values), min(values) >= MIN_OFFLOADED_FRACTION, f"{min(values):.2%} in the worst district")
+    if values := collect_values("faults", "recovery_s"):
+        add_figure("L1", max(values), max(values) <= RECOVERY_LIMIT_S, f"{max(values):.1f} s at most")
+    if outcomes := checked_run.final_state.outcomes:
+        value = max(collect_values("versions", "propagation_s"), default=0.0)
+        is_met = value <= checked_run.run_record.round_interval_s and not any(
+            outcome.state == "aborted" and not (outcome.reason and checked_run.run_record.faults)
+            for outcome in outcomes
+        )
+        counts = f"{len(report['versions'])} committed, {report['aborted_round_count']} aborted"
+        add_figure("L2", value, is_met, f"{counts}; loaded within {value:.1f} s")
+    if values := collect_values("faults", "other_districts_rate"):
+        add_figure("L3", min(values), min(values) >= MIN_RATE_FRACTION, f"{min(values):.1%} of their rate")
+    return figures

@@ -1,0 +1,167 @@
+"""The content of report.json. docs/promises.md describes each key."""
+
+import dataclasses
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from dpsplit.data.sprites import CLASS_NAMES
+from dpsplit.detector.metrics import compute_accuracy
+from dpsplit.detector.replies import decode_reply
+from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_rho
+from dpsplit.privacy.feature_mechanism import FeatureMechanism
+from dpsplit.privacy.guarantees import compute_guarantees
+from dpsplit.simulation.checker import CheckedRun
+from dpsplit.simulation.checker.figures import LATENCY_BIN_COUNT, LATENCY_BIN_MS
+from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.report.availability import Timeline, build_figures, find_percentile_bin
+from dpsplit.simulation.report.conditions import CONDITION_TITLES
+
+_NO_BOXES = np.zeros((0, 6), np.float32)
+_NO_REGIONS = np.zeros((0, 5), np.float32)
+
+
+def build_report(checked_run: CheckedRun) -> dict[str, Any]:
+    summary, run_record, timeline = checked_run.summary, checked_run.run_record, Timeline(checked_run)
+    totals, outcomes = summary.totals, checked_run.final_state.outcomes
+    districts = [
+        {
+            "device_count": totals.get(f"device_count/{district}", 0),
+            "offloaded_fraction": timeline.compute_offloaded_fraction(district, slice(None)),
+            "fault_free_offloaded_fraction": timeline.compute_offloaded_fraction(district, timeline.is_fault_free),
+        }
+        for district in range(run_record.district_count)
+    ]
+    device_count = sum(district["device_count"] or 0 for district in districts)
+    samples = summary.get_samples("accuracy")
+    report: dict[str, Any] = {
+        "violations": checked_run.violations,
+        "conditions_checked": [],
+        "violation_counts": summary.violation_counts,
+        "evidence_counts": dict(sorted(summary.evidence_counts.items())),
+        "seed": run_record.seed,
+        "duration_s": run_record.duration_s,
+        "fps": run_record.fps,
+        "host_count": totals["host_count"],
+        "device_count": device_count,
+        "device_process_count": totals["device_process_count"],
+        "frames": {
+            "scheduled": totals.get("captured_count", 0) + totals.get("skipped_count", 0),
+            "captured": totals.get("captured_count", 0),
+            "skipped": totals.get("skipped_count", 0),
+            "eligible": int(timeline.eligible.sum()),
+            "offloaded": int(timeline.offloaded.sum()),
+            "local": totals.get("local_count", 0),
+            "late": totals.get("late_count", 0),
+        },
+        "local_reasons": {reason: int(counts.sum()) for reason, counts in _select(totals, "reason").items()},
+        "districts": districts,
+        "latency_ms": _describe_latency(summary),
+        "versions": _describe_versions(checked_run),
+        "rounds": msgspec.to_builtins(outcomes),
+        "round_noise": checked_run.round_noise,
+        "aborted_round_count": sum(outcome.state == "aborted" for outcome in outcomes),
+        "exhausted_device_count": totals.get("exhausted_device_count", 0),
+        "faults_injected": len(run_record.faults),
+        "faults": timeline.describe_faults(),
+        "retransmissions": {
+            "releases": totals.get("release_retransmission_count", 0),
+            "uploads": totals.get("upload_retransmission_count", 0),
+        },
+        "accuracy": _measure_accuracy(samples),
+        "accuracy_by_version": [
+            {"version": version, **_measure_accuracy([sample for sample in samples if sample["version"] == version])}
+            for version in sorted({sample["version"] for sample in samples} - {0})
+        ],
+        "privacy": _describe_privacy(checked_run),
+        "bandwidth_bytes_per_device_s": {
+            direction: totals.get(f"{direction}_bytes", 0) / max(device_count, 1) / run_record.duration_s
+            for direction in ("sent", "received")
+        },
+        "resources": {
+            "max_pss_bytes": _select(summary.maxima, "pss_bytes"),
+            **{
+                f"max_{name}": summary.maxima.get(name)
+                for name in ("store_bytes", "transmission_count", "call_count", "queued_frame_count")
+            },
+            "unanswered_release_count": totals.get("ignored_release_count", 0),
+            "udp_drop_count": totals["udp_drop_count"],
+        },
+        "cpu_seconds": _select(totals, "cpu_seconds"),
+    }
+    report["figures"] = build_figures(checked_run, report)
+    checked_conditions = summary.evidence_counts.keys() | report["figures"].keys()
+    report["conditions_checked"] = [condition for condition in CONDITION_TITLES if condition in checked_conditions]
+    return report | {key: value for key, value in run_record.extra.items() if key not in report}
+
+
+def _select(values: dict[str, Any], prefix: str) -> dict[str, Any]:
+    return {key.removeprefix(f"{prefix}/"): values[key] for key in sorted(values) if key.startswith(f"{prefix}/")}
+
+
+def _describe_latency(summary: Summary) -> dict[str, float | None]:
+    bin_counts, max_ms = summary.totals.get("latency_counts"), summary.maxima.get("latency_ms", 0)
+    if bin_counts is None or not bin_counts.any():
+        return dict.fromkeys(("p50", "p99", "max"))
+    latencies_ms = {}
+    for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1)):
+        limit = find_percentile_bin(bin_counts, fraction) + 1
+        latencies_ms[name] = min(limit * LATENCY_BIN_MS, max_ms) if limit < LATENCY_BIN_COUNT else max_ms
+    return dict(latencies_ms)
+
+
+def _describe_versions(checked_run: CheckedRun) -> list[dict[str, Any]]:
+    """`propagation_s` runs from the commit until the last device that loaded the version, and had no fault, did so."""
+    descriptions = []
+    for version in checked_run.final_state.versions[1:]:
+        statement, summary = version.statement, checked_run.summary
+        committed_at_s = summary.facts.get("commit_times_s", {}).get(str(statement.version), version.committed_at_s)
+        activated_at_s = summary.maxima.get(f"activated_at_s/{statement.version}")
+        descriptions.append(
+            {
+                "version": statement.version,
+                "committed_at_s": committed_at_s,
+                "contributor_count": statement.contributor_count,
+                "propagation_s": None if activated_at_s is None else activated_at_s - committed_at_s,
+            }
+        )
+    return descriptions
+
+
+def _measure_accuracy(samples: list[dict[str, Any]]) -> dict[str, Any]:
+    """The edge's result is empty for a frame that was not offloaded."""
+    labels = [sample["labels"] for sample in samples]
+    regions = [_NO_REGIONS if sample["ignore_regions"] is None else sample["ignore_regions"] for sample in samples]
+    detections_by_name = {
+        "edge": [decode_reply(sample["reply"]) if sample["reply"] else _NO_BOXES for sample in samples],
+        "delivered": [sample["boxes"] for sample in samples],
+    }
+    return {"frame_count": len(samples)} | {
+        name: dataclasses.asdict(compute_accuracy(detections, labels, regions, CLASS_NAMES))
+        for name, detections in detections_by_name.items()
+    }
+
+
+def _describe_privacy(checked_run: CheckedRun) -> dict[str, Any]:
+    summary, run_record = checked_run.summary, checked_run.run_record
+    guarantees = {}
+    for projection in summary.get_samples("projections"):
+        guarantees = compute_guarantees(
+            run_record.profile,
+            FeatureMechanism(projection["weights"], stride=projection["stride"]),
+            fps=run_record.fps,
+            feature_budget=int(summary.maxima["feature_budget"]),
+            training_budget=int(summary.maxima["training_budget"]),
+        )
+    return {
+        "delta": DEFAULT_DELTA,
+        "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},
+        "release_counts_by_cost": _select(summary.totals, "cost"),
+        "max_required_to_charged_cost": summary.maxima.get("cost_ratio"),
+        "unsent_upload_count": summary.totals.get("unsent_upload_count", 0),
+        "recorded_feature_rho": convert_cost_to_rho(summary.totals.get("recorded_feature_spend", 0)),
+        "recomputed_feature_rho": convert_cost_to_rho(summary.totals.get("recomputed_feature_spend", 0)),
+        "max_device_feature_rho": convert_cost_to_rho(summary.maxima.get("feature_spend", 0)),
+        "max_device_training_rho": convert_cost_to_rho(summary.maxima.get("training_spend", 0)),
+    }

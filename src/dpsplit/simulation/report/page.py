@@ -1,0 +1,71 @@
+"""report.html: one file, with its images inside and no script."""
+
+import base64
+import io
+from importlib import resources
+from typing import Any
+
+import jinja2
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image
+
+from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH
+from dpsplit.data.sprites import CLASS_NAMES
+from dpsplit.detector.replies import decode_reply
+from dpsplit.privacy.accounting import compute_epsilon, convert_cost_to_rho
+from dpsplit.privacy.projection import GRID_SHAPE
+from dpsplit.simulation.checker import CheckedRun
+from dpsplit.simulation.checker.noise import decode_payload
+from dpsplit.simulation.report import charts
+from dpsplit.simulation.report.conditions import list_outcomes
+
+MIN_DRAWN_SCORE = 0.3
+
+
+def render_page(report: dict[str, Any], checked_run: CheckedRun) -> str:
+    environment = jinja2.Environment(autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True)
+    environment.filters["number"] = lambda value, pattern=",": "n/a" if value is None else format(value, pattern)
+    template = environment.from_string(resources.files(__package__).joinpath("page.html").read_text("utf-8"))
+    svg_documents = {
+        "timeline": charts.draw_timeline(report, checked_run),
+        "latency": charts.draw_latency(checked_run),
+        "spend": charts.draw_spend(report, checked_run),
+        "accuracy": charts.draw_accuracy(report),
+    }
+    return template.render(
+        report=report,
+        outcomes=list_outcomes(report),
+        scenes=[_describe_scene(scene) for scene in checked_run.summary.get_samples("scenes")],
+        charts={name: _build_data_url("image/svg+xml", content) for name, content in svg_documents.items()},
+        class_names=CLASS_NAMES,
+        frame_size=(FRAME_WIDTH, FRAME_HEIGHT),
+        min_score=MIN_DRAWN_SCORE,
+    )
+
+
+def _build_data_url(media_type: str, content: bytes) -> str:
+    return f"data:{media_type};base64,{base64.b64encode(content).decode()}"
+
+
+def _encode_image(pixels: NDArray[np.uint8]) -> str:
+    buffer = io.BytesIO()
+    Image.fromarray(pixels).save(buffer, "PNG")
+    return _build_data_url("image/png", buffer.getvalue())
+
+
+def _describe_scene(scene: dict[str, Any]) -> dict[str, Any]:
+    """The payload is drawn on the output grid, with its first three channels as red, green and blue."""
+    grid_shape = [size // scene["stride"] for size in GRID_SHAPE]
+    values = decode_payload(scene["payload"], scene["cost"]).reshape(*grid_shape, -1)
+    channels = values.take(range(3), axis=2, mode="wrap")
+    payload_pixels = np.clip(128 + 48 * (channels - channels.mean()) / max(channels.std(), 1e-9), 0, 255)
+    return {
+        "frame": _encode_image(scene["pixels"]),
+        "payload": _encode_image(payload_pixels.astype(np.uint8)),
+        "payload_size": len(scene["payload"]),
+        "epsilon": compute_epsilon(rho=convert_cost_to_rho(scene["cost"])),
+        "camera": f"{'Fixed' if scene['is_fixed_camera'] else 'Moving'} camera, {scene['condition']}",
+        "edge_boxes": decode_reply(scene["reply"]).tolist(),
+        "device_boxes": scene["boxes"].tolist(),
+    }
