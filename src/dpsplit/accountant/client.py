@@ -83,7 +83,9 @@ class OperatorClient:
     async def read_actions(self) -> list[OperatorAction]:
         """Return the log in time order, with the entries of one command merged."""
         actions: dict[str, OperatorAction] = {}
-        for key, entry in (await retry_unavailable(lambda: self.store.scan_prefix(records.ACTION_PREFIX))).items():
+        entries = await retry_unavailable(lambda: self.store.scan_prefix(records.ACTION_PREFIX))
+        entries |= await retry_unavailable(lambda: self.store.scan_prefix(records.MODEL_ACTION_PREFIX))
+        for key, entry in entries.items():
             action = records.decode_record(key, entry.value, OperatorAction)
             actions.setdefault(action.action_id, action).changes.update(action.changes)
         return sorted(actions.values(), key=lambda action: action.time_s)

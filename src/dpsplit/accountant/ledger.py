@@ -102,7 +102,7 @@ def fence_incarnation(account: Account, *, increment: int = 1) -> Account:
 
 
 def open_incarnation(account: Account, request: OpenIncarnationRequest) -> Account:
-    """Start the run of `request.nonce` if the expected incarnation is current. The result's nonce tells if it is open."""
+    """Open the run of `request.nonce` if the expected incarnation is current. The result holds the open run's nonce."""
     if request.nonce == account.nonce or request.expected_incarnation != account.incarnation:
         return account
     _check_source_capacity(account, request.source_id)

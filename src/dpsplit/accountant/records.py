@@ -14,6 +14,7 @@ from dpsplit.store.interface import ABSENT_REVISION, Entry, Store
 
 ACCOUNT_PREFIX = "accounts/"
 ACTION_PREFIX = "actions/"
+MODEL_ACTION_PREFIX = "models/actions/"  # written by the coordinator, which commits an operator's model
 SWITCHES_KEY = "policy/switches"
 REVOKED_KEY_PREFIX = "policy/revoked/"
 # Gets a new value with every revocation, so that one read validates a cached list of revoked keys.

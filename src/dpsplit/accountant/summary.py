@@ -1,12 +1,16 @@
-"""Figures about the whole fleet's accounts."""
+"""Figures about accounts, for operators."""
 
 import statistics
 from collections.abc import Collection
+from typing import Any
 
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.records import Switches
 from dpsplit.privacy.accounting import convert_cost_to_rho
 from dpsplit.protocol.account_messages import BudgetTotals, FleetSummary
+from dpsplit.protocol.configuration import FleetSettings
+
+_MIN_FORECAST_DURATION_S = 3600
 
 
 def summarize_fleet(accounts: Collection[Account], switches: Switches) -> FleetSummary:
@@ -29,3 +33,30 @@ def _summarize_spend(spends_and_budgets: list[tuple[int, int]]) -> BudgetTotals:
         median_spent_fraction=statistics.median(fractions),
         max_spent_fraction=max(fractions),
     )
+
+
+def describe_account(account: Account, fleet: FleetSettings) -> dict[str, Any]:
+    """Return an account in units of rho, with a forecast in operating days at the fleet's frame rate and hours.
+
+    The forecast extrapolates the mean spend per captured frame. It needs an hour of frames, because the spend includes
+    the block that is reserved ahead.
+    """
+    frames_per_day, frame_count = fleet.fps * 3600 * fleet.hours_per_day, account.captured_frame_count
+    forecast_days = None
+    if account.unreserved_budget == 0:
+        forecast_days = 0.0
+    elif account.feature_spend and frame_count >= fleet.fps * _MIN_FORECAST_DURATION_S:
+        forecast_days = account.unreserved_budget * frame_count / account.feature_spend / frames_per_day
+    return {
+        "device_id": account.device_id,
+        "state": "revoked" if account.is_revoked else "active" if account.unreserved_budget else "exhausted",
+        "feature_rho_spent": convert_cost_to_rho(account.feature_spend),
+        "feature_rho": convert_cost_to_rho(account.feature_budget),
+        "training_rho_spent": convert_cost_to_rho(account.training_spend),
+        "training_rho": convert_cost_to_rho(account.training_budget),
+        "captured_frame_count": frame_count,
+        "planned_days_left": max(0, account.planned_frame_count - frame_count) / frames_per_day,
+        "forecast_days_left": forecast_days,
+        "incarnation": account.incarnation,
+        "key_digest": account.key_digest.hex(),
+    }

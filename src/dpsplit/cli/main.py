@@ -4,7 +4,19 @@ import sys
 
 import typer
 
-from dpsplit.cli import camera, check, demo, deployment, epsilon, simulate
+from dpsplit.cli import (
+    budget,
+    camera,
+    check,
+    demo,
+    deployment,
+    enroll,
+    epsilon,
+    policy,
+    privacy_report,
+    simulate,
+    status,
+)
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 
 app = typer.Typer(
@@ -22,6 +34,14 @@ app.command("init-helper")(deployment.create_helper)
 app.command("certify")(deployment.renew_certificates)
 app.command("up")(deployment.run_deployment)
 app.add_typer(deployment.serve_app, name="serve")
+deployment.serve_app.command("page")(status.serve_page)
+app.command("status")(status.print_status)
+app.add_typer(enroll.app, name="enroll")
+app.command("revoke")(enroll.revoke_devices)
+app.add_typer(budget.app, name="budget")
+app.command("privacy-report")(privacy_report.print_privacy_report)
+app.add_typer(policy.offloading_app, name="offloading")
+app.add_typer(policy.rounds_app, name="rounds")
 app.command("calibrate")(camera.calibrate_camera)
 app.command("detect")(camera.detect_objects)
 app.command("check")(check.check_recorded_run)

@@ -1,16 +1,16 @@
-"""Enrolment of devices that run on the operator's own machine."""
+"""Enrolment of devices on the operator's own machine, and the log of other roles' certificates."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
-from dpsplit.accountant.client import Enrollment, open_operator_client
+from dpsplit.accountant.client import Enrollment, OperatorClient, open_operator_client
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.cluster.authority import Authority
-from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
+from dpsplit.cluster.budget_options import BudgetOptions
 from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.credentials import TRUST_FILE_NAME, Credentials
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.identity import NAME_PATTERN, Role, read_identity
+from dpsplit.protocol.identity import NAME_PATTERN, Identity, Role, read_identity
 from dpsplit.protocol.runtime import Runtime
 
 
@@ -24,15 +24,12 @@ def check_name(name: str) -> str:
 
 def build_default_plan(configuration: Configuration) -> BudgetPlan:
     """Return the budgets with which a device can spend at the profile's rate for its planned lifetime."""
-    frame_count = configuration.fleet.planned_frame_count
-    return BudgetPlan(
-        feature_budget=configuration.privacy.build_profile().rate * frame_count,
-        training_budget=DEFAULT_TRAINING_BUDGET,
-        planned_frame_count=frame_count,
-    )
+    return BudgetOptions().build_plan(configuration.privacy, configuration.fleet)
 
 
-async def enroll_local_devices(runtime: Runtime, authority: Authority, plans: Mapping[str, BudgetPlan]) -> list[str]:
+async def enroll_local_devices(
+    runtime: Runtime, authority: Authority, plans: Mapping[str, BudgetPlan], *, reason: str = ""
+) -> list[str]:
     """Give each device of `plans` credentials in the configured directory and an account, and return the new devices.
 
     `runtime` is an operator's, and the store must be running. Existing credentials and accounts stay as they are.
@@ -46,4 +43,12 @@ async def enroll_local_devices(runtime: Runtime, authority: Authority, plans: Ma
             identity = read_identity(authority.issue_credentials(directory, Role.DEVICE, device_id))
         enrollments[device_id] = Enrollment(identity.key_digest, plan)
     async with open_operator_client(runtime) as client:
-        return await client.enroll_devices(enrollments)
+        return await client.enroll_devices(enrollments, reason=reason)
+
+
+async def log_certificates(client: OperatorClient, identities: Iterable[Identity], reason: str) -> None:
+    """Log the keys of servers, operators or monitors before they are certified."""
+    action = client.build_action("issue_certificate", reason)
+    for identity in identities:
+        action.changes[identity.name] = {"role": identity.role.value, "key_digest": identity.key_digest.hex()}
+    await client.log_action(action)

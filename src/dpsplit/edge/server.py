@@ -1,11 +1,13 @@
 """An edge's control process: everything that arrives over TLS. Detection itself runs in the workers."""
 
 import asyncio
+from collections.abc import Sequence
 
 import prometheus_client
 
 from dpsplit.detector.model import Model
 from dpsplit.edge.federation import EdgeFederation
+from dpsplit.edge.feed import run_feed
 from dpsplit.edge.metrics import EdgeCollector
 from dpsplit.edge.worker_pool import WorkerPool, start_worker_pool
 from dpsplit.protocol import messages
@@ -35,6 +37,7 @@ class _Edge:
         self._policy: messages.FleetPolicy | None = None
         self._has_policy = asyncio.Event()
         self._has_model = asyncio.Event()
+        self._class_names: Sequence[str] = ()
         self._federation: EdgeFederation = EdgeFederation(
             runtime,
             get_online_devices=pool.get_online_devices,
@@ -54,7 +57,11 @@ class _Edge:
             self._runtime, handlers, registry=registry, check_health=self._check_health, check_caller=self._check_caller
         ):
             await run_concurrently(
-                self._federation.run(), self._follow_policy(), self._follow_workers(), self._report_ready()
+                self._federation.run(),
+                self._follow_policy(),
+                self._follow_workers(),
+                self._report_ready(),
+                run_feed(self._runtime, self._pool.collect_replies, lambda: self._class_names),
             )
 
     async def _report_ready(self) -> None:
@@ -90,6 +97,7 @@ class _Edge:
 
     async def _load_model(self, version: messages.ModelVersion, model: Model) -> None:
         await self._pool.load_model(version.version, model.content)
+        self._class_names = model.class_names
         self._has_model.set()
 
     async def _follow_policy(self) -> None:

@@ -54,11 +54,11 @@ class Credentials:
 
     @functools.cached_property
     def client_context(self) -> ssl.SSLContext:
-        return self._build_context(ssl.PROTOCOL_TLS_CLIENT)
+        return self.build_context(ssl.PROTOCOL_TLS_CLIENT, self.authority_path)
 
     @functools.cached_property
     def server_context(self) -> ssl.SSLContext:
-        context = self._build_context(ssl.PROTOCOL_TLS_SERVER)
+        context = self.build_context(ssl.PROTOCOL_TLS_SERVER, self.authority_path)
         context.num_tickets = 0
         return context
 
@@ -66,12 +66,12 @@ class Credentials:
         """Return a digest of `message` that only the holder of these credentials can compute."""
         return hmac.digest(self._key_bytes, message, "sha256")
 
-    def _build_context(self, protocol: int) -> ssl.SSLContext:
+    def build_context(self, protocol: int, authority_path: Path) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.verify_mode = ssl.CERT_REQUIRED
         try:
-            context.load_verify_locations(self.authority_path)
+            context.load_verify_locations(authority_path)
             context.load_cert_chain(self.certificate_path, self.key_path)
         except OSError as error:
             raise InvalidInputError(f"{self.directory}: cannot load the TLS credentials: {error}") from error

@@ -41,7 +41,7 @@ def build_subject(role: Role, name: str) -> x509.Name:
     return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, role.value), x509.NameAttribute(NameOID.USER_ID, name)])
 
 
-def read_identity(certificate: x509.Certificate) -> Identity:
+def read_identity(certificate: x509.Certificate | x509.CertificateSigningRequest) -> Identity:
     attributes = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
     public_key = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
     key_digest = hashlib.sha256(public_key).digest()

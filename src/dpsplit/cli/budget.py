@@ -1,0 +1,136 @@
+"""`dpsplit budget`."""
+
+import math
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from dpsplit.cli import operator
+from dpsplit.cli.operator import DEFAULT_OPERATOR, CsvOption, DevicesArgument, OperatorOption, format_number
+from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json
+from dpsplit.protocol.errors import InvalidInputError
+
+app = typer.Typer(help="Plan, read and raise privacy budgets.", no_args_is_help=True)
+
+RegionSizeOption = Annotated[
+    int | None,
+    typer.Option(min=1, max=256, help="The side of the protected region in detector pixels. [default: 13]"),
+]
+_MAX_TABLE_ROW_COUNT = 50
+
+
+@app.command("plan")
+def print_plan(
+    profile: operator.BudgetProfileOption = None,
+    fps: operator.FpsOption = None,
+    hours_per_day: operator.HoursOption = None,
+    lifetime_years: operator.YearsOption = None,
+    feature_rho: operator.FeatureRhoOption = None,
+    training_rho: operator.TrainingRhoOption = None,
+    region_size: RegionSizeOption = None,
+    configuration_path: ConfigurationOption = Path(),
+    as_json: JsonOption = False,
+) -> None:
+    """Print one device's budgets, every epsilon and its monthly bandwidth. This needs no deployment."""
+    from dpsplit.cluster.budget_options import parse_budget_options
+    from dpsplit.cluster.budget_report import describe_plan
+    from dpsplit.cluster.local_configuration import build_local_table, parse_table
+    from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, load_configuration
+
+    options = parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
+    has_deployment = configuration_path != Path() or Path(CONFIGURATION_FILE_NAME).exists()
+    configuration = (
+        load_configuration(configuration_path) if has_deployment else parse_table(build_local_table(), Path())
+    )
+    plan = describe_plan(configuration, options, region_size)
+    if as_json:
+        print_json(plan)
+        return
+    print(
+        f"Profile {plan['profile']}, {plan['fps']:g} frames/s, {plan['hours_per_day']:g} hours a day, "
+        f"{plan['lifetime_years']:g} years: {plan['planned_frame_count']:,} frames\n"
+        f"Budgets: rho {format_number(plan['feature_rho'])} for features, "
+        f"rho {format_number(plan['training_rho'])} for training\n"
+    )
+    operator.print_guarantees(plan["guarantees"], plan["delta"])
+    sizes = {name: f"{size_bytes / 1e9:.2f} GB" for name, size_bytes in plan["monthly_bytes"].items()}
+    print(
+        f"\nPer device and month: {sizes['releases']} of releases up, {sizes['replies']} of replies down, "
+        f"and at most {sizes['models']} of model versions down"
+    )
+
+
+@app.command("show")
+def print_accounts(
+    device_ids: DevicesArgument = None,
+    csv_path: CsvOption = None,
+    configuration_path: ConfigurationOption = Path(),
+    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    as_json: JsonOption = False,
+) -> None:
+    """Print spend and an exhaustion forecast, by default for every device, earliest exhaustion first."""
+    from dpsplit.accountant.summary import describe_account
+
+    runtime = operator.build_operator_runtime(configuration_path, operator_name)
+    devices = operator.select_devices(device_ids, csv_path) if device_ids or csv_path else None
+    accounts = operator.run_with_client(runtime, lambda client: client.read_accounts(devices))
+    rows = [describe_account(account, runtime.configuration.fleet) for account in accounts.values()]
+    rows.sort(
+        key=lambda row: (row["state"] == "revoked", math.inf if (days := row["forecast_days_left"]) is None else days)
+    )
+    if as_json:
+        print_json({"devices": rows})
+        return
+    shown_rows = rows if devices else rows[:_MAX_TABLE_ROW_COUNT]
+    columns = {
+        "feature_rho_spent": "Feature rho",
+        "feature_rho": "of",
+        "training_rho_spent": "Training rho",
+        "training_rho": "of",
+        "planned_days_left": "Days planned",
+        "forecast_days_left": "Days forecast",
+    }
+    operator.print_table(
+        ["Device", "State", *columns.values()],
+        ([row["device_id"], row["state"], *(format_number(row[key]) for key in columns)] for row in shown_rows),
+    )
+    if len(shown_rows) < len(rows):
+        print(f"and {len(rows) - len(shown_rows):,} more; name them, or use --json")
+
+
+@app.command("raise")
+def raise_budgets(
+    reason: operator.ReasonOption,
+    device_ids: DevicesArgument = None,
+    csv_path: CsvOption = None,
+    is_whole_fleet: Annotated[bool, typer.Option("--all", help="Every device that is not revoked.")] = False,
+    profile: operator.BudgetProfileOption = None,
+    fps: operator.FpsOption = None,
+    hours_per_day: operator.HoursOption = None,
+    lifetime_years: Annotated[
+        float | None, typer.Option(help="The new total lifetime, from which the feature budget is derived.")
+    ] = None,
+    feature_rho: operator.FeatureRhoOption = None,
+    training_rho: operator.TrainingRhoOption = None,
+    configuration_path: ConfigurationOption = Path(),
+    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    as_json: JsonOption = False,
+) -> None:
+    """Raise budgets to new totals. This weakens the lifetime guarantee and cannot be undone. Higher totals stay."""
+    from dpsplit.cluster.budget_options import BudgetOptions, build_plans, parse_budget_options
+
+    runtime = operator.build_operator_runtime(configuration_path, operator_name)
+    options = parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
+    if not is_whole_fleet:
+        devices = operator.select_devices(device_ids, csv_path, options)
+    elif device_ids or csv_path:
+        raise InvalidInputError("--all allows neither device names nor --csv")
+    else:
+        accounts = operator.run_with_client(runtime, lambda client: client.read_accounts())
+        devices = {device_id: options for device_id, account in accounts.items() if not account.is_revoked}
+    if devices and set(devices.values()) == {BudgetOptions()}:
+        raise InvalidInputError("give a new total: --lifetime-years, --feature-rho or --training-rho")
+    plans = build_plans(runtime.configuration, devices, is_raise=True)
+    changed_ids = operator.run_with_client(runtime, lambda client: client.raise_budgets(plans, reason=reason))
+    operator.print_changes("raised", changed_ids, len(plans), as_json=as_json)

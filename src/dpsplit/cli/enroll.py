@@ -1,0 +1,215 @@
+"""`dpsplit enroll` and `dpsplit revoke`."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from dpsplit.cli import operator
+from dpsplit.cli.operator import DEFAULT_OPERATOR, CsvOption, DevicesArgument, OperatorOption, ReasonOption
+from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json, stderr_console
+from dpsplit.protocol.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from dpsplit.cluster.authority import Authority
+
+app = typer.Typer(help="Issue and renew credentials, and open accounts.", no_args_is_help=True)
+
+RoleOption = Annotated[
+    Literal["device", "edge", "accountant", "coordinator", "aggregation_helper", "store", "operator", "monitor"],
+    typer.Option("--role"),
+]
+AuthorityOption = Annotated[
+    Path | None,
+    typer.Option("--authority", help="The certificate authority's directory. [default: beside the configuration]"),
+]
+OutputDirectoryOption = Annotated[Path, typer.Option("--output-dir", help="The directory for the files written.")]
+
+
+@app.command("request")
+def write_request(
+    name: str,
+    role_name: RoleOption = "device",
+    output_directory: OutputDirectoryOption = Path(),
+    configuration_path: ConfigurationOption = Path(),
+    as_json: JsonOption = False,
+) -> None:
+    """On the device or server: generate its key, and write NAME.csr for the operator."""
+    from dpsplit.cluster.certificate_requests import REQUEST_SUFFIX, create_request
+    from dpsplit.protocol.configuration import load_configuration
+    from dpsplit.protocol.identity import Role
+
+    content, identity = create_request(load_configuration(configuration_path), Role(role_name), name)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    path = output_directory / f"{name}{REQUEST_SUFFIX}"
+    path.write_bytes(content)
+    if as_json:
+        print_json({"request": str(path), "key_digest": identity.key_digest.hex()})
+    else:
+        print(
+            f"wrote {path} for the key {identity.key_digest.hex()}\nnext, as the operator: dpsplit enroll sign {path}"
+        )
+
+
+@app.command("sign")
+def sign_requests(
+    request_paths: Annotated[list[Path], typer.Argument(metavar="REQUEST...", help="Files, or directories of them.")],
+    role_name: RoleOption = "device",
+    csv_path: CsvOption = None,
+    is_replacement: Annotated[
+        bool, typer.Option("--replace", help="Move existing accounts to new boards, and revoke the old keys.")
+    ] = False,
+    output_directory: OutputDirectoryOption = Path(),
+    profile: operator.BudgetProfileOption = None,
+    fps: operator.FpsOption = None,
+    hours_per_day: operator.HoursOption = None,
+    lifetime_years: operator.YearsOption = None,
+    feature_rho: operator.FeatureRhoOption = None,
+    training_rho: operator.TrainingRhoOption = None,
+    reason: ReasonOption = "",
+    authority_directory: AuthorityOption = None,
+    configuration_path: ConfigurationOption = Path(),
+    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    as_json: JsonOption = False,
+) -> None:
+    """As the operator: open an account for each request, and write NAME.bundle. With --csv, only for its rows."""
+    from dpsplit.accountant.client import Enrollment
+    from dpsplit.cluster import certificate_requests, enrollment
+    from dpsplit.cluster.budget_options import BudgetOptions, build_plans, parse_budget_options
+    from dpsplit.protocol.identity import Role
+
+    runtime, role = operator.build_operator_runtime(configuration_path, operator_name), Role(role_name)
+    authority = _open_authority(configuration_path, authority_directory)
+    options = parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
+    applicants = certificate_requests.read_requests(request_paths, role)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    if role is Role.DEVICE:
+        devices = operator.select_devices(None if csv_path else list(applicants), csv_path, options)
+        if missing_ids := sorted(devices.keys() - applicants.keys()):
+            raise InvalidInputError(f"{csv_path}: {len(missing_ids)} devices have no request, first {missing_ids[:5]}")
+        if ignored_ids := sorted(applicants.keys() - devices.keys()):
+            stderr_console.print(f"{len(ignored_ids)} requests are not in {csv_path}, first {ignored_ids[:5]}")
+        applicants = {device_id: applicants[device_id] for device_id in devices}
+        enrollments = {
+            device_id: Enrollment(applicants[device_id].identity.key_digest, plan)
+            for device_id, plan in build_plans(runtime.configuration, devices).items()
+        }
+        changed_ids = operator.run_with_client(
+            runtime, lambda client: client.enroll_devices(enrollments, replace_keys=is_replacement, reason=reason)
+        )
+    elif csv_path or is_replacement or options != BudgetOptions():
+        raise InvalidInputError(f"--csv, --replace and budget options apply to devices, but --role is {role}")
+    else:
+        identities = [applicant.identity for applicant in applicants.values()]
+        operator.run_with_client(runtime, lambda client: enrollment.log_certificates(client, identities, reason))
+        changed_ids = list(applicants)
+    for applicant in applicants.values():
+        certificate_requests.write_bundle(runtime.configuration, authority, applicant, output_directory)
+    operator.print_changes("replaced" if is_replacement else "enrolled", changed_ids, len(applicants), as_json=as_json)
+    stderr_console.print(f"bundles are in {output_directory}; next, on each host: dpsplit enroll install NAME.bundle")
+
+
+@app.command("install")
+def install_bundle(
+    bundle_path: Annotated[Path, typer.Argument(metavar="BUNDLE")],
+    configuration_path: ConfigurationOption = Path(),
+    as_json: JsonOption = False,
+) -> None:
+    """On the device or server: install the operator's answer. A running process uses it after its next start."""
+    from dpsplit.cluster import certificate_requests
+    from dpsplit.protocol.configuration import load_configuration
+    from dpsplit.protocol.identity import read_identity
+
+    certificate = certificate_requests.install_bundle(load_configuration(configuration_path), bundle_path)
+    identity, expiry_date = read_identity(certificate), certificate.not_valid_after_utc.date().isoformat()
+    if as_json:
+        print_json({"role": identity.role, "name": identity.name, "expires_on": expiry_date})
+    else:
+        print(f"installed the credentials of {identity.role} {identity.name}, which expire on {expiry_date}")
+
+
+@app.command("local")
+def enroll_locally(
+    device_ids: DevicesArgument = None,
+    csv_path: CsvOption = None,
+    profile: operator.BudgetProfileOption = None,
+    fps: operator.FpsOption = None,
+    hours_per_day: operator.HoursOption = None,
+    lifetime_years: operator.YearsOption = None,
+    feature_rho: operator.FeatureRhoOption = None,
+    training_rho: operator.TrainingRhoOption = None,
+    reason: ReasonOption = "",
+    authority_directory: AuthorityOption = None,
+    configuration_path: ConfigurationOption = Path(),
+    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    as_json: JsonOption = False,
+) -> None:
+    """Request, sign and install in one step, for devices that run on the operator's own machine."""
+    import uvloop
+
+    from dpsplit.cluster.budget_options import build_plans, parse_budget_options
+    from dpsplit.cluster.enrollment import enroll_local_devices
+
+    runtime = operator.build_operator_runtime(configuration_path, operator_name)
+    authority = _open_authority(configuration_path, authority_directory)
+    options = parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
+    plans = build_plans(runtime.configuration, operator.select_devices(device_ids, csv_path, options))
+    changed_ids = uvloop.run(enroll_local_devices(runtime, authority, plans, reason=reason))
+    operator.print_changes("enrolled", changed_ids, len(plans), as_json=as_json)
+
+
+@app.command("renew")
+def renew_certificates(
+    bundle_paths: Annotated[
+        list[Path] | None, typer.Argument(metavar="[BUNDLE]...", help="Files, or directories of them.")
+    ] = None,
+    output_directory: OutputDirectoryOption = Path(),
+    authority_directory: AuthorityOption = None,
+    configuration_path: ConfigurationOption = Path(),
+    as_json: JsonOption = False,
+) -> None:
+    """As the operator: certify the same keys again, in new bundles. Without a BUNDLE, renew this machine's in place."""
+    from dpsplit.cluster import certificate_requests
+    from dpsplit.protocol.configuration import load_configuration
+    from dpsplit.protocol.credentials import CERTIFICATE_FILE_NAME
+
+    configuration = load_configuration(configuration_path)
+    authority = _open_authority(configuration_path, authority_directory)
+    if bundle_paths:
+        paths = certificate_requests.list_files(bundle_paths, certificate_requests.BUNDLE_SUFFIX)
+        output_directory.mkdir(parents=True, exist_ok=True)
+        for path in paths:
+            certificate_requests.renew_bundle(configuration, authority, path, output_directory)
+    else:
+        paths = sorted(configuration.credentials_directory.glob(f"*/*/{CERTIFICATE_FILE_NAME}"))
+        for path in paths:
+            certificate_requests.renew_local_certificate(configuration, authority, path)
+    if as_json:
+        print_json({"renewed_count": len(paths)})
+    else:
+        print(f"renewed: {len(paths)}; a running process uses its new certificate after its next start")
+
+
+def revoke_devices(
+    device_ids: DevicesArgument = None,
+    csv_path: CsvOption = None,
+    reason: ReasonOption = "",
+    configuration_path: ConfigurationOption = Path(),
+    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    as_json: JsonOption = False,
+) -> None:
+    """Revoke devices' keys for good. Their accounts stay, for `enroll sign --replace`."""
+    runtime = operator.build_operator_runtime(configuration_path, operator_name)
+    devices = operator.select_devices(device_ids, csv_path)
+    changed_ids = operator.run_with_client(runtime, lambda client: client.revoke_devices(devices, reason=reason))
+    operator.print_changes("revoked", changed_ids, len(devices), as_json=as_json)
+
+
+def _open_authority(configuration_path: Path, directory: Path | None) -> Authority:
+    from dpsplit.cluster.authority import Authority
+    from dpsplit.cluster.initialization import AUTHORITY_DIRECTORY_NAME
+
+    base_directory = configuration_path if configuration_path.is_dir() else configuration_path.parent
+    return Authority(directory or base_directory / AUTHORITY_DIRECTORY_NAME)

@@ -1,0 +1,118 @@
+"""`dpsplit status` and `dpsplit serve page`."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from dpsplit.cli.operator import format_number, print_table
+from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json, stderr_console
+
+if TYPE_CHECKING:
+    from dpsplit.protocol.runtime import Runtime
+
+NameOption = Annotated[str, typer.Option(help="The name of the monitor's credentials.")]
+_SAMPLE_INTERVAL_S = 1
+_SHOWN_OUTCOME_COUNT = 3
+_DISTRICT_COLUMNS = {
+    "session_count": "Sessions",
+    "guest_session_count": "Guests",
+    "answered_per_s": "Answered/s",
+    "refused_per_s": "Refused/s",
+    "hold_p50_ms": "p50 ms",
+    "hold_p99_ms": "p99 ms",
+    "latest_version": "Version",
+}
+
+
+def print_status(
+    configuration_path: ConfigurationOption = Path(), name: NameOption = "monitor", as_json: JsonOption = False
+) -> None:
+    """Print the state of servers, districts, budgets and rounds. Exit with status 1 if a server does not answer."""
+    import asyncio
+
+    from dpsplit.cluster.status import StatusPoller
+
+    runtime = _build_monitor_runtime(configuration_path, name)
+
+    async def sample_status() -> dict[str, Any]:
+        poller = StatusPoller(runtime)
+        try:
+            await asyncio.gather(poller.poll_servers(), asyncio.sleep(_SAMPLE_INTERVAL_S))
+            return await poller.poll_servers()
+        finally:
+            await runtime.client.close()
+
+    status = asyncio.run(sample_status())
+    if as_json:
+        print_json(status)
+    else:
+        _print_tables(status)
+    if not status["is_healthy"]:
+        raise typer.Exit(1)
+
+
+def serve_page(
+    host: Annotated[str, typer.Option(help="The page has no login: whoever reaches it can read it.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65535)] = 8470,
+    configuration_path: ConfigurationOption = Path(),
+    name: NameOption = "monitor",
+) -> None:
+    """Serve the read-only live page: districts, latency, budgets, rounds and the feed."""
+    from dpsplit.cluster.roles import configure_logging, run_until_terminated
+    from dpsplit.cluster.status_page import run_status_page
+
+    runtime = _build_monitor_runtime(configuration_path, name)
+    runtime.report_event = lambda _, port: stderr_console.print(f"the page is at http://{host}:{port}/")
+
+    async def run_page() -> None:
+        try:
+            await run_status_page(runtime, host=host, port=port)
+        finally:
+            await runtime.client.close()
+
+    configure_logging("page")
+    run_until_terminated(run_page())
+
+
+def _build_monitor_runtime(configuration_path: Path, name: str) -> Runtime:
+    from dpsplit.protocol.configuration import load_configuration
+    from dpsplit.protocol.identity import Role
+    from dpsplit.protocol.runtime import Runtime
+
+    return Runtime(load_configuration(configuration_path), Role.MONITOR, name)
+
+
+def _print_tables(status: dict[str, Any]) -> None:
+    print_table(
+        ["Server", "Role", "State"], ([row["name"], row["role"], row["error"] or "ok"] for row in status["servers"])
+    )
+    print()
+    print_table(
+        ["Edge", *_DISTRICT_COLUMNS.values()],
+        ([row["edge"], *(format_number(row[key]) for key in _DISTRICT_COLUMNS)] for row in status["districts"]),
+    )
+    print()
+    if status["is_offloading_stopped"]:
+        print("Offloading is stopped in the whole fleet")
+    if budgets := status["budgets"]:
+        print(f"Devices: {budgets['device_count']:,} active, {budgets['revoked_count']:,} revoked")
+        for kind in ("features", "training"):
+            totals = budgets[kind]
+            print(
+                f"Budget for {kind}: median {totals['median_spent_fraction']:.2%} spent, "
+                f"at most {totals['max_spent_fraction']:.2%}, {totals['exhausted_count']:,} exhausted"
+            )
+    if rounds := status["rounds"]:
+        print(f"Model version: {rounds['latest_version']}")
+        for outcome in rounds["recent_outcomes"][-_SHOWN_OUTCOME_COUNT:]:
+            detail = outcome["reason"] or f"version {outcome['version']}, {outcome['contributor_count']:,} devices"
+            print(f"Round {outcome['round_number']} {outcome['state']}: {detail}")
+        if current := rounds["open_round"]:
+            print(
+                f"Round {current['round_number']}: {current['upload_count']:,} of {current['invited_count']:,} uploads"
+            )
+        else:
+            print(f"No round is open: {rounds['idle_reason'] or 'no leader answers'}")

@@ -1,0 +1,51 @@
+"""Every epsilon that a report states. Each comes from an enforced bound, never from realised spend."""
+
+import math
+from typing import NamedTuple
+
+from dpsplit.privacy.accounting import compute_epsilon, convert_cost_to_rho
+from dpsplit.privacy.certificate import FRAME_REGION, Region
+from dpsplit.privacy.feature_mechanism import FeatureMechanism
+from dpsplit.privacy.profiles import Profile
+
+APPEARANCE_DURATION_S = 10
+PLATE_REGION = Region(10, 24)  # the smallest rectangle that covers every plate of the synthetic scenes
+
+
+class Guarantee(NamedTuple):
+    """zCDP at `rho`, and so `epsilon` at the default delta, for two inputs that differ only in `unit`."""
+
+    rho: float
+    epsilon: float
+    unit: str
+
+
+def compute_guarantees(
+    profile: Profile,
+    mechanism: FeatureMechanism,
+    *,
+    fps: float,
+    feature_budget: int,
+    training_budget: int,
+    plate_region: Region = PLATE_REGION,
+) -> dict[str, Guarantee]:
+    """Return the guarantee for each unit. Only `plate` and `whole_frame` depend on the mechanism's weights."""
+    face, plate = (f"{region.width} x {region.height} pixels" for region in (mechanism.region, plate_region))
+    costs_and_units = {
+        "frame": (profile.cap, f"a face-sized region ({face}) of one frame"),
+        "plate": (
+            profile.cap * mechanism.compute_cost_factor(plate_region),
+            f"a plate-sized region ({plate}) of one frame",
+        ),
+        "appearance": (
+            profile.compute_appearance_cost(math.ceil(APPEARANCE_DURATION_S * fps)),
+            f"a face-sized region of every frame for {APPEARANCE_DURATION_S} s",
+        ),
+        "whole_frame": (profile.cap * mechanism.compute_cost_factor(FRAME_REGION), "all of one frame"),
+        "lifetime": (feature_budget, "a face-sized region of every frame that a device ever releases"),
+        "training": (training_budget, "all updates that a device ever contributes"),
+    }
+    return {
+        name: Guarantee(rho := convert_cost_to_rho(cost), compute_epsilon(rho=rho), unit)
+        for name, (cost, unit) in costs_and_units.items()
+    }
