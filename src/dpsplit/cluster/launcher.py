@@ -114,7 +114,7 @@ class Launcher:
         self.processes: dict[tuple[Role, str], Process] = {}  # the latest run of each name
         self._program_arguments = [f"{program_type.__module__}:{program_type.__qualname__}", *arguments]
         self._log_directory = log_directory
-        self._on_notification = on_notification
+        self.on_notification = on_notification
         self._processes_by_token: dict[int, Process] = {}
         self._tokens = itertools.count(fork_server.FORK_SERVER_TOKEN + 1)
         self._reaped_cpu_seconds: dict[Role, float] = collections.defaultdict(float)
@@ -220,8 +220,8 @@ class Launcher:
             self._reaped_cpu_seconds[process.role] += values["cpu_s"]
         elif kind == fork_server.EXITED:
             del self._processes_by_token[notification.token]
-        if self._on_notification:
-            self._on_notification(process, kind, values)
+        if self.on_notification:
+            self.on_notification(process, kind, values)
 
 
 async def wait_until_all_ready(processes: Iterable[Process], timeout_s: float = START_TIMEOUT_S) -> None:

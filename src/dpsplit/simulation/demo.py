@@ -1,0 +1,40 @@
+"""The scenario of `dpsplit demo`: the three failures that the system is built to survive, on a fleet that fits."""
+
+from dpsplit.simulation.scenario import Scenario
+
+# With 30% of the largest district cut off, a round still finds its 200 devices.
+_MIN_DEVICE_COUNT = 280
+_MAX_DEVICE_COUNT = 800
+_DEVICES_PER_CORE = 25
+_FRAMES_PER_CORE_S = 125
+_DEVICE_MEMORY_BYTES = 40 * 2**20
+
+
+def build_demo_scenario(*, core_count: int, memory_bytes: int) -> Scenario:
+    affordable_count = min(core_count * _DEVICES_PER_CORE, memory_bytes // _DEVICE_MEMORY_BYTES, _MAX_DEVICE_COUNT)
+    device_count = max(_MIN_DEVICE_COUNT, affordable_count)
+    return Scenario.model_validate(
+        {
+            "seed": 7,
+            "duration_s": 65,
+            "cluster": {"edge_count": 2, "accountant_count": 2, "round_interval_s": 20},
+            "fleet": {
+                "device_count": device_count,
+                "fps": min(5, max(1, core_count * _FRAMES_PER_CORE_S // device_count)),
+                "district_skew": 0.5,
+                "activity_skew": 0.5,
+                "conditions": ["day", "night", "rain", "fog"],
+                "low_budget_fraction": 0.02,
+            },
+            "network": {"round_trip_ms": 20, "jitter_ms": 10},
+            "faults": [
+                # An edge dies during a round, and its whole district retries.
+                {"at_s": 14, "action": "kill", "role": "edge", "index": 0, "duration_s": 8},
+                # An accountant commits charges whose replies are lost, and then dies.
+                {"at_s": 26, "action": "drop_replies", "role": "accountant", "index": 0, "duration_s": 4},
+                {"at_s": 30, "action": "kill", "role": "accountant", "index": 0, "duration_s": 8},
+                # 30% of a district drops out of a round to which it was invited.
+                {"at_s": 42, "action": "partition", "role": "device", "district": 0, "fraction": 0.3, "duration_s": 19},
+            ],
+        }
+    )

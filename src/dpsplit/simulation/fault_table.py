@@ -1,0 +1,53 @@
+"""The clock, the faults in force and the result counts of one host, in a file that every process maps."""
+
+import math
+import mmap
+import time
+from pathlib import Path
+
+NO_TRIGGER = -1
+_COLUMN_COUNT = 6
+_VALUE_BYTES = 8
+# The simulated wall time while time 0 is not yet chosen. It is negative, so the coordinator opens no round.
+_TIME_BEFORE_START_S = -0.25
+
+
+class FaultTable:
+    """One row per process of the whole cluster. Faults overlap, so a column counts or sums those in force."""
+
+    def __init__(self, path: Path) -> None:
+        with path.open("r+b") as file:
+            self._values: memoryview[float] = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+        columns = [self._values[1 + column :: _COLUMN_COUNT] for column in range(_COLUMN_COUNT)]
+        self.partition_counts, self.drop_counts, self.clock_offsets_s, self.trigger_indexes = columns[:4]
+        self.offloaded_counts, self.local_counts = columns[4:]  # for live progress; the report counts the history
+
+    @classmethod
+    def create(cls, path: Path, row_count: int) -> "FaultTable":
+        path.unlink(missing_ok=True)
+        path.write_bytes(bytes(_VALUE_BYTES * (1 + _COLUMN_COUNT * row_count)))
+        table = cls(path)
+        table.start_monotonic_s = math.inf
+        for row in range(row_count):
+            table.trigger_indexes[row] = NO_TRIGGER
+        return table
+
+    @property
+    def start_monotonic_s(self) -> float:
+        """The scenario's time 0 on this host's monotonic clock; infinite until every process is ready."""
+        return self._values[0]
+
+    @start_monotonic_s.setter
+    def start_monotonic_s(self, value: float) -> None:
+        self._values[0] = value
+
+    def get_time_s(self) -> float:
+        """Return the scenario's time, which no fault affects."""
+        return max(time.monotonic() - self._values[0], _TIME_BEFORE_START_S)
+
+    def get_wall_time_s(self, row: int, duration_s: float) -> float:
+        """The wall clock stops at `duration_s`, so that no round closes while the final state is read."""
+        return min(self.get_time_s(), duration_s) + self.clock_offsets_s[row]
+
+    def is_link_cut(self, row: int, peer_row: int) -> bool:
+        return row != peer_row and bool(self.partition_counts[row] or self.partition_counts[peer_row])

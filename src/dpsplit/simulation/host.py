@@ -1,0 +1,235 @@
+"""One host's share of a simulation: its processes, from their start to the final read."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any
+
+import msgspec
+
+from dpsplit.cluster import fork_server
+from dpsplit.cluster.authority import Authority
+from dpsplit.cluster.enrollment import enroll_local_devices
+from dpsplit.cluster.initialization import AUTHORITY_DIRECTORY_NAME, OPERATOR_NAME
+from dpsplit.cluster.launcher import Launcher, Process, wait_until_all_ready
+from dpsplit.cluster.roles import SERVER_ROLES, START_STAGES
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.configuration import Configuration
+from dpsplit.protocol.errors import DpsplitError
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.simulation import monitor
+from dpsplit.simulation.deployment import build_budget_plan
+from dpsplit.simulation.fault_table import FaultTable
+from dpsplit.simulation.final_read import record_final_state
+from dpsplit.simulation.fleet import Fleet
+from dpsplit.simulation.history import write_run_record
+from dpsplit.simulation.host_state import HostState, build_run_record
+from dpsplit.simulation.injector import Injector
+from dpsplit.simulation.layout import Layout, assign_rows
+from dpsplit.simulation.placement import Placement
+from dpsplit.simulation.process_control import ProcessController
+from dpsplit.simulation.program import FAULT_TRIGGERED, START_POLL_INTERVAL_S, SimulationProgram
+from dpsplit.simulation.recovery import wait_for_due_round
+from dpsplit.simulation.rendezvous import HOST_TIMEOUT_S, HostGroup
+from dpsplit.simulation.scenario import Scenario
+from dpsplit.store.client import find_leader_name
+
+_RECOVERY_TIMEOUT_S = 120
+_DEVICE_STOP_TIMEOUT_S = 120
+_LAST_RESULT_DELAY_S = 0.5
+_STATE_INTERVAL_S = 2
+_LEADER_POLL_INTERVAL_S = 0.2
+
+
+class Host:
+    """Hosts pass the stages of the start and of the end together. A restarted host passes the earlier ones at once."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        configuration: Configuration,
+        layout: Layout,
+        placement: Placement,
+        hosts: HostGroup,
+        display: monitor.Display,
+    ) -> None:
+        self._scenario, self._configuration, self._layout = scenario, configuration, layout
+        self._hosts, self._display = hosts, display
+        self._is_distributed = len(placement.addresses) > 1
+        fleet = Fleet(scenario)
+        plans = [plan for index, plan in enumerate(fleet.processes) if placement.is_local(Role.DEVICE, index)]
+        self._devices = [device for plan in plans for device in plan.devices]
+        self._table = FaultTable.create(layout.table_path, len(assign_rows(configuration, fleet)))
+        self._operator = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)
+        self._state = HostState.load(layout.state_path)
+        self._names_by_process = {
+            (role, endpoint.name): [endpoint.name]
+            for role in SERVER_ROLES
+            for index, endpoint in enumerate(configuration.get_endpoints(role))
+            if placement.is_local(role, index)
+        } | {(Role.DEVICE, plan.name): [device.device_id for device in plan.devices] for plan in plans}
+        arguments = [str(layout.output_directory), str(layout.deployment_directory), "yes" if self._devices else ""]
+        self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
+        self._controllers = {
+            (role, name): ProcessController(
+                self._launcher, role, name, [configuration.get_data_directory(role, each) for each in member_names]
+            )
+            for (role, name), member_names in self._names_by_process.items()
+        }
+        self._injector = Injector(
+            scenario,
+            configuration,
+            fleet,
+            table=self._table,
+            controllers=self._controllers,
+            hosts=hosts,
+            find_leader_name=self._find_leader_name,
+            snapshot_directory=layout.snapshot_directory,
+            injected_faults=self._state.injected_faults,
+            print_message=display.print_message,
+        )
+        self._background_tasks: set[asyncio.Task[object]] = set()
+        self._is_supervising = False
+
+    async def run_scenario(self) -> None:
+        """Leave a complete history. Any failure of a background task ends the run."""
+        async with self._launcher, self._run_background_tasks():
+            self._start_task(monitor.follow_progress(self._table, self._hosts, self._count_online, self._display))
+            if await self._hosts.rendezvous.get_values("start", 0):
+                await self._resume_processes()
+            else:
+                await self._start_processes()
+            await self._run_faults()
+            await self._finish_run()
+
+    async def _start_processes(self) -> None:
+        self._display.print_message("starting the servers")
+        for stage in START_STAGES:
+            await self._start_roles(stage)
+        authority = Authority(self._layout.deployment_directory / AUTHORITY_DIRECTORY_NAME)
+        plans = {each.device_id: build_budget_plan(self._scenario, self._configuration, each) for each in self._devices}
+        self._display.print_message(f"enrolling and starting {len(plans)} devices")
+        await enroll_local_devices(self._operator, authority, plans)
+        if self._is_distributed:
+            await asyncio.to_thread(os.sync)  # The credentials must survive a power loss.
+        await self._hosts.publish_value("enrolled")
+        await self._start_roles((Role.DEVICE,))
+        await self._hosts.broadcast_value("start", lambda: encode_message(time.monotonic() + 3 * START_POLL_INTERVAL_S))
+        self._table.start_monotonic_s = self._state.start_monotonic_s = await self._fetch_start_monotonic_s()
+
+    async def _start_roles(self, roles: tuple[Role, ...]) -> None:
+        keys = [key for key in self._controllers if key[0] in roles]
+        processes = [await self._launcher.start_process(*key) for key in keys]
+        await wait_until_all_ready(processes, HOST_TIMEOUT_S if self._is_distributed else _RECOVERY_TIMEOUT_S)
+        await self._hosts.synchronize_hosts(f"{roles[0]} ready")
+
+    async def _resume_processes(self) -> None:
+        self._display.print_message("rejoining the run")
+        self._table.start_monotonic_s = self._state.resume_clock(await self._fetch_start_monotonic_s())
+        self._is_supervising = True
+        await asyncio.gather(*(controller.apply_state() for controller in self._controllers.values()))
+        self._state.record_outage(self._names_by_process, self._table.get_time_s())
+
+    async def _fetch_start_monotonic_s(self) -> float:
+        start_s = decode_message(await self._hosts.wait_for_value("start"), float)
+        return start_s + await self._hosts.rendezvous.measure_clock_offset_s()
+
+    async def _run_faults(self) -> None:
+        self._is_supervising = True
+        store_names = [name for role, name in self._controllers if role is Role.STORE]
+        store_directories = [self._configuration.get_data_directory(Role.STORE, name) for name in store_names]
+        samples = (self._state.memory_samples, self._state.store_samples)
+        await asyncio.sleep(self._table.start_monotonic_s - time.monotonic() - 1)
+        start_cpu_seconds = await asyncio.to_thread(self._launcher.measure_cpu_seconds)
+        tasks = [
+            self._start_task(self._injector.run_faults()),
+            self._start_task(monitor.sample_resources(self._launcher, self._table, store_directories, *samples)),
+        ]
+        while (remaining_s := self._scenario.duration_s + _LAST_RESULT_DELAY_S - self._table.get_time_s()) > 0:
+            if self._is_distributed:
+                await self._state.save(self._layout.state_path, self._table.get_time_s())
+            await asyncio.sleep(min(remaining_s, _STATE_INTERVAL_S))
+        for role, cpu_s in (await asyncio.to_thread(self._launcher.measure_cpu_seconds)).items():
+            self._state.cpu_seconds[role] = max(0, cpu_s - start_cpu_seconds.get(role, 0))
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    async def _finish_run(self) -> None:
+        self._display.print_message("recovering the servers and reading the final state")
+        servers = [controller for controller in self._controllers.values() if controller.role is not Role.DEVICE]
+        await asyncio.gather(*(controller.apply_state() for controller in servers))
+        await self._hosts.synchronize_hosts("faults ended")
+        for controller in servers:
+            try:
+                await asyncio.wait_for(controller.wait_until_serving(), _RECOVERY_TIMEOUT_S)
+            except TimeoutError:
+                raise DpsplitError(
+                    f"{controller.role} {controller.name} did not recover within {_RECOVERY_TIMEOUT_S} s; "
+                    f"see {self._layout.log_directory}"
+                ) from None
+        await wait_for_due_round(self._operator, self._scenario.duration_s)
+        self._is_supervising = False
+        devices = [process for process in self._launcher.processes.values() if process.role is Role.DEVICE]
+        await self._launcher.stop_processes(devices, _DEVICE_STOP_TIMEOUT_S)
+        await self._hosts.publish_value("state", encode_message(self._state))
+        values = await self._hosts.wait_for_all_values("state")
+        states = [
+            decode_message(value, HostState) for index, value in values.items() if index != self._hosts.host_index
+        ]
+        record = build_run_record(self._scenario, self._configuration, self._devices, self._state, states)
+        record = msgspec.structs.replace(record, device_process_count=len(devices))
+        write_run_record(self._layout.history_directory, record)
+        await record_final_state(self._layout.history_directory, self._operator)
+        await self._hosts.synchronize_hosts("final state read")
+
+    async def _find_leader_name(self, role: Role) -> str:
+        if role is Role.COORDINATOR:
+            return (await self._hosts.wait_for_value(f"leader/{role}")).decode()
+        while (name := await find_leader_name(self._operator)) is None:  # noqa: ASYNC110
+            await asyncio.sleep(_LEADER_POLL_INTERVAL_S)
+        return name
+
+    def _count_online(self) -> int:
+        keys = [key for key, process in self._launcher.processes.items() if key[0] is Role.DEVICE and process.is_ready]
+        return sum(len(self._names_by_process[key]) for key in keys)
+
+    def _receive_notification(self, process: Process, kind: str, values: dict[str, Any]) -> None:
+        controller = self._controllers[process.role, process.name]
+        if kind == FAULT_TRIGGERED:
+            self._injector.observe_trigger((process.role, process.name), values["fault_index"])
+        elif kind == fork_server.EXITED and self._is_supervising and not controller.is_exit_expected:
+            self._state.crashes.append(f"at {self._table.get_time_s():.1f} s, {process.build_exit_error()}")
+            self._display.print_message(f"crash: {process.build_exit_error()}")
+            self._start_task(controller.restart_after_crash())
+        elif kind == "leadership_acquired":
+            self._start_task(self._hosts.rendezvous.put_value(f"leader/{process.role}", 0, process.name.encode()))
+        elif kind == "version_committed" and values["contributor_count"]:
+            self._display.print_message("version {version} committed from {contributor_count} devices".format(**values))
+        elif kind == "round_aborted":
+            self._display.print_message("round {round_number} aborted: {reason}".format(**values))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, object]) -> asyncio.Task[object]:
+        task = self._task_group.create_task(coroutine)
+        self._background_tasks.add(task)
+        task.add_done_callback(self._background_tasks.discard)
+        return task
+
+    @contextlib.asynccontextmanager
+    async def _run_background_tasks(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.TaskGroup() as self._task_group:
+                try:
+                    yield
+                finally:
+                    self._is_supervising = False
+                    self._launcher.on_notification = None
+                    for task in self._background_tasks:
+                        task.cancel()
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from group.exceptions[0].__cause__
+        finally:
+            await self._operator.client.close()

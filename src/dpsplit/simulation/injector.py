@@ -1,0 +1,174 @@
+"""Applies a scenario's faults on one host, and records them."""
+
+import asyncio
+import collections
+import contextlib
+import functools
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from dpsplit.protocol.configuration import Configuration
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.tasks import run_concurrently
+from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
+from dpsplit.simulation.fleet import Fleet
+from dpsplit.simulation.history import FaultRecord
+from dpsplit.simulation.layout import ProcessKey, assign_rows
+from dpsplit.simulation.process_control import ProcessController
+from dpsplit.simulation.rendezvous import HostGroup
+from dpsplit.simulation.scenario import DISK_ACTIONS, SIGNAL_ACTIONS, Action, Fault, Scenario
+
+
+class InjectedFault(msgspec.Struct):
+    """`fault_index` is None for a fault that the scenario does not list. A trigger gives one entry per process."""
+
+    fault_index: int | None
+    record: FaultRecord
+
+
+class Injector:
+    """Every host runs the whole schedule: it signals its own processes, and applies link faults to its own clients."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        configuration: Configuration,
+        fleet: Fleet,
+        *,
+        table: FaultTable,
+        controllers: Mapping[ProcessKey, ProcessController],
+        hosts: HostGroup,
+        find_leader_name: Callable[[Role], Awaitable[str]],
+        snapshot_directory: Path,
+        injected_faults: list[InjectedFault],
+        print_message: Callable[[str], None],
+    ) -> None:
+        self._scenario = scenario
+        self._configuration = configuration
+        self._fleet = fleet
+        self._table = table
+        self._controllers = controllers
+        self._hosts = hosts
+        self._find_leader_name = find_leader_name
+        self._snapshot_directory = snapshot_directory
+        self._injected_faults = injected_faults
+        self._print_message = print_message
+        self._rows = assign_rows(configuration, fleet)
+        self._device_ids = {plan.name: [device.device_id for device in plan.devices] for plan in fleet.processes}
+        self._trigger_locks: dict[ProcessKey, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
+        self._trigger_events: dict[ProcessKey, asyncio.Event] = collections.defaultdict(asyncio.Event)
+
+    async def run_faults(self) -> None:
+        """Cancellation ends every link and clock fault, and leaves each process for `apply_state` to recover."""
+        await run_concurrently(*(self._run_fault(index, fault) for index, fault in enumerate(self._scenario.faults)))
+
+    def observe_trigger(self, key: ProcessKey, fault_index: int) -> None:
+        """The process reported the fault's event, and is about to signal its own group."""
+        if self._scenario.faults[fault_index].action is not Action.PAUSE:
+            self._controllers[key].is_exit_expected = True
+        self._trigger_events[key].set()
+
+    async def _run_fault(self, fault_index: int, fault: Fault) -> None:
+        # A host that was restarted during the run missed the faults that have ended.
+        is_missed = self._table.get_time_s() > max(fault.end_s, 0)
+        if fault.action is Action.ROLLBACK_DISK and not is_missed:
+            await self._sleep_until(fault.at_s / 2)
+            controllers = filter(None, map(self._controllers.get, self._list_candidates(fault_index, fault)))
+            await asyncio.gather(*(each.copy_disk(self._snapshot_directory / str(fault_index)) for each in controllers))
+        await self._sleep_until(fault.at_s)
+        if fault.is_store_disk_fault:
+            await self._wait_for_earlier_disk_faults(fault)
+        keys = await self._select_targets(fault_index, fault)
+        local_keys = [key for key in keys if key in self._controllers]
+        if is_missed:
+            pass
+        elif fault.on_event:
+            await run_concurrently(*(self._run_triggered_fault(fault_index, fault, key) for key in local_keys))
+        else:
+            await self._hold_fault(fault_index, fault, keys)
+        if fault.is_store_disk_fault and local_keys:
+            await self._controllers[local_keys[0]].wait_until_serving()
+            await self._hosts.publish_value(f"recovered/{fault_index}")
+
+    async def _wait_for_earlier_disk_faults(self, fault: Fault) -> None:
+        """A member's disk is lost until it has caught up, and etcd survives the loss of one disk at a time."""
+        for other_index, other in enumerate(self._scenario.faults):
+            if other.is_store_disk_fault and other.end_s < fault.at_s:
+                await self._hosts.wait_for_value(f"recovered/{other_index}")
+
+    def _list_candidates(self, fault_index: int, fault: Fault) -> list[ProcessKey]:
+        role = fault.role
+        if role is Role.DEVICE:
+            return [(role, process.name) for process in self._fleet.select_processes(fault, fault_index)]
+        keys: list[ProcessKey] = [(role, endpoint.name) for endpoint in self._configuration.get_endpoints(role)]
+        return [keys[fault.index]] if isinstance(fault.index, int) else keys
+
+    async def _select_targets(self, fault_index: int, fault: Fault) -> list[ProcessKey]:
+        """The first host names the leader, so that all hosts agree on it."""
+        keys = self._list_candidates(fault_index, fault)
+        if fault.role is Role.DEVICE or len(keys) == 1:
+            return keys
+        if self._hosts.host_index == 0:
+            leader_name = await self._find_leader_name(fault.role)
+            await self._hosts.publish_value(f"target/{fault_index}", leader_name.encode())
+        return [(fault.role, (await self._hosts.wait_for_value(f"target/{fault_index}")).decode())]
+
+    async def _run_triggered_fault(self, fault_index: int, fault: Fault, key: ProcessKey) -> None:
+        async with self._trigger_locks[key]:
+            self._trigger_events[key].clear()
+            self._table.trigger_indexes[self._rows[key]] = fault_index
+            try:
+                await self._trigger_events[key].wait()
+            finally:
+                self._table.trigger_indexes[self._rows[key]] = NO_TRIGGER
+        await self._hold_fault(fault_index, fault, [key])
+
+    async def _hold_fault(self, fault_index: int, fault: Fault, keys: Sequence[ProcessKey]) -> None:
+        start_s = self._table.get_time_s()
+        is_delayed = fault.on_event or fault.is_store_disk_fault
+        end_s = fault.end_s + (start_s - fault.at_s if is_delayed else 0)
+        names = [name for _, process_name in keys for name in self._device_ids.get(process_name, [process_name])]
+        build_record = functools.partial(FaultRecord, fault.action, fault.role, names, start_s, district=fault.district)
+        self._injected_faults.append(injected_fault := InjectedFault(fault_index, build_record()))
+        target = f"{len(names)} devices of district {fault.district}" if len(names) > 1 else names[0]
+        description = f"{fault.action} {target}" + (f" at {fault.on_event}" if fault.on_event else "")
+        is_printed = not (fault.on_event and fault.role is Role.DEVICE)
+        if is_printed:
+            self._print_message(f"fault begins: {description}")
+
+        async def hold_target(key: ProcessKey) -> None:
+            async with self._apply_action(fault_index, fault, key):
+                await self._sleep_until(end_s)
+
+        await run_concurrently(*map(hold_target, keys))
+        injected_fault.record = build_record(self._table.get_time_s())
+        if is_printed:
+            self._print_message(f"fault ends: {description}")
+
+    @contextlib.asynccontextmanager
+    async def _apply_action(self, fault_index: int, fault: Fault, key: ProcessKey) -> AsyncIterator[None]:
+        if fault.action not in SIGNAL_ACTIONS:
+            column, amount = {
+                Action.PARTITION: (self._table.partition_counts, 1),
+                Action.DROP_REPLIES: (self._table.drop_counts, 1),
+                Action.CLOCK_SKEW: (self._table.clock_offsets_s, fault.offset_s or 0),
+            }[fault.action]
+            column[self._rows[key]] += amount
+            try:
+                yield
+            finally:
+                column[self._rows[key]] -= amount
+        elif (controller := self._controllers.get(key)) is None:
+            yield
+        else:
+            async with controller.hold_paused() if fault.action is Action.PAUSE else controller.hold_down():
+                if fault.action in DISK_ACTIONS:
+                    is_rollback = fault.action is Action.ROLLBACK_DISK
+                    await controller.replace_disk(self._snapshot_directory / str(fault_index) if is_rollback else None)
+                yield
+
+    async def _sleep_until(self, time_s: float) -> None:
+        while (delay_s := time_s - self._table.get_time_s()) > 0:  # noqa: ASYNC110 (`time_s` may be infinite)
+            await asyncio.sleep(min(delay_s, 3600))

@@ -1,0 +1,106 @@
+"""Latency, partitions and lost replies, applied at the client's end of each link."""
+
+import asyncio
+import random
+from collections.abc import Awaitable, Callable, Mapping
+
+from dpsplit.protocol.configuration import Endpoint
+from dpsplit.protocol.errors import DpsplitError
+from dpsplit.protocol.messages import SessionTicket
+from dpsplit.protocol.network import Channel, Network
+from dpsplit.simulation.fault_table import FaultTable
+from dpsplit.simulation.scenario import NetworkSettings
+
+_RETRANSMISSION_INTERVAL_S = 0.2
+
+
+async def wait_until_linked(table: FaultTable, row: int, peer_row: int) -> None:
+    """A partition holds a stream's bytes, as TCP does, and they arrive when it ends."""
+    while table.is_link_cut(row, peer_row):  # noqa: ASYNC110 (another process writes the table)
+        await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
+
+
+class SimulatedNetwork(Network):
+    """The network of the process in `row`. A device passes its `latency`, and a server None.
+
+    A request waits for the whole round trip before it leaves, which costs one timer and looks the same to the client.
+    """
+
+    def __init__(
+        self, table: FaultTable, row: int, server_rows: Mapping[str, int], latency: NetworkSettings | None
+    ) -> None:
+        self._table = table
+        self._row = row
+        self._server_rows = server_rows
+        self._is_device = latency is not None
+        self._round_trip_s = latency.round_trip_ms / 1000 if latency else 0
+        self._jitter_s = latency.jitter_ms / 1000 if latency else 0
+
+    async def exchange(
+        self, endpoint: Endpoint, method_name: str, request: bytes, send: Callable[[], Awaitable[bytes]]
+    ) -> bytes:
+        server_row = self._server_rows[endpoint.name]
+        if delay_s := self.draw_round_trip_s():
+            await asyncio.sleep(delay_s)
+        await wait_until_linked(self._table, self._row, server_row)
+        try:
+            response = await send()
+        except DpsplitError:
+            await self._wait_for_reply(server_row)
+            raise
+        await self._wait_for_reply(server_row)
+        return response
+
+    def open_channel(
+        self,
+        endpoint: Endpoint,
+        ticket: SessionTicket,
+        on_message: Callable[[bytes], None],
+        on_broken: Callable[[], None],
+    ) -> Channel:
+        server_row = self._server_rows[endpoint.name]
+
+        def deliver_message(plaintext: bytes) -> None:
+            if not (self.is_link_cut(server_row) or self._is_reply_dropped(server_row)):
+                on_message(plaintext)
+
+        return _DelayedChannel(self, server_row, super().open_channel(endpoint, ticket, deliver_message, on_broken))
+
+    def draw_round_trip_s(self) -> float:
+        return self._round_trip_s + self._jitter_s * random.random()
+
+    def is_link_cut(self, server_row: int) -> bool:
+        return self._table.is_link_cut(self._row, server_row)
+
+    def _is_reply_dropped(self, server_row: int) -> bool:
+        """A server loses the replies that it sends. A device sends none, and loses those addressed to it."""
+        drop_counts = self._table.drop_counts
+        return bool(drop_counts[server_row] or (self._is_device and drop_counts[self._row]))
+
+    async def _wait_for_reply(self, server_row: int) -> None:
+        if server_row != self._row and self._is_reply_dropped(server_row):
+            await asyncio.Future()  # The caller's timeout cancels it.
+        await wait_until_linked(self._table, self._row, server_row)
+
+
+class _DelayedChannel:
+    def __init__(self, network: SimulatedNetwork, server_row: int, channel: Channel) -> None:
+        self._network = network
+        self._server_row = server_row
+        self._channel = channel
+        self._loop = asyncio.get_running_loop()
+        self._is_closed = False
+
+    def send_message(self, plaintext: bytes) -> None:
+        if delay_s := self._network.draw_round_trip_s():
+            self._loop.call_later(delay_s, self._transmit_message, plaintext)
+        else:
+            self._transmit_message(plaintext)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._channel.close()
+
+    def _transmit_message(self, plaintext: bytes) -> None:
+        if not (self._is_closed or self._network.is_link_cut(self._server_row)):
+            self._channel.send_message(plaintext)

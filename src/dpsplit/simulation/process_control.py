@@ -1,0 +1,105 @@
+"""Keeps each local process in the state that the faults in force require, and restarts one that crashes."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+from collections.abc import AsyncIterator, Callable, Sequence
+from pathlib import Path
+
+from dpsplit.cluster.launcher import Launcher, Process
+from dpsplit.protocol.identity import Role
+
+_CRASH_RESTART_DELAY_S = 1
+
+
+class ProcessController:
+    """The process is down while any fault holds it down, and paused while any holds it paused."""
+
+    def __init__(self, launcher: Launcher, role: Role, name: str, data_directories: Sequence[Path]) -> None:
+        self.role, self.name = role, name
+        self.is_exit_expected = False
+        self._launcher = launcher
+        self._data_directories = data_directories
+        self._down_count = self._pause_count = 0
+        self._lock = asyncio.Lock()
+
+    @property
+    def process(self) -> Process | None:
+        return self._launcher.processes.get((self.role, self.name))
+
+    async def apply_state(self) -> None:
+        async with self._lock:
+            process = self.process
+            if self._down_count:
+                if process is not None:
+                    self.is_exit_expected = True
+                    await process.kill()
+                return
+            if process is None or process.exit_code is not None:
+                self.is_exit_expected = False
+                process = await self._launcher.start_process(self.role, self.name)
+            process.send_signal(signal.SIGSTOP if self._pause_count else signal.SIGCONT)
+
+    @contextlib.asynccontextmanager
+    async def hold_down(self) -> AsyncIterator[None]:
+        """If the block ends by cancellation, the process stays down until the next `apply_state`."""
+        self._down_count += 1
+        try:
+            await self.apply_state()
+            yield
+        finally:
+            self._down_count -= 1
+        await self.apply_state()
+
+    @contextlib.asynccontextmanager
+    async def hold_paused(self) -> AsyncIterator[None]:
+        self._pause_count += 1
+        try:
+            await self.apply_state()
+            yield
+        finally:
+            self._pause_count -= 1
+        await self.apply_state()
+
+    async def restart_after_crash(self) -> None:
+        await asyncio.sleep(_CRASH_RESTART_DELAY_S)
+        await self.apply_state()
+
+    async def wait_until_serving(self) -> None:
+        """Wait for the current run, or a later one, to be ready."""
+        while not ((process := self.process) and process.is_ready and process.exit_code is None):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+
+    async def copy_disk(self, snapshot_directory: Path) -> None:
+        """Copy the data directories. A store member is paused meanwhile, so that its files agree with each other."""
+
+        def copy_directories() -> None:
+            for directory in filter(Path.exists, self._data_directories):
+                with contextlib.suppress(shutil.Error):  # It lists sockets, and files that vanished.
+                    shutil.copytree(directory, snapshot_directory / directory.name, dirs_exist_ok=True)
+
+        async with self.hold_paused() if self.role is Role.STORE else contextlib.nullcontext():
+            await self._run_exclusively(copy_directories)
+
+    async def replace_disk(self, snapshot_directory: Path | None) -> None:
+        """Replace the data directories of the stopped process with their copies, or with empty ones."""
+
+        def replace_directories() -> None:
+            for directory in self._data_directories:
+                if directory.exists():
+                    shutil.rmtree(directory)
+                if snapshot_directory and (snapshot_directory / directory.name).exists():
+                    (snapshot_directory / directory.name).rename(directory)
+                directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+        await self._run_exclusively(replace_directories)
+
+    async def _run_exclusively(self, function: Callable[[], None]) -> None:
+        """A thread cannot be cancelled, so the lock stays held until it has ended."""
+
+        async def run_thread() -> None:
+            async with self._lock:
+                await asyncio.to_thread(function)
+
+        await asyncio.shield(run_thread())

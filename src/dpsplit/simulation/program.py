@@ -1,0 +1,153 @@
+"""What each process of a simulation runs: the production role, with a simulated clock, network and camera."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import os
+import signal
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from dpsplit.audit.canary import find_canary
+from dpsplit.cluster import roles
+from dpsplit.data.frame_bank import CameraKind, FrameBank, build_frame_bank
+from dpsplit.detector.device_network import DeviceNetwork
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_model, load_packaged_model
+from dpsplit.device.device import Device
+from dpsplit.device.frames import Camera, DetectionResult
+from dpsplit.privacy.certificate import FACE_REGION
+from dpsplit.protocol.configuration import StoreEndpoint, load_configuration
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import READY_EVENT, Runtime
+from dpsplit.protocol.tasks import run_concurrently
+from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
+from dpsplit.simulation.fleet import DevicePlan, Fleet
+from dpsplit.simulation.layout import Layout, assign_rows
+from dpsplit.simulation.network import SimulatedNetwork
+from dpsplit.simulation.peer_relay import relay_peer_traffic
+from dpsplit.simulation.recorder import Recorder
+from dpsplit.simulation.scenario import Action, Scenario
+from dpsplit.simulation.simulated_camera import SimulatedCamera
+
+FAULT_TRIGGERED = "fault_triggered"
+START_POLL_INTERVAL_S = 0.5
+# The events that the runner follows, with the values that it needs of each.
+_FORWARDED_EVENTS = {
+    "leadership_acquired": (),
+    "version_committed": ("version", "contributor_count"),
+    "round_aborted": ("round_number", "reason"),
+}
+
+
+class SimulationProgram:
+    """The launcher's program. Whatever the constructor loads or computes, all processes share."""
+
+    def __init__(self, output_directory: str, deployment_directory: str, has_devices: str) -> None:
+        self._layout = Layout(Path(output_directory), Path(deployment_directory))
+        self._scenario = Scenario.model_validate_json(self._layout.scenario_path.read_bytes())
+        self._configuration = load_configuration(self._layout.deployment_directory)
+        fleet = Fleet(self._scenario)
+        self._devices_by_process = {process.name: process.devices for process in fleet.processes}
+        self._table = FaultTable(self._layout.table_path)
+        self._rows = assign_rows(self._configuration, fleet)
+        self._server_rows = {name: row for (role, name), row in self._rows.items() if role is not Role.DEVICE}
+        for role in roles.SERVER_ROLES:
+            roles.load_entry_point(role)
+        if has_devices:
+            # A file in memory: writing the bank back to disk would delay the store's fsync calls.
+            bank_path = Path(f"/proc/{os.getpid()}/fd/{os.memfd_create('frame-bank')}")
+            cameras = [CameraKind(device.condition, device.is_moving, device.activity) for device in fleet.devices]
+            self._clip_indexes = build_frame_bank(bank_path, cameras, seed=self._scenario.seed)
+            self._frame_bank = FrameBank(bank_path)
+            self._graphs = load_graphs(self._configuration.model.graph_directory)
+            self._warm_frame_path()
+
+    async def run_process(self, role: Role, name: str, notify: Callable[..., None]) -> None:
+        row = self._rows[role, name]
+        if role is not Role.DEVICE:
+            runtime, recorder = self._build_runtime(role, name, row, notify)
+            await self._run_server(runtime)
+            recorder.close()
+            return
+        plans = self._devices_by_process[name]
+        online_barrier = asyncio.Barrier(len(plans))
+        await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
+
+    def _warm_frame_path(self) -> None:
+        """Fill the caches of the frame path: inference sessions, the certificate and the sampler's table."""
+        path, privacy = self._configuration.model.path, self._configuration.privacy
+        self._model = load_model(path) if path else load_packaged_model(privacy.profile)
+        self._graphs.check_model(self._model)
+        pixels = self._frame_bank.open_camera(0, 0).get_frame(0)
+        for reference in (None, pixels):
+            network = DeviceNetwork(self._graphs, self._model, reference)
+            mechanism = network.build_mechanism(FACE_REGION, None)
+            for cost in privacy.build_profile().levels * 4:
+                encoding = network.encode(pixels, None)
+                find_canary(mechanism.create_release(encoding.cells, cost=cost).payload)
+                network.decode_result(network.run_local_head(encoding), None)
+
+    def _build_runtime(self, role: Role, name: str, row: int, notify: Callable[..., None]) -> tuple[Runtime, Recorder]:
+        recorder, trigger_indexes = Recorder(self._layout.history_directory, role, name), self._table.trigger_indexes
+
+        def report_event(event_name: str, /, **values: Any) -> None:
+            recorder.report_event(event_name, **values)
+            if event_name in _FORWARDED_EVENTS:
+                notify(event_name, **{key: values[key] for key in _FORWARDED_EVENTS[event_name]})
+            elif event_name == READY_EVENT and role is not Role.DEVICE:
+                notify(READY_EVENT)
+            if (fault_index := int(trigger_indexes[row])) != NO_TRIGGER:
+                fault = self._scenario.faults[fault_index]
+                if fault.on_event == event_name:
+                    trigger_indexes[row] = NO_TRIGGER
+                    notify(FAULT_TRIGGERED, fault_index=fault_index)
+                    os.killpg(0, signal.SIGSTOP if fault.action is Action.PAUSE else signal.SIGKILL)
+
+        latency = self._scenario.network if role is Role.DEVICE else None
+        network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, latency))
+        get_wall_time_s = functools.partial(self._table.get_wall_time_s, row, self._scenario.duration_s)
+        return Runtime(self._configuration, role, name, network, get_wall_time_s, report_event), recorder
+
+    async def _run_server(self, runtime: Runtime) -> None:
+        coroutines, endpoint = [roles.run_server(runtime)], runtime.endpoint
+        if isinstance(endpoint, StoreEndpoint) and endpoint.peer_listen_port:
+            coroutines.append(relay_peer_traffic(endpoint, runtime.credentials, self._table, self._server_rows))
+        with contextlib.suppress(asyncio.CancelledError):
+            await run_concurrently(*coroutines)
+
+    async def _run_device(
+        self, plan: DevicePlan, row: int, online_barrier: asyncio.Barrier, notify: Callable[..., None]
+    ) -> None:
+        runtime, recorder = self._build_runtime(Role.DEVICE, plan.device_id, row, notify)
+        scene, fps = self._frame_bank.open_camera(self._clip_indexes[plan.index], plan.index), self._scenario.fleet.fps
+
+        def record_result(result: DetectionResult) -> None:
+            recorder.record_result(result)
+            (self._table.local_counts if result.reason else self._table.offloaded_counts)[row] += 1
+
+        device = Device(
+            runtime,
+            camera=Camera(region=FACE_REGION, fps=fps, reference=scene.reference),
+            on_result=record_result,
+            home_edge=self._configuration.edges[plan.district].name,
+            graphs=self._graphs,
+        )
+
+        async def report_online() -> None:
+            await device.wait_until_online()
+            if await online_barrier.wait() == 0:
+                notify(READY_EVENT)
+
+        async def capture_frames() -> None:
+            while math.isinf(self._table.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
+                await asyncio.sleep(START_POLL_INTERVAL_S)
+            camera = SimulatedCamera(scene, recorder, device.submit_frame, phase_s=plan.phase_s, fps=fps)
+            await camera.capture_frames(self._table.start_monotonic_s, self._scenario.duration_s)
+
+        with contextlib.suppress(asyncio.CancelledError):
+            await run_concurrently(device.run(), report_online(), capture_frames())
+        recorder.close()
+        await runtime.client.close()

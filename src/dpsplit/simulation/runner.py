@@ -1,0 +1,75 @@
+"""Runs a scenario, from empty directories to the report."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import AsyncIterator
+from typing import Any
+
+import aiohttp
+
+from dpsplit.cluster.roles import run_until_terminated
+from dpsplit.protocol.errors import DpsplitError
+from dpsplit.simulation.checker import write_host_summary
+from dpsplit.simulation.deployment import lock_directories, prepare_deployment
+from dpsplit.simulation.host import Host
+from dpsplit.simulation.layout import Layout
+from dpsplit.simulation.monitor import Display
+from dpsplit.simulation.placement import Placement
+from dpsplit.simulation.rendezvous import HostGroup, LocalRendezvous, RemoteRendezvous, derive_cipher, serve_rendezvous
+from dpsplit.simulation.report import write_report
+from dpsplit.simulation.scenario import Scenario
+
+_SUMMARY_TIMEOUT_S = 3600
+
+
+def run_simulation(
+    scenario: Scenario, layout: Layout, display: Display, placement: Placement, secret: str = ""
+) -> dict[str, Any] | None:
+    """Return the report, or None on any host but the first. The simulated disks are kept only after a failure."""
+    with lock_directories(layout):
+        if not run_until_terminated(_run_host(scenario, layout, display, placement, secret)):
+            raise DpsplitError(f"the simulation was interrupted; its logs are in {layout.log_directory}")
+        layout.table_path.unlink()
+        if placement.host_index:
+            return None
+        display.print_message("checking the history")
+        report = write_report(layout.output_directory)
+        if not has_failed(report):
+            shutil.rmtree(layout.deployment_directory)
+        return report
+
+
+def has_failed(report: dict[str, Any]) -> bool:
+    """A process that ends without an injected fault fails the run, even if every promise held."""
+    return bool(report["violations"] or report["crashes"])
+
+
+async def _run_host(scenario: Scenario, layout: Layout, display: Display, placement: Placement, secret: str) -> bool:
+    async with _join_hosts(scenario, placement, secret) as hosts:
+        configuration = await prepare_deployment(scenario, layout, placement, hosts)
+        await Host(scenario, configuration, layout, placement, hosts, display).run_scenario()
+        if len(placement.addresses) > 1:
+            display.print_message("checking this host's history")
+            path = await asyncio.to_thread(write_host_summary, layout.history_directory)
+            await hosts.publish_value("summary", path.read_bytes())
+            if hosts.host_index == 0:
+                for host_index, content in (await hosts.wait_for_all_values("summary", _SUMMARY_TIMEOUT_S)).items():
+                    if host_index:
+                        path.with_name(f"summary-{host_index}.msgpack").write_bytes(content)
+    return True
+
+
+@contextlib.asynccontextmanager
+async def _join_hosts(scenario: Scenario, placement: Placement, secret: str) -> AsyncIterator[HostGroup]:
+    addresses = placement.addresses
+    if placement.ports is None or len(addresses) == 1:
+        yield HostGroup(LocalRendezvous(), 0, addresses)
+        return
+    cipher, port = derive_cipher(secret, placement.describe_run(scenario)), placement.ports.start
+    if placement.host_index == 0:
+        async with serve_rendezvous(placement.listen_host or addresses[0], port, cipher) as rendezvous:
+            yield HostGroup(rendezvous, 0, addresses)
+    else:
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+            yield HostGroup(RemoteRendezvous(session, addresses[0], port, cipher), placement.host_index, addresses)

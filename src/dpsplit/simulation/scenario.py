@@ -1,0 +1,214 @@
+"""The scenario file: a cluster, a fleet, a network and a schedule of faults."""
+
+import enum
+import itertools
+import math
+from pathlib import Path
+from typing import Annotated, Any, Literal, Self
+
+from pydantic import BeforeValidator, Field, model_validator
+
+from dpsplit.cluster.roles import SERVER_ROLES
+from dpsplit.federation.round_state import CLOSE_EVENTS
+from dpsplit.privacy import profiles
+from dpsplit.protocol.configuration import RelativePath
+from dpsplit.protocol.files import Settings, load_settings
+from dpsplit.protocol.identity import Role
+
+LEADER = "leader"
+SIMULATED_ROLES = (*SERVER_ROLES, Role.DEVICE)
+MAX_DEVICE_COUNT = 1_000_000
+# The events of each role at which a fault can start.
+TRIGGER_EVENTS: dict[Role, tuple[str, ...]] = {
+    Role.ACCOUNTANT: ("charge_committed",),
+    Role.DEVICE: ("release_created", "upload_created", "upload_stored", "upload_sent", "model_file_written"),
+    **{role: tuple(name for name in CLOSE_EVENTS if CLOSE_EVENTS[name] is role) for role in CLOSE_EVENTS.values()},
+}
+
+
+def _fold_case(value: Any) -> Any:
+    return value.strip().lower() if isinstance(value, str) else value
+
+
+def _check_index(value: Any) -> Any:
+    if (value := _fold_case(value)) != LEADER and not (type(value) is int and value >= 0):
+        raise ValueError(f'must be an integer of at least 0, or "{LEADER}"')
+    return value
+
+
+def _check_role(value: Any) -> Any:
+    if (value := _fold_case(value)) not in SIMULATED_ROLES:
+        raise ValueError(f"must be one of {', '.join(SIMULATED_ROLES)}")
+    return value
+
+
+def _reject_boolean(value: Any) -> Any:
+    if isinstance(value, bool):
+        raise ValueError("must be a number")
+    return value
+
+
+Keyword = BeforeValidator(_fold_case)
+Integer = Annotated[int, BeforeValidator(_reject_boolean)]
+Number = Annotated[float, BeforeValidator(_reject_boolean)]
+Condition = Annotated[Literal["day", "night", "rain", "fog"], Keyword]
+
+
+class Action(enum.StrEnum):
+    KILL = "kill"
+    PAUSE = "pause"
+    PARTITION = "partition"
+    DROP_REPLIES = "drop_replies"
+    CLOCK_SKEW = "clock_skew"
+    WIPE_DISK = "wipe_disk"
+    ROLLBACK_DISK = "rollback_disk"
+
+
+DISK_ACTIONS = (Action.WIPE_DISK, Action.ROLLBACK_DISK)
+SIGNAL_ACTIONS = (Action.KILL, Action.PAUSE, *DISK_ACTIONS)
+
+
+class Fault(Settings):
+    """With `on_event`, the fault starts in each target when it first reports that event at or after `at_s`."""
+
+    at_s: Number = Field(ge=0)
+    action: Annotated[Action, Keyword]
+    role: Annotated[Role, BeforeValidator(_check_role)]
+    index: Annotated[int | Literal["leader"], BeforeValidator(_check_index)] | None = None
+    district: Integer | None = Field(default=None, ge=0)
+    fraction: Number | None = Field(default=None, gt=0, le=1)
+    duration_s: Number | None = Field(default=None, ge=0)
+    offset_s: Number | None = None
+    on_event: str | None = None
+
+    @model_validator(mode="after")
+    def check_keys(self) -> Self:
+        is_device = self.role is Role.DEVICE
+        for key, is_required, cause in (
+            ("index", not is_device, f"role = {self.role.value!r}"),
+            ("district", is_device, f"role = {self.role.value!r}"),
+            ("fraction", is_device, f"role = {self.role.value!r}"),
+            ("offset_s", self.action is Action.CLOCK_SKEW, f"action = {self.action.value!r}"),
+        ):
+            value = getattr(self, key)
+            if is_required and value is None:
+                raise ValueError(f"{cause} needs the key {key}")
+            if not is_required and value is not None:
+                raise ValueError(f"{key} = {value!r} does not apply to {cause}")
+        if self.on_event is not None:
+            if self.action not in SIGNAL_ACTIONS:
+                raise ValueError(f"on_event = {self.on_event!r} needs an action among {', '.join(SIGNAL_ACTIONS)}")
+            if self.on_event not in (event_names := TRIGGER_EVENTS.get(self.role, ())):
+                raise ValueError(f"on_event = {self.on_event!r}: the events of {self.role} are {list(event_names)}")
+        return self
+
+    @property
+    def end_s(self) -> float:
+        return math.inf if self.duration_s is None else self.at_s + self.duration_s
+
+    @property
+    def is_store_disk_fault(self) -> bool:
+        return self.role is Role.STORE and self.action in DISK_ACTIONS
+
+
+class ClusterSettings(Settings):
+    edge_count: Integer = Field(default=2, ge=1, le=64)
+    edge_worker_count: Integer | None = Field(
+        default=None, ge=1, le=64
+    )  # default: from the load and the available cores
+    accountant_count: Integer = Field(default=1, ge=1, le=64)
+    store: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
+    round_interval_s: Number = Field(default=600, ge=5)
+
+    def count_servers(self, role: Role) -> int:
+        is_replicated = self.store == "etcd"
+        return {
+            Role.STORE: 3 if is_replicated else 1,
+            Role.ACCOUNTANT: self.accountant_count,
+            Role.COORDINATOR: 2 if is_replicated else 1,
+            Role.AGGREGATION_HELPER: 1,
+            Role.EDGE: self.edge_count,
+        }[role]
+
+
+class FleetSettings(Settings):
+    device_count: Integer = Field(ge=1, le=MAX_DEVICE_COUNT)
+    devices_per_process: Integer = Field(default=1, ge=1)
+    fps: Number = Field(default=15, gt=0, le=60)
+    district_skew: Number = Field(default=0, ge=0)
+    activity_skew: Number = Field(default=0, ge=0)
+    bus_fraction: Number = Field(0.5, ge=0, le=1)
+    conditions: tuple[Condition, ...] = Field(default=("day",), min_length=1)
+    low_budget_fraction: Number = Field(default=0, ge=0, le=1)
+
+
+class PrivacySettings(Settings):
+    profile: Annotated[profiles.ProfileName, Keyword] = profiles.DEFAULT_PROFILE_NAME
+
+
+class ModelSettings(Settings):
+    path: RelativePath | None = None
+
+
+class NetworkSettings(Settings):
+    round_trip_ms: Number = Field(default=0, ge=0, le=1000)
+    jitter_ms: Number = Field(default=0, ge=0, le=1000)
+
+
+class Scenario(Settings):
+    seed: Integer = Field(ge=0, le=2**63 - 1)
+    duration_s: Number = Field(gt=0)
+    cluster: ClusterSettings = ClusterSettings()
+    fleet: FleetSettings
+    privacy: PrivacySettings = PrivacySettings()
+    model: ModelSettings = ModelSettings()
+    network: NetworkSettings = NetworkSettings()
+    faults: tuple[Fault, ...] = Field(default=(), max_length=10_000)
+
+    @model_validator(mode="after")
+    def check_faults(self) -> Self:
+        district_sizes = self.compute_district_sizes()
+        for fault_index, fault in enumerate(self.faults):
+            if description := self._describe_fault_error(fault, district_sizes):
+                raise ValueError(f"faults.{fault_index}.{description}")
+        disk_faults = [(index, fault) for index, fault in enumerate(self.faults) if fault.is_store_disk_fault]
+        for (first_index, first), (second_index, second) in itertools.combinations(disk_faults, 2):
+            is_same_member = first.index == second.index != LEADER
+            if not is_same_member and first.at_s <= second.end_s and second.at_s <= first.end_s:
+                raise ValueError(
+                    f"faults.{second_index}.action = {second.action.value!r} overlaps faults.{first_index}: losing "
+                    "the disks of two etcd members at once can destroy the only copy of a write"
+                )
+        return self
+
+    def compute_district_sizes(self) -> list[int]:
+        """Apportion the devices by largest remainder, so that no district is larger than an earlier one."""
+        weights = [(index + 1) ** -self.fleet.district_skew for index in range(self.cluster.edge_count)]
+        shares = [self.fleet.device_count * weight / sum(weights) for weight in weights]
+        sizes = [math.floor(share) for share in shares]
+        indexes_by_remainder = sorted(range(len(sizes)), key=lambda index: sizes[index] - shares[index])
+        for index in indexes_by_remainder[: self.fleet.device_count - sum(sizes)]:
+            sizes[index] += 1
+        return sizes
+
+    def _describe_fault_error(self, fault: Fault, district_sizes: list[int]) -> str | None:
+        if fault.at_s >= self.duration_s:
+            return f"at_s = {fault.at_s:g}: must be below duration_s = {self.duration_s:g}"
+        if fault.district is not None and fault.fraction is not None:
+            if fault.district >= len(district_sizes):
+                return f"district = {fault.district}: must be below cluster.edge_count = {len(district_sizes)}"
+            if round(fault.fraction * (size := district_sizes[fault.district])) == 0:
+                return f"fraction = {fault.fraction:g}: selects none of the {size} devices of district {fault.district}"
+            return None
+        server_count = self.cluster.count_servers(fault.role)
+        if isinstance(fault.index, int) and fault.index >= server_count:
+            return f"index = {fault.index}: must be below {server_count}, the number of {fault.role} servers"
+        if fault.index == LEADER and server_count > 1 and fault.role not in (Role.STORE, Role.COORDINATOR):
+            return f"index = {LEADER!r}: the {server_count} {fault.role} servers have no leader; use an integer"
+        if fault.is_store_disk_fault and self.cluster.store == "sqlite":
+            return f"action = {fault.action.value!r}: the SQLite store holds the only copy of every write"
+        return None
+
+
+def load_scenario(path: Path) -> Scenario:
+    return load_settings(path, Scenario)

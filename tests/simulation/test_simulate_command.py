@@ -1,0 +1,138 @@
+"""Whole simulations, through the command that users call. They assert safety and injection, never speed."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+import tomli_w
+
+from dpsplit.cluster.local_configuration import generate_free_ports
+from dpsplit.protocol.identity import Role
+from dpsplit.simulation.scenario import TRIGGER_EVENTS
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "scenarios"
+SMALL_TABLE = {"seed": 1, "duration_s": 600, "fleet": {"device_count": 4, "fps": 1}}
+
+
+@contextlib.contextmanager
+def start_simulation(scenario_path, output_directory, *options):
+    command = [sys.executable, "-m", "dpsplit", "simulate", scenario_path, "--output-dir", output_directory, "--json"]
+    environment = os.environ | {"DPSPLIT_SIMULATION_SECRET": "the secret of this test"}
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen([*command, *map(str, options)], env=environment, text=True, **pipes) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def read_report(process):
+    stdout, stderr = process.communicate()
+    assert stdout, stderr
+    report = json.loads(stdout)
+    assert (report["violations"], report["crashes"], process.returncode) == ([], [], 0)
+    return report
+
+
+def write_scenario(directory, table):
+    (directory / "input.toml").write_text(tomli_w.dumps(table))
+    return directory / "input.toml"
+
+
+def wait_for_line(process, text):
+    assert any(text in line for line in process.stderr), f"the simulation ended without printing {text!r}"
+
+
+def wait_until_gone(processes):
+    deadline_s = time.monotonic() + 60
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            while process.status() != psutil.STATUS_ZOMBIE:
+                assert time.monotonic() < deadline_s, f"{process} outlived the simulation"
+                time.sleep(0.05)
+
+
+@pytest.mark.parametrize("content", [None, b"not a model"], ids=["missing", "malformed"])
+def test_invalid_model_is_invalid_input(tmp_path, content):
+    if content:
+        (tmp_path / "model.safetensors").write_bytes(content)
+    path = write_scenario(tmp_path, SMALL_TABLE | {"model": {"path": "model.safetensors"}})
+    with start_simulation(path, tmp_path / "output") as process:
+        stderr = process.communicate()[1]
+    assert process.returncode == 2
+    assert "model.safetensors" in stderr
+    assert "Traceback" not in stderr
+
+
+def test_files_of_another_program_are_not_replaced(tmp_path):
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs" / "notes.txt").write_text("kept")
+    with start_simulation(write_scenario(tmp_path, SMALL_TABLE), tmp_path) as process:
+        assert "is not a simulation's" in process.communicate()[1]
+    assert process.returncode == 2
+    assert (tmp_path / "logs" / "notes.txt").read_text() == "kept"
+
+
+@pytest.mark.cluster
+def test_interrupt_leaves_no_process(tmp_path):
+    fault = {"at_s": 0, "action": "pause", "role": "edge", "index": 0}
+    with start_simulation(write_scenario(tmp_path, SMALL_TABLE | {"faults": [fault]}), tmp_path / "output") as process:
+        wait_for_line(process, "fault begins")
+        descendants = psutil.Process(process.pid).children(recursive=True)
+        process.send_signal(signal.SIGINT)
+        assert "interrupted" in process.communicate()[1]
+    assert len(descendants) > 10
+    assert not any(descendant.is_running() for descendant in descendants)
+
+
+@pytest.mark.cluster
+def test_promises_hold_when_a_process_dies_at_each_protocol_event(tmp_path):
+    faults = []
+    for role, event_names in TRIGGER_EVENTS.items():
+        target = {"district": 0, "fraction": 0.02} if role is Role.DEVICE else {"index": 0}
+        fault = {"at_s": 0, "action": "kill", "role": role.value, "duration_s": 0.2} | target
+        faults += [fault | {"on_event": name} for name in event_names]
+    table = {"seed": 2, "duration_s": 50, "cluster": {"round_interval_s": 5}, "faults": faults}
+    path = write_scenario(tmp_path, table | {"fleet": {"device_count": 230, "fps": 1}})
+    with start_simulation(path, tmp_path / "output") as process:
+        report = read_report(process)
+    assert report["uninjected_fault_indexes"] == []
+    assert report["versions"]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("seed", [0, 1])
+def test_promises_hold_under_a_random_fault_schedule(tmp_path, seed):
+    with start_simulation(EXAMPLE_DIRECTORY / "replicated.toml", tmp_path, "--random-faults", seed) as process:
+        report = read_report(process)
+    assert report["faults_injected"] >= 5
+    assert report["frames"]["offloaded"] > 0
+
+
+@pytest.mark.cluster
+def test_host_rejoins_after_a_crash_and_the_first_host_reports_for_all(tmp_path):
+    table = {"seed": 3, "duration_s": 30, "cluster": {"store": "etcd", "accountant_count": 2, "round_interval_s": 10}}
+    table["fleet"] = {"device_count": 220, "devices_per_process": 10, "fps": 1}
+    table["faults"] = [{"at_s": 1, "action": "partition", "role": "store", "index": "leader", "duration_s": 3}]
+    path, first_port = write_scenario(tmp_path, table), next(generate_free_ports())
+    options = ["--hosts", "127.0.0.1,localhost", "--ports", f"{first_port}-{first_port + 200}", "--host-index"]
+    with start_simulation(path, tmp_path / "first", *options, 0) as first:
+        with start_simulation(path, tmp_path / "second", *options, 1) as second:
+            wait_for_line(second, "fault ends")
+            descendants = psutil.Process(second.pid).children(recursive=True)
+        wait_until_gone(descendants)
+        with start_simulation(path, tmp_path / "second", *options, 1) as second:
+            wait_for_line(second, "rejoining")
+            report = read_report(first)
+            assert second.wait() == 0
+    assert report["device_process_count"] == 22
+    assert sum(district["device_count"] for district in report["districts"]) == 220
+    assert report["faults_injected"] > 1
+    assert report["frames"]["offloaded"] > 0
