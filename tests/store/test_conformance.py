@@ -25,7 +25,7 @@ from tests.support.store import open_store, serve_store
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 
-@pytest_asyncio.fixture(scope="module", loop_scope="module", params=["sqlite"])
+@pytest_asyncio.fixture(scope="module", loop_scope="module", params=["sqlite", "etcd"])
 async def deployment(request, tmp_path_factory):
     deployment = Deployment(tmp_path_factory.mktemp("store"), store_kind=request.param)
     async with serve_store(deployment):

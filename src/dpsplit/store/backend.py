@@ -8,6 +8,7 @@ from dpsplit.store.interface import Entry, Transaction
 MAX_BATCH_ITEM_COUNT = 256
 # A batch or a page ends with the item that takes it past this size.
 TARGET_BATCH_BYTES = 2**20
+ENTRY_OVERHEAD_BYTES = 32
 NEW_SNAPSHOT = 0
 
 

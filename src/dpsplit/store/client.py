@@ -8,8 +8,9 @@ from dpsplit.protocol.runtime import Runtime
 from dpsplit.store import access
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NEW_SNAPSHOT, TARGET_BATCH_BYTES, Backend
 from dpsplit.store.batching import Batcher
+from dpsplit.store.etcd.messages import collect_statuses
 from dpsplit.store.interface import Entry, Transaction
-from dpsplit.store.sqlite_client import SqliteBackend
+from dpsplit.store.remote_backend import RemoteBackend
 
 _MAX_RUNNING_BATCH_COUNT = 4
 _MAX_QUEUE_WAIT_S = 3.0
@@ -59,7 +60,16 @@ class StoreClient:
 
 def connect_store(runtime: Runtime) -> StoreClient:
     """Return a client of the configured store. It connects on first use, and reconnects after a failure."""
-    return StoreClient(SqliteBackend(runtime), runtime.role)
+    return StoreClient(RemoteBackend(runtime), runtime.role)
+
+
+async def find_leader_name(runtime: Runtime) -> str | None:
+    """Return the name of the member that orders writes, or None if none that answers is the leader of a quorum."""
+    settings = runtime.configuration.store
+    if settings.kind == "sqlite":
+        return settings.members[0].name
+    statuses = await collect_statuses(runtime, settings.members)
+    return next((member.name for member, status in statuses.items() if status.is_leader), None)
 
 
 def _count_keys(keys: Iterable[str]) -> int:

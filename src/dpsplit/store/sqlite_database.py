@@ -8,13 +8,12 @@ from pathlib import Path
 from dpsplit.protocol.errors import InvalidInputError, UnavailableError
 from dpsplit.protocol.files import write_file_atomically
 from dpsplit.store.access import PREFIX_END
-from dpsplit.store.backend import TARGET_BATCH_BYTES
+from dpsplit.store.backend import ENTRY_OVERHEAD_BYTES, TARGET_BATCH_BYTES
 from dpsplit.store.interface import ABSENT_REVISION, Entry, Transaction
 
 FORMAT_VERSION = 1
 DATABASE_FILE_NAME = "store.sqlite"
 _MAX_IDLE_WAL_BYTES = 16 * 2**20
-_ENTRY_OVERHEAD_BYTES = 32
 _SCHEMA = f"""
     CREATE TABLE entries (key TEXT PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL);
     CREATE TABLE counter (revision INTEGER NOT NULL);
@@ -78,7 +77,7 @@ class Database:
                 if size_bytes >= TARGET_BATCH_BYTES:
                     return entries, False
                 entries[key] = Entry(value, revision)
-                size_bytes += len(key) + len(value) + _ENTRY_OVERHEAD_BYTES
+                size_bytes += len(key) + len(value) + ENTRY_OVERHEAD_BYTES
         return entries, True
 
     def commit_batches(self, batches: Iterable[Iterable[Transaction]]) -> list[list[int | None]]:

@@ -1,23 +1,18 @@
-"""The process that serves a SQLite store."""
+"""A store in a local SQLite file, with group commit and snapshots for paged scans."""
 
 import asyncio
 import concurrent.futures
-import contextlib
 import itertools
 import logging
 import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
-from dpsplit.protocol.errors import UnavailableError
-from dpsplit.protocol.identity import Identity
-from dpsplit.protocol.rpc_server import Handlers, serve_methods
-from dpsplit.protocol.runtime import READY_EVENT, Runtime
-from dpsplit.store import access, sqlite_client
+from dpsplit.protocol.errors import InvalidInputError, UnavailableError
 from dpsplit.store.backend import NEW_SNAPSHOT, Page
 from dpsplit.store.batching import Batcher
 from dpsplit.store.interface import Entry, Transaction
-from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, Database
+from dpsplit.store.sqlite_database import Database
 
 _MAX_GROUP_REQUEST_COUNT = 32
 _MAX_QUEUE_WAIT_S = 3.0
@@ -28,22 +23,12 @@ _MAX_SNAPSHOT_COUNT = 64
 _logger = logging.getLogger(__name__)
 
 
-async def run_sqlite_server(runtime: Runtime) -> None:
-    async with contextlib.aclosing(_Server(runtime.data_directory / DATABASE_FILE_NAME)) as server:
-        handlers: Handlers = {
-            sqlite_client.GET_ENTRIES: server.get_entries,
-            sqlite_client.COMMIT_TRANSACTIONS: server.commit_transactions,
-            sqlite_client.SCAN_PAGE: server.scan_page,
-        }
-        async with serve_methods(runtime, handlers, check_health=server.check_health):
-            runtime.report_event(READY_EVENT)
-            await asyncio.Future()
-
-
-class _Server:
+class SqliteBackend:
     """One thread writes. Reads run on the event loop, and see a commit only after its fsync."""
 
     def __init__(self, path: Path) -> None:
+        if not path.exists():
+            raise InvalidInputError(f"{path}: the store is missing; mount its disk, or run `dpsplit restore`")
         self._path = path
         self._writer = Database(path)
         self._writer.prepare_writes()
@@ -53,19 +38,13 @@ class _Server:
         self._snapshots: dict[int, tuple[Database, asyncio.TimerHandle]] = {}
         self._write_error = ""
 
-    async def get_entries(self, caller: Identity, request: sqlite_client.GetRequest) -> list[Entry | None]:
-        for key in request.keys:
-            access.check_key(caller.role, key)
-        return self._reader.get_entries(request.keys)
+    async def get_entries(self, keys: list[str]) -> list[Entry | None]:
+        return self._reader.get_entries(keys)
 
-    async def commit_transactions(self, caller: Identity, request: sqlite_client.CommitRequest) -> list[int | None]:
-        for transaction in request.transactions:
-            access.check_transaction(caller.role, transaction)
-        return await self._batcher.submit_item(request.transactions)
+    async def commit_transactions(self, transactions: list[Transaction]) -> list[int | None]:
+        return await self._batcher.submit_item(transactions)
 
-    async def scan_page(self, caller: Identity, request: sqlite_client.ScanRequest) -> Page:
-        access.check_prefix(caller.role, request.prefix)
-        snapshot_id = request.snapshot_id
+    async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
         if snapshot_id == NEW_SNAPSHOT:
             if len(self._snapshots) >= _MAX_SNAPSHOT_COUNT:
                 raise UnavailableError(f"the store already serves {_MAX_SNAPSHOT_COUNT} scans")
@@ -75,10 +54,10 @@ class _Server:
             database, timer = self._snapshots[snapshot_id]
             timer.cancel()
         else:
-            raise UnavailableError(f"the snapshot of the scan of {request.prefix!r} has expired")
+            raise UnavailableError(f"the snapshot of the scan of {prefix!r} has expired")
         timer = asyncio.get_running_loop().call_later(_SNAPSHOT_IDLE_TIMEOUT_S, self._close_snapshot, snapshot_id)
         self._snapshots[snapshot_id] = database, timer
-        entries, is_last = database.scan_page(request.prefix, request.after_key)
+        entries, is_last = database.scan_page(prefix, after_key)
         if is_last:
             self._close_snapshot(snapshot_id)
         return Page(entries, snapshot_id, is_last)
@@ -87,7 +66,7 @@ class _Server:
         if self._write_error:
             raise UnavailableError(self._write_error)
 
-    async def aclose(self) -> None:
+    async def close(self) -> None:
         await self._batcher.close()
         self._executor.shutdown()
         for snapshot_id in list(self._snapshots):

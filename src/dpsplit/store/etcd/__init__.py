@@ -1,0 +1,1 @@
+"""The replicated store: three etcd members, each started and served by a supervisor."""

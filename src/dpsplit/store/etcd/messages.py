@@ -1,0 +1,105 @@
+"""The procedures between the supervisors of an etcd store."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec import Struct
+
+from dpsplit.protocol.configuration import StoreEndpoint
+from dpsplit.protocol.errors import UnavailableError
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.method import Method
+from dpsplit.protocol.runtime import Runtime
+
+_STATUS_TIMEOUT_S = 2.5
+
+
+class Member(Struct, frozen=True, order=True):
+    """A member of a Raft configuration. Each time that a machine joins, it has a new `member_id`."""
+
+    member_id: int
+    peer_url: str
+    is_learner: bool = False
+
+
+class LogSummary(Struct, frozen=True):
+    """A stopped member's Raft log. `members` is the last configuration in it, committed or not."""
+
+    cluster_id: int
+    member_id: int
+    last_term: int
+    last_index: int
+    members: tuple[Member, ...]
+
+
+class MemberStatus(Struct, frozen=True):
+    """`run_id` changes with each start and stop. A request that names an earlier one is refused."""
+
+    run_id: int
+    is_running: bool = False
+    is_voter: bool = False
+    has_quorum: bool = False
+    is_leader: bool = False
+    members: tuple[Member, ...] = ()
+
+
+class StopResponse(Struct, frozen=True):
+    run_id: int
+    is_new: bool
+    log: LogSummary | None
+
+
+class StartRequest(Struct, frozen=True):
+    """`lead` and `follow` keep the disk; `lead` also commits its log's configuration. `join` starts an empty log."""
+
+    run_id: int
+    mode: Literal["bootstrap", "lead", "follow", "join"]
+    cluster_id: int
+    member_id: int = 0
+
+
+class AdmitRequest(Struct, frozen=True):
+    """Replace the caller's member with a new learner, if the configuration is still `members`."""
+
+    run_id: int
+    members: tuple[Member, ...]
+
+
+class AdmitResponse(Struct, frozen=True):
+    cluster_id: int
+    member_id: int
+
+
+class PromoteRequest(Struct, frozen=True):
+    run_id: int
+    member_id: int
+
+
+GET_MEMBER_STATUS = Method("get_member_status", Empty, MemberStatus, [Role.STORE, Role.OPERATOR, Role.MONITOR])
+STOP_MEMBER = Method("stop_member", Empty, StopResponse, [Role.STORE])
+START_MEMBER = Method("start_member", StartRequest, Empty, [Role.STORE])
+ADMIT_LEARNER = Method("admit_learner", AdmitRequest, AdmitResponse, [Role.STORE])
+PROMOTE_LEARNER = Method("promote_learner", PromoteRequest, Empty, [Role.STORE])
+
+
+def format_url(host: str, port: int | None) -> str:
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
+def get_peer_url(endpoint: StoreEndpoint) -> str:
+    return format_url(endpoint.host, endpoint.peer_port)
+
+
+async def collect_statuses(runtime: Runtime, endpoints: Sequence[StoreEndpoint]) -> dict[StoreEndpoint, MemberStatus]:
+    """Return the status of each supervisor that answers."""
+
+    async def request_status(endpoint: StoreEndpoint) -> MemberStatus | None:
+        try:
+            return await runtime.client.call_method(endpoint, GET_MEMBER_STATUS, Empty(), timeout_s=_STATUS_TIMEOUT_S)
+        except UnavailableError:
+            return None
+
+    statuses = await asyncio.gather(*map(request_status, endpoints))
+    return {endpoint: status for endpoint, status in zip(endpoints, statuses, strict=True) if status}

@@ -1,0 +1,119 @@
+"""The procedures of a store member, and the backend that calls them on whichever member answers."""
+
+import asyncio
+import random
+import time
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta
+
+from dpsplit.protocol.errors import UnavailableError
+from dpsplit.protocol.messages import Count
+from dpsplit.protocol.method import Method, RequestT, ResponseT
+from dpsplit.protocol.rpc_client import DEFAULT_TIMEOUT_S
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.store.access import MAX_KEY_BYTES, READ_PREFIXES
+from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, TARGET_BATCH_BYTES, Page
+from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Entry, Transaction
+
+_MAX_ENTRY_BYTES = 2 * MAX_KEY_BYTES + MAX_VALUE_BYTES + 64
+_FAILOVER_TIMEOUT_S = 1.0
+_READ_RETRY_PERIOD_S = 2.5
+_RETRY_DELAY_S = 0.05
+_MIN_BYTES_PER_S = 2**20
+_BATCH_LIMIT = Meta(max_length=MAX_BATCH_ITEM_COUNT)
+
+
+class GetRequest(NamedTuple):
+    keys: Annotated[list[str], _BATCH_LIMIT]
+
+
+class CommitRequest(NamedTuple):
+    transactions: Annotated[list[Transaction], _BATCH_LIMIT]
+
+
+class ScanRequest(NamedTuple):
+    prefix: str
+    after_key: str
+    snapshot_id: Count
+
+
+GET_ENTRIES = Method(
+    "store_get",
+    GetRequest,
+    list[Entry | None],
+    READ_PREFIXES,
+    max_request_bytes=MAX_BATCH_ITEM_COUNT * (MAX_KEY_BYTES + 8),
+    max_response_bytes=MAX_BATCH_ITEM_COUNT * _MAX_ENTRY_BYTES,
+)
+COMMIT_TRANSACTIONS = Method(
+    "store_commit",
+    CommitRequest,
+    list[int | None],
+    READ_PREFIXES,
+    max_request_bytes=2 * TARGET_BATCH_BYTES + MAX_TRANSACTION_KEY_COUNT * _MAX_ENTRY_BYTES,
+)
+SCAN_PAGE = Method("store_scan", ScanRequest, Page, READ_PREFIXES, max_response_bytes=2 * TARGET_BATCH_BYTES)
+
+
+class RemoteBackend:
+    """Repeats a read on the other members. Never repeats a transaction, whose comparisons would then fail.
+
+    With several members, an attempt has a short timeout. It grows once every member has exceeded it.
+    """
+
+    def __init__(self, runtime: Runtime) -> None:
+        self._client = runtime.client
+        self._endpoints = runtime.configuration.store.members
+        self._is_replicated = len(self._endpoints) > 1
+        self._index = random.randrange(len(self._endpoints))
+        self._is_member_confirmed = False
+        self._timeout_count = 0
+
+    async def get_entries(self, keys: list[str]) -> list[Entry | None]:
+        return await self._read_from_any_member(GET_ENTRIES, GetRequest(keys))
+
+    async def commit_transactions(self, transactions: list[Transaction]) -> list[int | None]:
+        if self._is_replicated and not self._is_member_confirmed:
+            await self.get_entries([])
+        encodable = [Transaction(dict(t.expected_revisions), dict(t.puts), list(t.deletes)) for t in transactions]
+        size_bytes = sum(len(value) for transaction in transactions for value in transaction.puts.values())
+        return await self._call_member(COMMIT_TRANSACTIONS, CommitRequest(encodable), size_bytes)
+
+    async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
+        request = ScanRequest(prefix, after_key, snapshot_id)
+        return await self._read_from_any_member(SCAN_PAGE, request, TARGET_BATCH_BYTES)
+
+    async def close(self) -> None:
+        """The connections belong to the runtime's client."""
+
+    async def _read_from_any_member(
+        self, method: Method[RequestT, ResponseT], request: RequestT, size_bytes: int = 0
+    ) -> ResponseT:
+        deadline_s = time.monotonic() + _READ_RETRY_PERIOD_S
+        while True:
+            try:
+                return await self._call_member(method, request, size_bytes)
+            except UnavailableError:
+                if not self._is_replicated or time.monotonic() > deadline_s:
+                    raise
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _call_member(self, method: Method[RequestT, ResponseT], request: RequestT, size_bytes: int) -> ResponseT:
+        index, timeout_s = self._index, DEFAULT_TIMEOUT_S
+        if self._is_replicated:
+            timeout_s = min(timeout_s, _FAILOVER_TIMEOUT_S * (1 + self._timeout_count // len(self._endpoints)))
+        timeout_s += size_bytes / _MIN_BYTES_PER_S
+        started_at_s = time.monotonic()
+        try:
+            response = await self._client.call_method(self._endpoints[index], method, request, timeout_s=timeout_s)
+        except UnavailableError:
+            if index == self._index:
+                self._index = (index + 1) % len(self._endpoints)
+                self._is_member_confirmed = False
+                self._timeout_count += time.monotonic() - started_at_s > _FAILOVER_TIMEOUT_S / 2
+            raise
+        self._is_member_confirmed |= index == self._index
+        if time.monotonic() - started_at_s < _FAILOVER_TIMEOUT_S / 2:
+            self._timeout_count = 0
+        return response

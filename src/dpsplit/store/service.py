@@ -1,0 +1,31 @@
+"""Serves a backend to the other roles, each within its own key prefixes."""
+
+from collections.abc import Sequence
+
+from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.rpc_server import Handlers
+from dpsplit.store import access, remote_backend
+from dpsplit.store.backend import Backend, Page
+from dpsplit.store.interface import Entry
+
+
+def build_handlers(backend: Backend) -> Handlers:
+    async def get_entries(caller: Identity, request: remote_backend.GetRequest) -> Sequence[Entry | None]:
+        for key in request.keys:
+            access.check_key(caller.role, key)
+        return await backend.get_entries(request.keys)
+
+    async def commit_transactions(caller: Identity, request: remote_backend.CommitRequest) -> Sequence[int | None]:
+        for transaction in request.transactions:
+            access.check_transaction(caller.role, transaction)
+        return await backend.commit_transactions(request.transactions)
+
+    async def scan_page(caller: Identity, request: remote_backend.ScanRequest) -> Page:
+        access.check_prefix(caller.role, request.prefix)
+        return await backend.scan_page(*request)
+
+    return {
+        remote_backend.GET_ENTRIES: get_entries,
+        remote_backend.COMMIT_TRANSACTIONS: commit_transactions,
+        remote_backend.SCAN_PAGE: scan_page,
+    }
