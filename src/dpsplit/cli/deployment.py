@@ -1,4 +1,4 @@
-"""`dpsplit init`, `dpsplit init-helper`, `dpsplit certify`, `dpsplit up` and `dpsplit serve`."""
+"""`dpsplit init`, `dpsplit up` and `dpsplit serve`."""
 
 import enum
 import os
@@ -67,34 +67,6 @@ def create_deployment(
     else:
         hint = "docs/deployment.md says what each host gets" if template_path else f"next: dpsplit up {directory}"
         print(f"created {configuration_path}\n{hint}")
-
-
-def create_helper(
-    directory: DirectoryArgument,
-    name: Annotated[str, typer.Option(help="The value of aggregation_helper.name.")] = "helper",
-    as_json: JsonOption = False,
-) -> None:
-    """Create the keys and the store of an aggregation helper, on the machine of the party that operates it."""
-    from dpsplit.cluster.helper_keys import initialize_helper
-
-    public_keys = initialize_helper(directory, name)
-    if as_json:
-        print_json({"name": name, "public_keys": public_keys})
-    else:
-        print(f'# For the fleet\'s [aggregation_helper] table:\nname = "{name}"\npublic_keys = "{public_keys}"')
-
-
-def renew_certificates(directory: DirectoryArgument, as_json: JsonOption = False) -> None:
-    """Renew the servers', the operator's and the monitor's certificates, and issue credentials to added servers."""
-    from dpsplit.cluster.authority import Authority
-    from dpsplit.cluster.initialization import AUTHORITY_DIRECTORY_NAME, certify_servers
-    from dpsplit.protocol.configuration import load_configuration
-
-    paths = certify_servers(load_configuration(directory), Authority(directory / AUTHORITY_DIRECTORY_NAME))
-    if as_json:
-        print_json({"credential_directories": list(map(str, paths))})
-    else:
-        print(*paths, sep="\n")
 
 
 def run_deployment(directory: DirectoryArgument) -> None:

@@ -1,20 +1,21 @@
 """Creates a deployment's directory: its configuration file, authority, server credentials and empty store."""
 
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
-import msgspec
 import pydantic
 import tomli_w
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric import ec
 
 from dpsplit.cluster.authority import Authority
-from dpsplit.cluster.helper_keys import parse_public_keys
 from dpsplit.cluster.local_configuration import build_local_table, parse_table
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
-from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, Configuration, FleetSettings, RoundSettings
-from dpsplit.protocol.credentials import CERTIFICATE_FILE_NAME, Trust
+from dpsplit.protocol.configuration import (
+    CONFIGURATION_FILE_NAME,
+    AggregationHelperEndpoint,
+    Configuration,
+    FleetSettings,
+    RoundSettings,
+)
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import describe_validation_error, write_file_atomically
 from dpsplit.protocol.identity import Role
@@ -98,49 +99,18 @@ def initialize_deployment(
     for path in (configuration_path, authority_directory, configuration.credentials_directory, store_directory):
         if path.exists():
             raise InvalidInputError(f"{path} exists; a new deployment never replaces an existing one")
-    helper = configuration.aggregation_helper
-    helper_key = parse_public_keys(helper.public_keys)[0] if helper and helper.public_keys else None
-    certify_servers(configuration, Authority.create(authority_directory, helper_key))
+    authority = Authority.create(authority_directory)
+    for role, name in ((Role.OPERATOR, OPERATOR_NAME), (Role.MONITOR, MONITOR_NAME)):
+        authority.issue_credentials(configuration.get_credentials_directory(role, name), role, name)
+    for role in Role:
+        for endpoint in configuration.get_endpoints(role):
+            if isinstance(endpoint, AggregationHelperEndpoint) and endpoint.is_independent:
+                # Until that party enrols its own key, devices trust one that nobody holds.
+                (authority_directory / f"{role}.key").unlink()
+            else:
+                credentials_directory = configuration.get_credentials_directory(role, endpoint.name)
+                authority.issue_credentials(credentials_directory, role, endpoint.name, [endpoint.host])
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
     write_file_atomically(configuration_path, file_content or format_configuration(table).encode())
     return configuration
-
-
-def certify_servers(configuration: Configuration, authority: Authority) -> list[Path]:
-    """Give each server, the operator and the monitor a new certificate, and return their credential directories.
-
-    A holder keeps the key of its current certificate, and gets a new key only if it has none.
-    """
-    holders: list[tuple[Role, str, list[str]]] = [(Role.OPERATOR, OPERATOR_NAME, []), (Role.MONITOR, MONITOR_NAME, [])]
-    holders += [
-        (role, endpoint.name, [endpoint.host]) for role in Role for endpoint in configuration.get_endpoints(role)
-    ]
-    helper, helper_tls_key = configuration.aggregation_helper, None
-    if helper and helper.public_keys:
-        helper_key, helper_tls_key = parse_public_keys(helper.public_keys)
-        if helper_key != msgspec.json.decode(authority.trust_json, type=Trust).public_keys[helper.role]:
-            raise InvalidInputError(
-                f"aggregation_helper.public_keys = {helper.public_keys!r}: devices trust the key that `dpsplit init` "
-                "was given, and it cannot change"
-            )
-    for role, name, hosts in holders:
-        directory = configuration.get_credentials_directory(role, name)
-        if role is Role.AGGREGATION_HELPER and helper_tls_key:
-            authority.issue_certificate(directory, role, name, helper_tls_key, hosts)
-        elif (directory / CERTIFICATE_FILE_NAME).exists():
-            authority.issue_certificate(
-                directory, role, name, _read_public_key(directory / CERTIFICATE_FILE_NAME), hosts
-            )
-        else:
-            authority.issue_credentials(directory, role, name, hosts)
-    return [configuration.get_credentials_directory(role, name) for role, name, _ in holders]
-
-
-def _read_public_key(certificate_path: Path) -> ec.EllipticCurvePublicKey:
-    try:
-        return cast(
-            ec.EllipticCurvePublicKey, x509.load_pem_x509_certificate(certificate_path.read_bytes()).public_key()
-        )
-    except ValueError as error:
-        raise InvalidInputError(f"{certificate_path}: not a certificate") from error

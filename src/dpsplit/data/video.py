@@ -135,7 +135,7 @@ def _read_connection(source: VideoSource, schedule: LiveSchedule, stop: threadin
             if slot := schedule.admit_frame(frame.time, time.monotonic()):
                 timestamp_s = slot.due_at_s + time.time() - time.monotonic()
                 yield SourceFrame(slot.frame_index, timestamp_s, slot.due_at_s, *_convert_frame(stream, frame))
-    raise UnavailableError(f"{source} has ended")
+    raise UnavailableError(f"{source} has ended or stalled")
 
 
 @contextlib.contextmanager
@@ -150,8 +150,6 @@ def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
             stream = container.streams.best("video")
             if not isinstance(stream, av.VideoStream):
                 raise InvalidInputError(f"{source}: has no video stream")
-            # Frame threads would delay a live frame by one frame per thread.
-            stream.thread_type = "SLICE"
             yield stream
     except av.FFmpegError as error:
         # FFmpeg's own message and exception chain hold the address.

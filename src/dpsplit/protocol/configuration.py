@@ -73,7 +73,7 @@ class StoreSettings(Settings):
 
 class AggregationHelperEndpoint(Endpoint):
     role: ClassVar[Role] = Role.AGGREGATION_HELPER
-    public_keys: str | None = None  # of a helper that another party operates; default: keys from the authority
+    is_independent: bool = False  # another party operates it, with its own key and its own store
 
 
 class PrivacySettings(Settings):
