@@ -1,4 +1,4 @@
-"""`dpsplit init`, `dpsplit up` and `dpsplit serve`."""
+"""`dpsplit init`, `dpsplit init-helper`, `dpsplit up` and `dpsplit serve`."""
 
 import enum
 import os
@@ -67,6 +67,21 @@ def create_deployment(
     else:
         hint = "docs/deployment.md says what each host gets" if template_path else f"next: dpsplit up {directory}"
         print(f"created {configuration_path}\n{hint}")
+
+
+def create_helper(
+    directory: DirectoryArgument,
+    name: Annotated[str, typer.Option(help="The value of aggregation_helper.name.")] = "helper",
+    as_json: JsonOption = False,
+) -> None:
+    """Create the keys and the store of an aggregation helper, on the machine of the party that operates it."""
+    from dpsplit.cluster.helper_keys import initialize_helper
+
+    public_keys = initialize_helper(directory, name)
+    if as_json:
+        print_json({"name": name, "public_keys": public_keys})
+    else:
+        print(f'# For the fleet\'s [aggregation_helper] table:\nname = "{name}"\npublic_keys = "{public_keys}"')
 
 
 def run_deployment(directory: DirectoryArgument) -> None:

@@ -66,7 +66,8 @@ class Authority:
         self._subject = x509.load_pem_x509_certificate(self.certificate_pem).subject
 
     @classmethod
-    def create(cls, directory: Path) -> Self:
+    def create(cls, directory: Path, helper_key: bytes | None = None) -> Self:
+        """`helper_key` is the public key of an aggregation helper whose private key the authority must not hold."""
         key = generate_tls_key()
         subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "dpsplit authority")])
         certificate = (
@@ -79,12 +80,15 @@ class Authority:
         role_keys: dict[Role, ed25519.Ed25519PrivateKey | x25519.X25519PrivateKey] = {
             Role.ACCOUNTANT: ed25519.Ed25519PrivateKey.generate(),
             Role.COORDINATOR: ed25519.Ed25519PrivateKey.generate(),
-            Role.AGGREGATION_HELPER: x25519.X25519PrivateKey.generate(),
         }
+        if helper_key is None:
+            role_keys[Role.AGGREGATION_HELPER] = x25519.X25519PrivateKey.generate()
         write_tls_key(directory, key)
         for role, role_key in role_keys.items():
             write_private_file(directory / f"{role}.key", role_key.private_bytes_raw())
         public_keys = {role: role_key.public_key().public_bytes_raw() for role, role_key in role_keys.items()}
+        if helper_key is not None:
+            public_keys[Role.AGGREGATION_HELPER] = helper_key
         trust = credentials.Trust(credentials.FORMAT_VERSION, public_keys)
         (directory / credentials.TRUST_FILE_NAME).write_bytes(msgspec.json.encode(trust))
         (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(certificate.public_bytes(_PEM))

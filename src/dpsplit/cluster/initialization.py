@@ -7,11 +7,11 @@ import pydantic
 import tomli_w
 
 from dpsplit.cluster.authority import Authority
+from dpsplit.cluster.helper_keys import parse_public_keys
 from dpsplit.cluster.local_configuration import build_local_table, parse_table
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
 from dpsplit.protocol.configuration import (
     CONFIGURATION_FILE_NAME,
-    AggregationHelperEndpoint,
     Configuration,
     FleetSettings,
     RoundSettings,
@@ -99,17 +99,20 @@ def initialize_deployment(
     for path in (configuration_path, authority_directory, configuration.credentials_directory, store_directory):
         if path.exists():
             raise InvalidInputError(f"{path} exists; a new deployment never replaces an existing one")
-    authority = Authority.create(authority_directory)
+    helper = configuration.aggregation_helper
+    helper_key, helper_tls_key = (
+        parse_public_keys(helper.public_keys) if helper and helper.public_keys else (None, None)
+    )
+    authority = Authority.create(authority_directory, helper_key)
     for role, name in ((Role.OPERATOR, OPERATOR_NAME), (Role.MONITOR, MONITOR_NAME)):
         authority.issue_credentials(configuration.get_credentials_directory(role, name), role, name)
     for role in Role:
         for endpoint in configuration.get_endpoints(role):
-            if isinstance(endpoint, AggregationHelperEndpoint) and endpoint.is_independent:
-                # Until that party enrols its own key, devices trust one that nobody holds.
-                (authority_directory / f"{role}.key").unlink()
+            credentials_directory, hosts = configuration.get_credentials_directory(role, endpoint.name), [endpoint.host]
+            if role is Role.AGGREGATION_HELPER and helper_tls_key:
+                authority.issue_certificate(credentials_directory, role, endpoint.name, helper_tls_key, hosts)
             else:
-                credentials_directory = configuration.get_credentials_directory(role, endpoint.name)
-                authority.issue_credentials(credentials_directory, role, endpoint.name, [endpoint.host])
+                authority.issue_credentials(credentials_directory, role, endpoint.name, hosts)
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
     write_file_atomically(configuration_path, file_content or format_configuration(table).encode())

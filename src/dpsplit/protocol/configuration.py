@@ -73,7 +73,7 @@ class StoreSettings(Settings):
 
 class AggregationHelperEndpoint(Endpoint):
     role: ClassVar[Role] = Role.AGGREGATION_HELPER
-    is_independent: bool = False  # another party operates it, with its own key and its own store
+    public_keys: str | None = None  # of a helper that another party operates; default: keys from the authority
 
 
 class PrivacySettings(Settings):

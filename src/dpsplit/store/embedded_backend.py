@@ -11,7 +11,7 @@ from dpsplit.protocol.runtime import Runtime
 from dpsplit.store.backend import Page
 from dpsplit.store.client import StoreClient, connect_store
 from dpsplit.store.interface import Entry, Transaction
-from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, Database, create_database
+from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, Database
 
 ResultT = TypeVar("ResultT")
 
@@ -21,7 +21,7 @@ class EmbeddedBackend:
 
     def __init__(self, path: Path) -> None:
         if not path.exists():
-            raise InvalidInputError(f"{path}: the store is missing; mount its disk, or enrol the helper with a new key")
+            raise InvalidInputError(f"{path}: the store is missing; mount the disk on which `dpsplit init-helper` ran")
         self._database = Database(path)
         self._database.prepare_writes()
         self._executor = ThreadPoolExecutor(1)
@@ -50,16 +50,9 @@ class EmbeddedBackend:
         return await asyncio.wrap_future(self._executor.submit(operation))
 
 
-def create_helper_store(directory: Path) -> None:
-    """Call it only for a new role key: with an empty store, an old key could answer a round twice."""
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if not (directory / DATABASE_FILE_NAME).exists():
-        create_database(directory / DATABASE_FILE_NAME)
-
-
 def connect_helper_store(runtime: Runtime) -> StoreClient:
     """A helper that has its own store never uses the fleet's, whatever a configuration file says."""
     path, helper = runtime.data_directory / DATABASE_FILE_NAME, runtime.configuration.aggregation_helper
-    if path.exists() or (helper and helper.is_independent):
+    if path.exists() or (helper and helper.public_keys):
         return StoreClient(EmbeddedBackend(path), runtime.role)
     return connect_store(runtime)

@@ -1,0 +1,42 @@
+"""The keys of an aggregation helper that another party operates. Their private halves never leave its machine."""
+
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric import ec, x25519
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from dpsplit.cluster.authority import generate_tls_key, write_private_file, write_tls_key
+from dpsplit.cluster.enrollment import check_name
+from dpsplit.protocol.credentials import ROLE_KEY_FILE_NAME
+from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.identity import Role
+from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
+
+
+def initialize_helper(directory: Path, name: str) -> str:
+    """Create the helper's keys and empty store, and return the value of `aggregation_helper.public_keys`."""
+    credentials_directory, data_directory = (
+        directory / parent / Role.AGGREGATION_HELPER / check_name(name) for parent in ("credentials", "data")
+    )
+    for path in (credentials_directory, data_directory):
+        if path.exists():
+            raise InvalidInputError(f"{path} exists; a new helper never replaces an existing one")
+    tls_key, role_key = generate_tls_key(), x25519.X25519PrivateKey.generate()
+    data_directory.mkdir(mode=0o700, parents=True)
+    create_database(data_directory / DATABASE_FILE_NAME)
+    write_tls_key(credentials_directory, tls_key)
+    write_private_file(credentials_directory / ROLE_KEY_FILE_NAME, role_key.private_bytes_raw())
+    tls_point = tls_key.public_key().public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
+    return f"{role_key.public_key().public_bytes_raw().hex()}:{tls_point.hex()}"
+
+
+def parse_public_keys(public_keys: str) -> tuple[bytes, ec.EllipticCurvePublicKey]:
+    """Return the raw key to which devices seal their seeds, and the TLS key."""
+    try:
+        role_key, tls_point = map(bytes.fromhex, public_keys.split(":"))
+        x25519.X25519PublicKey.from_public_bytes(role_key)
+        return role_key, ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), tls_point)
+    except ValueError:
+        raise InvalidInputError(
+            f"aggregation_helper.public_keys = {public_keys!r}: expected the output of `dpsplit init-helper`"
+        ) from None
