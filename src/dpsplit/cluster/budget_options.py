@@ -19,11 +19,11 @@ class BudgetOptions(Settings):
     """The options of a command, or the columns of a CSV row. A missing value is the configuration's."""
 
     profile: ProfileName | None = None
-    fps: float | None = Field(None, gt=0, le=60)
-    hours_per_day: float | None = Field(None, gt=0, le=24)
-    lifetime_years: float | None = Field(None, gt=0, le=50)
-    feature_rho: float | None = Field(None, ge=0, le=_MAX_RHO)
-    training_rho: float | None = Field(None, ge=0, le=_MAX_RHO)
+    fps: float | None = Field(default=None, gt=0, le=60)
+    hours_per_day: float | None = Field(default=None, gt=0, le=24)
+    lifetime_years: float | None = Field(default=None, gt=0, le=50)
+    feature_rho: float | None = Field(default=None, ge=0, le=_MAX_RHO)
+    training_rho: float | None = Field(default=None, ge=0, le=_MAX_RHO)
 
     def apply_defaults(self, defaults: "BudgetOptions") -> "BudgetOptions":
         return defaults.model_copy(update=self.model_dump(exclude_none=True))

@@ -59,12 +59,17 @@ def _parse_table(text: str) -> dict[str, BudgetOptions]:
 
 def _find_header(text: str) -> tuple[list[str], Iterator[tuple[int, list[str]]], str]:
     for delimiter in _DELIMITERS:
-        rows = enumerate(csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True), 1)
-        for _, row in itertools.islice(rows, _MAX_TITLE_ROW_COUNT):
+        for row_count, row in itertools.islice(_read_rows(text, delimiter, is_strict=False), _MAX_TITLE_ROW_COUNT):
             header = [re.sub(r"[\s_-]+", "_", cell.strip().lower()).replace("deviceid", _ID_COLUMN) for cell in row]
             if _ID_COLUMN in header:
-                return header, rows, delimiter
+                # In a lenient pass, an unclosed quote would swallow the devices that follow it.
+                return header, itertools.islice(_read_rows(text, delimiter, is_strict=True), row_count, None), delimiter
     raise InvalidInputError(f"no header row has a {_ID_COLUMN} column; the file must be CSV in UTF-8")
+
+
+def _read_rows(text: str, delimiter: str, *, is_strict: bool) -> Iterator[tuple[int, list[str]]]:
+    file = io.StringIO(text, newline="")
+    return enumerate(csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=is_strict), 1)
 
 
 def _check_header(header: list[str]) -> None:

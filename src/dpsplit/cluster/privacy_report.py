@@ -14,7 +14,7 @@ from dpsplit.privacy.guarantees import compute_guarantees
 
 LIMITS = (
     "The per-frame epsilon covers one face-sized region of one frame. It does not cover a plate, an appearance over "
-    "several frames or a whole frame. Their epsilons are large, and a large epsilon is no meaningful formal protection.",
+    "several frames or a whole frame. Their epsilons are too large to be a meaningful formal protection.",
     "Not hidden: the static scene; that an object is present, its position, coarse shape and clothing; which devices "
     "are online and take part in a round.",
     "A face larger than the camera's calibrated region is not covered. Nor is a fixed camera's reference image.",

@@ -11,15 +11,17 @@ import msgspec
 from dpsplit.protocol.account_messages import GET_FLEET_SUMMARY
 from dpsplit.protocol.configuration import Endpoint
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, EdgeStatus
-from dpsplit.protocol.errors import DpsplitError
+from dpsplit.protocol.errors import DpsplitError, UnavailableError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_FLEET_POLICY, Empty
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.round_messages import GET_ANSWERED_ROUND, GET_COORDINATOR_STATUS
 from dpsplit.protocol.runtime import Runtime
+from dpsplit.store.etcd.messages import GET_MEMBER_STATUS, MemberStatus
 
-# An accountant and a coordinator answer these from the store, so an answer also shows that the store works.
+# An accountant answers from the store, so its answer also covers a SQLite store, which has no status procedure.
 _STATUS_METHODS: dict[Role, Method[Empty, Any]] = {
+    Role.STORE: GET_MEMBER_STATUS,
     Role.ACCOUNTANT: GET_FLEET_POLICY,
     Role.COORDINATOR: GET_COORDINATOR_STATUS,
     Role.AGGREGATION_HELPER: GET_ANSWERED_ROUND,
@@ -34,9 +36,10 @@ class StatusPoller:
 
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
-        self._endpoints = [
-            endpoint for role in _STATUS_METHODS for endpoint in runtime.configuration.get_endpoints(role)
+        roles = [
+            role for role in _STATUS_METHODS if role is not Role.STORE or runtime.configuration.store.kind == "etcd"
         ]
+        self._endpoints = [endpoint for role in roles for endpoint in runtime.configuration.get_endpoints(role)]
         self._previous_statuses: dict[Endpoint, Any] = {}
         self._budgets: dict[str, Any] | None = None
         self._next_summary_s = 0.0
@@ -70,9 +73,12 @@ class StatusPoller:
     async def _call_server(self, endpoint: Endpoint) -> tuple[Endpoint, Any]:
         client = self._runtime.client
         try:
-            return endpoint, await client.call_method(endpoint, _STATUS_METHODS[endpoint.role], Empty())
+            status = await client.call_method(endpoint, _STATUS_METHODS[endpoint.role], Empty())
         except DpsplitError as error:
             return endpoint, error
+        if isinstance(status, MemberStatus) and not (status.is_voter and status.has_quorum):
+            return endpoint, UnavailableError("the etcd member is not a voter in a quorum")
+        return endpoint, status
 
     async def _read_budgets(self, accountant: Endpoint) -> dict[str, Any] | None:
         if time.monotonic() >= self._next_summary_s:

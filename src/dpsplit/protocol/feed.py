@@ -83,7 +83,7 @@ def connect_broker(
         log_failure(code) if code.is_failure else None
     )
     if on_message:
-        client.on_message = lambda _client, _data, message: on_message(message.payload)
+        client.on_message = lambda _client, _data, message: on_message(bytes(message.payload))
     client.connect_async(settings.host, settings.port, _KEEPALIVE_S)
     client.loop_start()
     try:

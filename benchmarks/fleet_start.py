@@ -1,0 +1,158 @@
+"""Measures how long a fleet that starts at one instant takes until every device holds a grant.
+
+Each device has its own certificate, TLS context and connection, and uses the production client with its timeouts and
+backoff. Devices share a few load processes. Afterwards every grant is verified, and compared with the store.
+"""
+
+import argparse
+import asyncio
+import concurrent.futures
+import gc
+import json
+import multiprocessing
+import os
+import secrets
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from dpsplit.accountant.client import Enrollment, open_operator_client
+from dpsplit.cluster.authority import Authority
+from dpsplit.cluster.enrollment import build_default_plan
+from dpsplit.cluster.initialization import AUTHORITY_DIRECTORY_NAME, OPERATOR_NAME, initialize_deployment
+from dpsplit.cluster.launcher import Launcher
+from dpsplit.cluster.local_configuration import build_local_table
+from dpsplit.cluster.roles import ServerProgram, raise_open_file_limit
+from dpsplit.protocol import messages
+from dpsplit.protocol.configuration import load_configuration
+from dpsplit.protocol.identity import Role, read_identity
+from dpsplit.protocol.network import Network
+from dpsplit.protocol.rpc_client import ReplicaClient
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.protocol.signatures import verify_statement
+
+TARGET_S = 30
+TIMEOUT_S = 150
+FIRST_BLOCK_FRAME_COUNT = 150
+START_DELAY_S = 1
+
+_runtimes: list[Runtime] = []
+
+
+class CountingNetwork(Network):
+    call_count = 0
+
+    async def exchange(self, endpoint, method_name, request, send):
+        self.call_count += 1
+        return await send()
+
+
+def prepare_devices(directory: Path, device_ids: list[str]) -> dict[str, bytes]:
+    """In a load process: issue and load the devices' credentials, and return their key digests."""
+    raise_open_file_limit()
+    configuration, authority = load_configuration(directory), Authority(directory / AUTHORITY_DIRECTORY_NAME)
+    key_digests = {}
+    for device_id in device_ids:
+        path = configuration.get_credentials_directory(Role.DEVICE, device_id)
+        key_digests[device_id] = read_identity(authority.issue_credentials(path, Role.DEVICE, device_id)).key_digest
+        _runtimes.append(Runtime(configuration, Role.DEVICE, device_id, CountingNetwork()))
+        assert _runtimes[-1].credentials.client_context
+    gc.disable()  # a real device does not pause for the garbage of thousands of others
+    return key_digests
+
+
+async def start_device(runtime: Runtime, total: int):
+    accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
+    nonce, response = secrets.token_bytes(32), messages.OpenIncarnationResponse(False, 0, 0)
+    while not response.is_opened:
+        request = messages.OpenIncarnationRequest(response.incarnation, nonce)
+        response = await accountants.call_until_answered(messages.OPEN_INCARNATION, request)
+    request = messages.ReserveBudgetRequest(response.incarnation, total, 0)
+    return (await accountants.call_until_answered(messages.RESERVE_BUDGET, request)).grant, time.monotonic()
+
+
+def run_devices(start_s: float, total: int) -> tuple[list[float], int, float]:
+    """In a load process: return each served device's delay, the number of calls made, and the CPU time used."""
+
+    async def run_all_devices():
+        await asyncio.sleep(start_s - time.monotonic())
+        tasks = [asyncio.create_task(start_device(runtime, total)) for runtime in _runtimes]
+        await asyncio.wait(tasks, timeout=TIMEOUT_S)
+        results = [(runtime, *task.result()) for runtime, task in zip(_runtimes, tasks, strict=True) if task.done()]
+        for task in tasks:
+            task.cancel()
+        cpu_s = time.process_time()
+        await asyncio.gather(*(runtime.client.close() for runtime in _runtimes))
+        return results, cpu_s
+
+    start_cpu_s = time.process_time()
+    results, end_cpu_s = uvloop.run(run_all_devices())
+    for runtime, grant, _ in results:
+        statement = verify_statement(grant, messages.Grant, runtime.credentials.trust)
+        assert statement == messages.Grant(runtime.name, 1, total), statement
+    call_count = sum(runtime.network.call_count for runtime in _runtimes)
+    return [end_s - start_s for _, _, end_s in results], call_count, end_cpu_s - start_cpu_s
+
+
+async def measure_start(directory: Path, options: argparse.Namespace) -> dict:
+    table = build_local_table(accountant_count=options.accountant_count, store_kind=options.store)
+    configuration = initialize_deployment(directory, table)
+    device_ids = [f"device-{index}" for index in range(options.device_count)]
+    total = configuration.privacy.build_profile().cap * FIRST_BLOCK_FRAME_COUNT
+    context, loop = multiprocessing.get_context("spawn"), asyncio.get_running_loop()
+    pools = [concurrent.futures.ProcessPoolExecutor(1, context) for _ in range(options.process_count)]
+    async with (
+        Launcher(ServerProgram, [str(directory)], directory / "logs") as launcher,
+        open_operator_client(Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)) as operator,
+    ):
+        await launcher.start_servers(configuration, lambda role, _: role in (Role.STORE, Role.ACCOUNTANT))
+        parts = await asyncio.gather(
+            *(
+                loop.run_in_executor(pool, prepare_devices, directory, device_ids[index :: len(pools)])
+                for index, pool in enumerate(pools)
+            )
+        )
+        plan = build_default_plan(configuration)
+        await operator.enroll_devices({name: Enrollment(key, plan) for part in parts for name, key in part.items()})
+        print(f"starting {len(device_ids)} devices", file=sys.stderr)
+        start_cpu_seconds, start_s = launcher.measure_cpu_seconds(), time.monotonic() + START_DELAY_S
+        results = await asyncio.gather(*(loop.run_in_executor(pool, run_devices, start_s, total) for pool in pools))
+        cpu_seconds = {role: value - start_cpu_seconds[role] for role, value in launcher.measure_cpu_seconds().items()}
+        accounts = (await operator.read_accounts()).values()
+    for pool in pools:
+        pool.shutdown()
+    delays_s = np.concatenate([result[0] for result in results])
+    return {
+        "device_count": len(device_ids),
+        "store": options.store,
+        "accountant_count": options.accountant_count,
+        "granted_count": len(delays_s),
+        "exactly_charged_count": sum((item.incarnation, item.feature_spend) == (1, total) for item in accounts),
+        "all_granted_s": float(delays_s.max()) if len(delays_s) == len(device_ids) else None,
+        "median_s": float(np.median(delays_s)) if len(delays_s) else None,
+        "target_s": TARGET_S,
+        "calls_per_device": sum(result[1] for result in results) / len(device_ids),
+        "cpu_seconds": cpu_seconds | {"device": sum(result[2] for result in results)},
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--device-count", type=int, default=40_000)
+    parser.add_argument("--accountant-count", type=int, default=3)
+    parser.add_argument("--store", choices=["etcd", "sqlite"], default="etcd")
+    parser.add_argument("--process-count", type=int, default=max(1, len(os.sched_getaffinity(0)) - 8))
+    parser.add_argument("--json", action="store_true")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="dpsplit-") as directory:
+        result = uvloop.run(measure_start(Path(directory), options))
+    print(json.dumps(result, indent=None if options.json else 2))
+    sys.exit(result["exactly_charged_count"] != options.device_count)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,115 @@
+import asyncio
+import hashlib
+
+import pytest
+from msgspec.structs import replace
+
+from dpsplit.accountant.client import Enrollment
+from dpsplit.accountant.ledger import create_account
+from dpsplit.accountant.summary import describe_account
+from dpsplit.protocol.configuration import FleetSettings
+from dpsplit.protocol.errors import InvalidInputError, PermissionDeniedError
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.network import Network
+from dpsplit.store.interface import Transaction
+from tests.support.accountant import SMALL_PLAN, open_operator
+from tests.support.store import open_store
+
+
+class LossyNetwork(Network):
+    """Fails every third commit: alternately before it is sent, and after it took effect."""
+
+    commit_count = 0
+
+    async def exchange(self, endpoint, method_name, request, send):
+        if "commit" not in method_name:
+            return await send()
+        self.commit_count += 1
+        if self.commit_count % 3 != 1:
+            return await send()
+        if self.commit_count % 2:
+            await send()
+        raise ConnectionResetError("the connection was reset")
+
+
+def build_enrollments(count):
+    return {f"car-{i}": Enrollment(hashlib.sha256(b"%d" % i).digest(), SMALL_PLAN) for i in range(count)}
+
+
+async def test_bulk_changes_are_complete_and_logged_once_despite_lost_commits(deployment, operator):
+    enrollments = build_enrollments(600)
+    async with open_operator(deployment, network=LossyNetwork()) as client:
+        assert await client.enroll_devices(enrollments, reason="depot") == list(enrollments)
+        assert await client.enroll_devices(enrollments) == []
+        await client.revoke_devices(list(enrollments)[:40])
+        await client.set_offloading_stopped(True)
+    accounts = await operator.read_accounts(enrollments)
+    assert [account.is_revoked for account in accounts.values()] == [True] * 40 + [False] * 560
+    actions = await operator.read_actions()
+    assert [(action.action, len(action.changes)) for action in actions] == [
+        ("enroll", 2),
+        ("enroll", 600),
+        ("revoke", 40),
+        ("stop_offloading", 0),
+    ]
+    assert (actions[1].reason, actions[1].changes["car-7"]["feature_budget"]) == ("depot", 1000)
+
+
+async def test_one_refused_device_leaves_every_account_and_the_log_unchanged(operator):
+    state = (await operator.read_accounts(), await operator.read_actions())
+    with pytest.raises(InvalidInputError, match="bus is enrolled with another key"):
+        await operator.enroll_devices(build_enrollments(50) | {"bus": Enrollment(bytes(32), SMALL_PLAN)})
+    with pytest.raises(InvalidInputError, match="ferry is not enrolled"):
+        await operator.revoke_devices(["bus", "ferry"])
+    with pytest.raises(InvalidInputError, match="car-0 is not enrolled"):
+        await operator.enroll_devices(build_enrollments(1), replace_keys=True)
+    with pytest.raises(InvalidInputError, match="reason"):
+        await operator.revoke_devices(["bus"], reason="first line\nforged line")
+    assert (await operator.read_accounts(), await operator.read_actions()) == state
+
+
+async def test_enrolling_again_restores_neither_budget_nor_a_revoked_key(device_run, operator):
+    await device_run.reserve_budget(800)
+    larger_plan = replace(SMALL_PLAN, feature_budget=5000)
+    enrollments = {"bus": Enrollment(device_run.runtime.credentials.identity.key_digest, larger_plan)}
+    assert await operator.enroll_devices(enrollments) == []
+    await operator.revoke_devices(["bus"])
+    for replace_keys in (False, True):
+        with pytest.raises(InvalidInputError, match="revoked"):
+            await operator.enroll_devices(enrollments, replace_keys=replace_keys)
+    await operator.enroll_devices({"bus": Enrollment(bytes(32), larger_plan)}, replace_keys=True)
+    account = (await operator.read_accounts())["bus"]
+    assert (account.feature_spend, account.feature_budget, account.is_revoked) == (800, 1000, False)
+
+
+async def test_raise_during_charges_loses_neither(device_run, operator):
+    async def raise_budgets():
+        for feature_budget in range(1100, 2100, 100):
+            await operator.raise_budgets({"bus": replace(SMALL_PLAN, feature_budget=feature_budget)})
+
+    async def reserve_budgets():
+        for total in range(100, 1100, 100):
+            await device_run.reserve_budget(total)
+
+    await asyncio.gather(raise_budgets(), reserve_budgets())
+    assert await operator.raise_budgets({"bus": SMALL_PLAN}) == []
+    account = (await operator.read_accounts())["bus"]
+    assert (account.feature_spend, account.feature_budget) == (1000, 2000)
+    assert sum(action.action == "raise_budget" for action in await operator.read_actions()) == 10
+
+
+@pytest.mark.parametrize("key", ["actions/forged", "policy/switches"])
+async def test_accountant_cannot_write_the_log_or_the_policy(deployment, operator, key):
+    async with open_store(deployment, Role.ACCOUNTANT) as store:
+        with pytest.raises(PermissionDeniedError):
+            await store.commit_transaction(Transaction({}, {key: b""}))
+
+
+def test_forecast_extrapolates_the_mean_spend_per_frame():
+    fleet = FleetSettings(fps=10, hours_per_day=10)
+    account = create_account("bus", bytes(32), replace(SMALL_PLAN, planned_frame_count=3_600_000))
+    row = describe_account(replace(account, feature_spend=400, earlier_frame_count=720_000), fleet)
+    assert (row["forecast_days_left"], row["planned_days_left"]) == (pytest.approx(3), 8)
+    assert describe_account(replace(account, feature_spend=400), fleet)["forecast_days_left"] is None
+    row = describe_account(replace(account, feature_spend=1000), fleet)
+    assert (row["state"], row["forecast_days_left"]) == ("exhausted", 0)

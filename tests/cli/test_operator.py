@@ -1,0 +1,155 @@
+import asyncio
+import base64
+import json
+import shutil
+import sys
+
+import pytest
+from cryptography import x509
+
+from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
+from dpsplit.cluster.roles import run_server
+from dpsplit.privacy.accounting import compute_epsilon
+from dpsplit.protocol.configuration import load_configuration
+from dpsplit.protocol.errors import PermissionDeniedError
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import Runtime
+from tests.support.accountant import DeviceRun
+from tests.support.deployment import run_role
+
+
+async def run_command(directory, *arguments, exit_code=0):
+    """Return the JSON result of a command that runs in `directory`, or its error message."""
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "dpsplit", *map(str, arguments), cwd=directory, stdout=-1, stderr=-1
+    )
+    stdout, stderr = (output.decode() for output in await process.communicate())
+    assert process.returncode == exit_code and "Traceback" not in stderr, stderr
+    return json.loads(stdout) if "--json" in arguments else stdout + stderr
+
+
+@pytest.fixture
+async def operator_directory(tmp_path):
+    """The operator's host, where the store runs."""
+    directory = tmp_path / "operator"
+    configuration = initialize_deployment(directory, build_deployment_table(is_detection_only=True))
+    async with run_role(run_server, Runtime(configuration, Role.STORE, "store-0")):
+        yield directory
+
+
+def create_host(operator_directory, name):
+    directory = operator_directory.with_name(name)
+    directory.mkdir()
+    shutil.copy(operator_directory / "dpsplit.toml", directory)
+    return directory
+
+
+def serve_role(directory, role):
+    return run_role(run_server, Runtime(load_configuration(directory), role, f"{role}-0"))
+
+
+async def reserve_budget(directory, device_id, total):
+    run = DeviceRun(Runtime(load_configuration(directory), Role.DEVICE, device_id))
+    try:
+        await run.open_incarnation()
+        return (await run.reserve_budget(total))[0]
+    finally:
+        await run.runtime.client.close()
+
+
+async def test_life_of_a_device_whose_key_never_leaves_it(operator_directory):
+    board, new_board = create_host(operator_directory, "board"), create_host(operator_directory, "new-board")
+    for directory, name in ((board, "bus-1"), (board, "unlisted"), (new_board, "bus-1")):
+        await run_command(directory, "enroll", "request", name)
+    (operator_directory / "fleet.csv").write_text("device_id,feature_rho\nbus-1,10\n")
+    result = await run_command(operator_directory, "enroll", "sign", board, "--csv", "fleet.csv", "--json")
+    assert result["changed"] == ["bus-1"] and not (operator_directory / "unlisted.bundle").exists()
+    bundle_path = operator_directory / "bus-1.bundle"
+    assert "not for the key" in await run_command(new_board, "enroll", "install", bundle_path, exit_code=2)
+    await run_command(board, "enroll", "install", bundle_path)
+    certificate_path = board / "credentials/device/bus-1/certificate.pem"
+    assert certificate_path.with_name("key.pem").stat().st_mode & 0o077 == 0
+    async with serve_role(operator_directory, Role.ACCOUNTANT):
+        assert await reserve_budget(board, "bus-1", 3_000_000) == 3_000_000
+
+        old_certificate = x509.load_pem_x509_certificate(certificate_path.read_bytes())
+        await run_command(operator_directory, "enroll", "renew", bundle_path)
+        await run_command(board, "enroll", "install", bundle_path)
+        assert x509.load_pem_x509_certificate(certificate_path.read_bytes()) != old_certificate
+        assert await reserve_budget(board, "bus-1", 3_000_000) == 3_000_000
+
+        await run_command(operator_directory, "revoke", "bus-1", "--reason", "stolen")
+        with pytest.raises(PermissionDeniedError, match="revoked"):
+            await reserve_budget(board, "bus-1", 1)
+        assert "--replace" in await run_command(operator_directory, "enroll", "sign", new_board, exit_code=2)
+        await run_command(operator_directory, "enroll", "sign", new_board, "--replace")
+        await run_command(new_board, "enroll", "install", bundle_path)
+        assert await reserve_budget(new_board, "bus-1", 9_000_000) == 4_000_000
+
+
+async def test_server_on_another_host_gets_its_role_key_sealed(operator_directory):
+    host = create_host(operator_directory, "host")
+    await run_command(host, "enroll", "request", "accountant-0", "--role", "accountant")
+    message = await run_command(operator_directory, "enroll", "sign", host, exit_code=2)
+    assert "asks for the role accountant, but --role is device" in message
+    await run_command(operator_directory, "enroll", "sign", host, "--role", "accountant")
+    bundle_path = operator_directory / "accountant-0.bundle"
+    role_key = (operator_directory / "authority/accountant.key").read_bytes()
+    assert role_key not in base64.b64decode(json.loads(bundle_path.read_text())["sealed_role_key"])
+    await run_command(host, "enroll", "install", bundle_path)
+    await run_command(operator_directory, "enroll", "local", "bus-1")
+    assert (await run_command(operator_directory, "enroll", "renew", "--json"))["renewed_count"] >= 6
+    async with serve_role(host, Role.ACCOUNTANT):
+        assert await reserve_budget(operator_directory, "bus-1", 5) == 5
+
+    other_directory = operator_directory.with_name("other")
+    initialize_deployment(other_directory, build_deployment_table())
+    assert "did not sign" in await run_command(other_directory, "enroll", "renew", bundle_path, exit_code=2)
+
+
+async def test_report_states_the_largest_budget_and_every_action(operator_directory):
+    await run_command(operator_directory, "enroll", "local", "bus-1", "bus-2", "--feature-rho", 10)
+    await run_command(operator_directory, "budget", "raise", "bus-2", "--feature-rho", 30, "--reason", "ticket 7")
+    await run_command(operator_directory, "rounds", "pause")
+    await run_command(operator_directory, "offloading", "stop")
+    await run_command(operator_directory, "offloading", "resume")
+    async with serve_role(operator_directory, Role.ACCOUNTANT), serve_role(operator_directory, Role.COORDINATOR):
+        await reserve_budget(operator_directory, "bus-2", 10**9)
+        report = await run_command(operator_directory, "privacy-report", "--json")
+        text = await run_command(operator_directory, "privacy-report")
+        status = await run_command(operator_directory, "status", "--json", exit_code=1)
+    assert report["guarantees"]["lifetime"]["epsilon"] == compute_epsilon(rho=30)
+    assert report["max_spend"]["features"]["rho"] == 30
+    expected_actions = ["enroll", "raise_budget", "pause_rounds", "stop_offloading", "resume_offloading"]
+    assert [action["action"] for action in report["actions"]] == expected_actions
+    assert report["actions"][1]["changes"] == {"bus-2": {"feature_budget": 30_000_000}}
+    assert "ticket 7" in text and "bus-2 (feature rho 30)" in text
+    assert [server["name"] for server in status["servers"] if server["error"]] == ["edge-0"]
+    assert (status["is_training_paused"], status["is_offloading_stopped"]) == (True, False)
+    rows = (await run_command(operator_directory, "budget", "show", "--json"))["devices"]
+    assert [(row["device_id"], row["state"]) for row in rows] == [("bus-2", "exhausted"), ("bus-1", "active")]
+
+
+async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path):
+    plan = await run_command(tmp_path, "budget", "plan", "--json")
+    epsilons = {name: guarantee["epsilon"] for name, guarantee in plan["guarantees"].items()}
+    assert 7.99 < epsilons["frame"] <= 8 and epsilons["appearance"] == pytest.approx(249, abs=1)
+    assert epsilons["frame"] < epsilons["plate"] < epsilons["whole_frame"] < epsilons["lifetime"]
+    smaller_plan = await run_command(tmp_path, "budget", "plan", "--fps", 5, "--hours-per-day", 12, "--json")
+    assert smaller_plan["feature_rho"] == pytest.approx(plan["feature_rho"] / 6)
+    assert smaller_plan["monthly_bytes"]["releases"] == pytest.approx(plan["monthly_bytes"]["releases"] / 6)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["budget", "raise", "bus-1", "--reason", "none"], "give a new total"),
+        (["budget", "show", "ferry"], "device ferry is not enrolled"),
+        (["enroll", "local", "bus-1", "--fps", "nan"], "fps = nan"),
+        (["enroll", "request", "../bus"], "'../bus'"),
+        (["enroll", "sign", "dpsplit.toml"], "dpsplit.toml: not a valid certificate request"),
+        (["enroll", "install", "dpsplit.toml"], "dpsplit.toml: not a valid credential bundle"),
+    ],
+)
+async def test_invalid_input_names_its_cause(operator_directory, arguments, message):
+    assert message in await run_command(operator_directory, *arguments, exit_code=2)
