@@ -123,7 +123,7 @@ async def test_invalid_transaction_does_not_fail_its_batch(store, transaction):
 @pytest.mark.parametrize(
     ("role", "writable_keys", "read_only_keys"),
     [
-        (Role.ACCOUNTANT, {"accounts/a"}, {"models/latest"}),
+        (Role.ACCOUNTANT, {"accounts/a"}, {"models/latest", "policy/a"}),
         (Role.COORDINATOR, {"rounds/a", "models/a", "models/latest"}, {"accounts/a"}),
         (Role.AGGREGATION_HELPER, {"answers/a"}, set()),
         (Role.DEVICE, set(), set()),
@@ -141,7 +141,7 @@ async def test_server_limits_each_role_to_its_prefixes(deployment, role, writabl
 
     async with open_store(deployment, role) as store:
         backend = store.backend  # omits the client's own checks
-        for key in ["accounts/a", "rounds/a", "models/a", "models/latest", "answers/a", "accounts", "other"]:
+        for key in ["accounts/a", "rounds/a", "models/a", "models/latest", "answers/a", "accounts", "policy/a"]:
             is_readable, is_writable = key in writable_keys | read_only_keys, key in writable_keys
             assert await is_permitted(backend.get_entries([key])) == is_readable, key
             assert await is_permitted(backend.scan_page(key, "", NEW_SNAPSHOT)) == is_readable, key
@@ -166,7 +166,9 @@ class RecordingNetwork(Network):
 async def test_concurrent_calls_share_a_plaintext_request(deployment):
     network = RecordingNetwork()
     async with open_store(deployment, network=network) as store:
-        await put_values(store, {f"batch/{index}": b"marker" for index in range(100)})
+        shared_comparison = {"batch/switch": ABSENT_REVISION}
+        transactions = [Transaction(shared_comparison, {f"batch/{index}": b"marker"}) for index in range(100)]
+        assert all(await asyncio.gather(*map(store.commit_transaction, transactions)))
     assert [request.count(b"marker") for request in network.requests if b"marker" in request] == [100]
 
 

@@ -22,7 +22,7 @@ class Backend(Protocol):
     async def get_entries(self, keys: list[str]) -> Sequence[Entry | None]: ...
 
     async def commit_transactions(self, transactions: list[Transaction]) -> Sequence[int | None]:
-        """Commit each transaction on its own. No two of `transactions` name the same key."""
+        """Commit each transaction on its own. None names a key that an earlier one of `transactions` writes."""
 
     async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
         """Return the first keys above `after_key`, from the snapshot of an earlier page or from `NEW_SNAPSHOT`."""

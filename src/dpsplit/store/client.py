@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Iterable
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.store import access
-from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NEW_SNAPSHOT, TARGET_BATCH_BYTES, Backend
+from dpsplit.store.backend import ENTRY_OVERHEAD_BYTES, MAX_BATCH_ITEM_COUNT, NEW_SNAPSHOT, TARGET_BATCH_BYTES, Backend
 from dpsplit.store.batching import Batcher
 from dpsplit.store.etcd.messages import collect_statuses
 from dpsplit.store.interface import Entry, Transaction
@@ -77,14 +77,14 @@ def _count_keys(keys: Iterable[str]) -> int:
 
 
 def _count_independent_transactions(transactions: Iterable[Transaction]) -> int:
-    """etcd evaluates all comparisons of a batch before its first write, so a batch must not name a key twice."""
-    batch_keys: set[str] = set()
+    """etcd evaluates a batch's comparisons before its first write, so a batch ends before a key that it wrote."""
+    written_keys: set[str] = set()
     count = size_bytes = 0
     for transaction in itertools.islice(transactions, MAX_BATCH_ITEM_COUNT):
-        keys = {*transaction.expected_revisions, *transaction.puts, *transaction.deletes}
-        if size_bytes >= TARGET_BATCH_BYTES or not batch_keys.isdisjoint(keys):
+        keys = [*transaction.expected_revisions, *transaction.puts, *transaction.deletes]
+        if size_bytes >= TARGET_BATCH_BYTES or not written_keys.isdisjoint(keys):
             break
-        batch_keys |= keys
-        size_bytes += 2 * sum(map(len, keys)) + sum(map(len, transaction.puts.values()))
+        written_keys.update(transaction.puts, transaction.deletes)
+        size_bytes += sum(len(key) + ENTRY_OVERHEAD_BYTES for key in keys) + sum(map(len, transaction.puts.values()))
         count += 1
     return count

@@ -116,7 +116,7 @@ class EtcdProcess:
         self._check_running()
         try:
             async with self._peer_session.get("http://localhost/members") as response:
-                return tuple(sorted(parse_member(member["id"], member) for member in await response.json()))
+                return tuple(sorted(parse_member(member["id"], member) for member in await response.json() or ()))
         except (OSError, aiohttp.ClientError) as error:
             raise UnavailableError(f"etcd does not list its members: {error!r}") from error
 

@@ -1,0 +1,140 @@
+"""Real etcd members lose no acknowledged write. `CounterLoad` fails on the first read that misses one."""
+
+import asyncio
+import shutil
+import signal
+
+import pytest
+
+from dpsplit.protocol.errors import DpsplitError, UnavailableError
+from dpsplit.protocol.identity import Role
+from dpsplit.store.client import find_leader_name
+from dpsplit.store.etcd import raft_log
+from dpsplit.store.etcd.directory import MemberDirectory
+from dpsplit.store.server import run_store
+from tests.support.deployment import Deployment, wait_until
+from tests.support.store import open_store
+from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
+
+
+@pytest.fixture
+async def deployment(tmp_path):
+    deployment = Deployment(tmp_path, store_kind="etcd")
+    yield deployment
+    await deployment.close()
+
+
+@pytest.fixture
+async def members(deployment):
+    async with manage_members(deployment) as members:
+        yield members
+
+
+@pytest.fixture
+async def store(deployment):
+    async with open_store(deployment, Role.ACCOUNTANT) as store:
+        yield store
+
+
+async def kill_members(members):
+    await asyncio.gather(*(member.kill() for member in members))
+
+
+@pytest.mark.parametrize(("disk", "stale_index"), [("empty", 0), ("initialised", 1), ("old", 2)])
+async def test_stale_and_lagging_members_form_no_quorum(members, store, tmp_path, disk, stale_index):
+    stale, lagging, current = members[stale_index:] + members[:stale_index]
+    copies = {"empty": None, "initialised": await stale.copy_disk(tmp_path / "initialised")}
+    await start_members(members)
+    async with CounterLoad([store]) as load:
+        await load.wait_for_progress()
+        copies["old"] = await stale.copy_disk(tmp_path / "old")
+        await lagging.kill()
+        await load.wait_for_progress(100)
+        current.send_signal(signal.SIGSTOP)
+        await stale.kill()
+        stale.replace_disk(copies[disk])
+        stale.start()
+        lagging.start()
+        with pytest.raises(UnavailableError):
+            await store.get_entry("accounts/0")
+        current.send_signal(signal.SIGCONT)
+        await wait_until_ready(members)
+        await load.wait_for_progress()
+
+
+async def test_wiped_leader_rejoins_without_stopping_the_others(deployment, members, store):
+    await start_members(members)
+    async with CounterLoad([store]) as load:
+        await load.wait_for_progress()
+        while not (leader_name := await find_leader_name(deployment.build_runtime(Role.OPERATOR))):
+            pass
+        (leader,) = [member for member in members if member.name == leader_name]
+        await leader.kill()
+        await load.wait_for_progress()
+        leader.replace_disk()
+        await start_members([leader])
+        assert leader.get_events() == ["member_wiped", "learner_started", "ready"]
+        await next(member for member in members if member is not leader).kill()
+        await load.wait_for_progress()
+
+
+@pytest.mark.parametrize("event", ["member_removed", "learner_added", "learner_promoted"])
+async def test_sponsor_can_lose_its_disk_at_each_step_of_a_rejoin(members, store, event):
+    await start_members(members)
+    async with CounterLoad([store]) as load:
+        await load.wait_for_progress()
+        await kill_members(members)
+        for member in members:
+            member.start({event: signal.SIGKILL})
+        sponsor = await wait_until(lambda: next((member for member in members if event in member.get_events()), None))
+        await kill_members(members)
+        sponsor.replace_disk()
+        await start_members(members)
+        await load.wait_for_progress()
+
+
+async def test_first_start_survives_a_kill_at_each_step(members, store):
+    for event in "member_stopped", "voter_started":
+        for member in members:
+            member.start({event: signal.SIGKILL})
+        await wait_until(lambda: not all(member.process.is_alive() for member in members))
+        await kill_members(members)
+    await start_members(members)
+    assert await store.scan_prefix("accounts/") == {}
+
+
+async def test_member_that_missed_the_commit_of_its_promotion_restarts_the_cluster(members, store, tmp_path):
+    await start_members(members)
+    async with CounterLoad([store]) as load:
+        await members[1].kill()
+        await load.wait_for_progress(1)
+        await kill_members(members)
+        members[0].replace_disk()
+        path = MemberDirectory(members[2].directory).etcd_path
+        log = raft_log._read_write_ahead_log(path)
+        promotion = [entry for entry in log.entries if entry.configuration_change][-1]
+        state = raft_log._encode_fields(log.term, log.vote, promotion.raft_index - 1)
+        with log.last_path.open("r+b") as file:
+            file.seek(log.end_offset)
+            file.write(raft_log._encode_records([(raft_log._STATE_RECORD, state)], log.crc))
+            file.write((4000).to_bytes(8, "little") + b"an incomplete record")
+        shutil.rmtree(path / "member" / "snap")
+        await start_members(members)
+        await load.wait_for_progress()
+
+
+async def test_store_without_two_disks_is_an_error(members):
+    await start_members(members)
+    for lost_members in members[1:], members[:1]:
+        await kill_members(members)
+        for member in lost_members:
+            member.replace_disk()
+        for member in members:
+            member.start()
+        await wait_until(lambda: any("the store is missing" in event for event in members[0].get_events()))
+
+
+async def test_missing_binary_gives_the_install_command(deployment, monkeypatch, tmp_path):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(DpsplitError, match="apt install etcd-server"):
+        await run_store(deployment.build_runtime(Role.STORE))
