@@ -16,6 +16,7 @@ from dpsplit.cli import (
     privacy_report,
     simulate,
     status,
+    train,
 )
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 
@@ -45,6 +46,8 @@ app.command("calibrate")(camera.calibrate_camera)
 app.command("detect")(camera.detect_objects)
 app.command("check")(check.check_recorded_run)
 app.command("epsilon")(epsilon.print_epsilon)
+app.command("train")(train.train_model)
+app.command("export-graphs")(train.export_model_graphs)
 
 
 def main() -> None:
