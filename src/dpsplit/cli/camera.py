@@ -145,7 +145,10 @@ def serve_device(
         typer.Option("--output", help="A file on the device. One line of JSON per frame is appended."),
     ] = None,
     label_directory: Annotated[
-        Path | None, typer.Option(exists=True, file_okay=False, help="Labels for training. [default: the teacher]")
+        Path | None,
+        typer.Option(
+            exists=True, file_okay=False, help="Holds FRAME_INDEX.txt in YOLO format. [default: the teacher labels]"
+        ),
     ] = None,
     fps: FpsOption = None,
     min_score: MinScoreOption = _DEFAULT_MIN_SCORE,

@@ -3,6 +3,7 @@
 import base64
 import functools
 import io
+import os
 from pathlib import Path
 from typing import Literal, Self
 
@@ -120,8 +121,8 @@ def parse_mask(text: str) -> Mask:
         raise InvalidInputError(f"a mask is X,Y,WIDTH,HEIGHT in whole source pixels, got {text!r}") from None
 
 
-def load_calibration(path: Path) -> Calibration:
-    return load_settings(path, Calibration)
+def load_calibration(path: str | os.PathLike[str]) -> Calibration:
+    return load_settings(Path(path), Calibration)
 
 
 def save_calibration(path: Path, calibration: Calibration) -> None:

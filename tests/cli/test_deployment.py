@@ -1,0 +1,145 @@
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import sys
+import tomllib
+import typing
+from pathlib import Path
+
+import psutil
+import pydantic
+import pytest
+
+from dpsplit.cluster.initialization import build_deployment_table, format_configuration, initialize_deployment
+from dpsplit.cluster.local_configuration import generate_free_ports
+from dpsplit.protocol.configuration import Configuration, load_configuration
+from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.identity import Role
+from tests.support.video import read_results, run_command, start_command, wait_for_text, write_test_pattern
+
+ROOT_DIRECTORY = Path(__file__).parents[2]
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def list_keys(annotation):
+    if isinstance(annotation, type) and issubclass(annotation, pydantic.BaseModel):
+        for name, field in annotation.model_fields.items():
+            yield name
+            yield from list_keys(field.annotation)
+    for argument in typing.get_args(annotation):
+        yield from list_keys(argument)
+
+
+def test_configuration_reference_names_every_key():
+    documented_keys = set(
+        re.findall(r"`\[*(?:\w+\.)?(\w+)\]*`", (ROOT_DIRECTORY / "docs/configuration.md").read_text())
+    )
+    assert set(list_keys(Configuration)) - documented_keys == set()
+
+
+@pytest.mark.parametrize("options", [{}, {"edge_count": 3, "store_kind": "etcd"}, {"model_path": Path('a "b".bin')}])
+def test_commented_configuration_reads_back_as_its_table(options):
+    table = build_deployment_table(**options)
+    assert tomllib.loads(format_configuration(table)) == table
+
+
+@pytest.mark.parametrize("remaining_name", ["dpsplit.toml", "authority", "credentials", "data"])
+def test_no_part_of_an_existing_deployment_is_replaced(tmp_path, remaining_name):
+    initialize_deployment(tmp_path / "whole", build_deployment_table())
+    (tmp_path / "part").mkdir()
+    (tmp_path / "whole" / remaining_name).rename(tmp_path / "part" / remaining_name)
+    files = read_files(tmp_path / "part")
+    with pytest.raises(InvalidInputError, match="exists"):
+        initialize_deployment(tmp_path / "part", build_deployment_table())
+    assert read_files(tmp_path / "part") == files
+
+
+def test_invalid_options_create_nothing(tmp_path):
+    (tmp_path / "model.safetensors").write_text("no model")
+    for options, message in [
+        (("--profile", "lax"), "privacy.profile = 'lax'"),
+        (("--model", tmp_path / "model.safetensors"), "model.safetensors"),
+        (("--from", ROOT_DIRECTORY / "deploy/dpsplit.toml"), "dpsplit init-helper"),
+    ]:
+        assert message in run_command("init", tmp_path / "fleet", *options, expected_status=2).stderr
+        assert not (tmp_path / "fleet").exists()
+
+
+def test_detection_only_deployment_releases_a_recording_once(tmp_path):
+    directory, log_path = tmp_path / "fleet", tmp_path / "up.log"
+    run_command("init", directory, "--detection-only")
+    assert load_configuration(directory).aggregation_helper is None
+    arguments = ("detect", write_test_pattern(tmp_path / "street.mp4"), "--face-size", 16, "--config", directory)
+    with start_command("up", directory, log_path=log_path) as process:
+        wait_for_text(log_path, "servers are ready")
+        servers = psutil.Process(process.pid).children(recursive=True)
+        next(server for server in servers if server.name() == "accountant-0").kill()
+        wait_for_text(log_path, "restarting: accountant")
+        run_command("enroll", "local", "bus-1", "--config", directory)
+        first, second = (
+            json.loads(run_command(*arguments, "--output", tmp_path / "results.jsonl", "--json").stdout)
+            for _ in range(2)
+        )
+    assert first["offloaded_count"] > 0
+    assert second["local_counts"] == {"repeated_frame": 30}
+    assert not any(server.is_running() for server in servers)
+
+
+@pytest.mark.cluster
+def test_documented_multi_host_deployment_serves_a_device(tmp_path):
+    """Each server has a directory of its own, with only the files that docs/deployment.md copies to its host."""
+    fleet_directory, helper_directory, device_directory = (tmp_path / name for name in ("fleet", "helper", "device"))
+    public_keys = json.loads(run_command("init-helper", helper_directory, "--json").stdout)["public_keys"]
+    text, ports = (ROOT_DIRECTORY / "deploy/dpsplit.toml").read_text(), generate_free_ports()
+    text = re.sub(r'"([\w-]+\.example|0\.0\.0\.0)"', '"127.0.0.1"', text)
+    text = re.sub(r"port = \d+", lambda _: f"port = {next(ports)}", text).replace(
+        "worker_count = 4", "worker_count = 1"
+    )
+    (tmp_path / "template.toml").write_text(text.replace("the output of dpsplit init-helper", public_keys))
+    run_command("init", fleet_directory, "--from", tmp_path / "template.toml")
+    helper_secrets = {content for path, content in read_files(helper_directory).items() if "credentials" in path.parts}
+    assert len(helper_secrets) == 2
+    assert not helper_secrets & set(read_files(fleet_directory).values())
+    assert not (fleet_directory / "authority/aggregation_helper.key").exists()
+    configuration, log_paths = load_configuration(fleet_directory), []
+    with contextlib.ExitStack() as stack:
+        for role in (Role.AGGREGATION_HELPER, Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.EDGE):
+            for endpoint in configuration.get_endpoints(role):
+                directory = tmp_path / endpoint.name
+                for parent in ("credentials", "data") if role is Role.STORE else ("credentials",):
+                    part = Path(parent, role, endpoint.name)
+                    shutil.copytree(fleet_directory / part, directory / part, dirs_exist_ok=True)
+                shutil.copy(fleet_directory / "dpsplit.toml", directory)
+                log_paths.append(directory / "server.log")
+                stack.enter_context(start_command("serve", role, "--config", directory, log_path=log_paths[-1]))
+        for log_path in log_paths:
+            wait_for_text(log_path, "is ready")
+        device_directory.mkdir()
+        shutil.copy(fleet_directory / "dpsplit.toml", device_directory)
+        run_command("enroll", "request", "bus-1", cwd=device_directory)
+        run_command("enroll", "sign", device_directory / "bus-1.csr", cwd=fleet_directory)
+        run_command("enroll", "install", fleet_directory / "bus-1.bundle", cwd=device_directory)
+        arguments = ("serve", "device", write_test_pattern(tmp_path / "street.mp4"), "--face-size", 16)
+        assert "['north', 'south']" in run_command(*arguments, cwd=device_directory, expected_status=2).stderr
+        run_command(*arguments, "--edge", "south", "--output", "results.jsonl", cwd=device_directory)
+    assert any(result["source"] == "offloaded" for result in read_results(device_directory / "results.jsonl"))
+    shutil.rmtree(helper_directory / "data")
+    assert (
+        "store is missing" in run_command("serve", "aggregation-helper", cwd=helper_directory, expected_status=2).stderr
+    )
+
+
+def test_systemd_accepts_the_units(tmp_path):
+    for path in (ROOT_DIRECTORY / "deploy").glob("*.service"):
+        (tmp_path / path.name).write_text(
+            path.read_text().replace("/opt/dpsplit/bin", str(Path(sys.executable).parent))
+        )
+    units = [tmp_path / "dpsplit-device.service", tmp_path / "dpsplit-server@edge.service"]
+    result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
+    assert result.returncode == 0
+    assert "dpsplit" not in result.stderr

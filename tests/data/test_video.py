@@ -1,0 +1,139 @@
+import contextlib
+import itertools
+import signal
+import threading
+import traceback
+
+import numpy as np
+import pytest
+
+from dpsplit.data.video import parse_source, probe_source, read_frames
+from dpsplit.protocol.errors import InvalidInputError, UnavailableError
+from tests.support.video import RTSP_PASSWORD, RtspServer, run_ffmpeg, write_test_pattern, write_video
+
+
+def read_file(path, fps=None):
+    return list(read_frames(parse_source(str(path)), fps, threading.Event()))
+
+
+def test_every_frame_of_a_file_is_decoded_exactly(tmp_path):
+    images = np.random.default_rng(0).integers(0, 256, (7, 33, 51, 3), np.uint8)
+    frames = read_file(write_video(tmp_path / "noise.mkv", images, fps=12.5))
+    assert [frame.frame_index for frame in frames] == list(range(7))
+    assert [frame.timestamp_s for frame in frames] == pytest.approx(np.arange(7) / 12.5)
+    assert np.array_equal([frame.image for frame in frames], images)
+
+
+def test_identical_images_with_distinct_timestamps_are_distinct_frames(tmp_path):
+    assert len(read_file(write_video(tmp_path / "still.mkv", np.zeros((5, 16, 16, 3), np.uint8)))) == 5
+
+
+def test_repeated_timestamp_in_a_file_gives_one_frame(tmp_path):
+    path = write_test_pattern(tmp_path / "stalled.mkv", options=("-bsf:v", r"setts=ts=if(gt(N\,9)\,PREV_OUTDTS\,TS)"))
+    assert len(read_file(path)) == 10
+
+
+def test_frame_keeps_its_index_at_a_lower_rate(tmp_path):
+    path = write_test_pattern(tmp_path / "fast.mp4", fps=30)
+    assert [frame.frame_index for frame in read_file(path, fps=10)] == list(range(0, 60, 3))
+
+
+@pytest.mark.parametrize("name", ["raw.h264", "a: b%d?.ts", "mpeg4.avi", "motion.mjpeg"])
+def test_containers_and_unusual_names_are_read(tmp_path, name):
+    write_test_pattern(tmp_path / f"source.{name.rpartition('.')[2]}").rename(tmp_path / name)
+    timestamps = [frame.timestamp_s for frame in read_file(tmp_path / name)]
+    assert len(timestamps) == 30
+    assert timestamps[0] == 0
+    assert min(np.diff(timestamps)) > 0
+
+
+def test_time_continues_across_a_timestamp_reset_in_a_file(tmp_path):
+    path = write_test_pattern(tmp_path / "joined.ts")
+    path.write_bytes(path.read_bytes() * 2)
+    assert [frame.timestamp_s for frame in read_file(path)] == pytest.approx(np.arange(60) / 15, abs=1e-3)
+
+
+@pytest.mark.parametrize("rotation", [90, 180, 270])
+def test_rotated_video_is_upright_as_ffmpeg_shows_it(tmp_path, rotation):
+    images = np.random.default_rng(0).integers(0, 256, (2, 32, 48, 3), np.uint8)
+    stored_path, rotated_path = write_video(tmp_path / "stored.mp4", images), tmp_path / "rotated.mp4"
+    run_ffmpeg("-i", stored_path, "-c", "copy", "-metadata:s:v", f"rotate={rotation}", rotated_path)
+    run_ffmpeg("-i", rotated_path, "-f", "rawvideo", "-pix_fmt", "rgb24", tmp_path / "expected.rgb")
+    frames = read_file(rotated_path)
+    assert frames[0].image.tobytes() != images[0].tobytes()
+    assert b"".join(frame.image.tobytes() for frame in frames) == (tmp_path / "expected.rgb").read_bytes()
+
+
+def test_anamorphic_video_is_letterboxed_at_its_display_aspect(tmp_path):
+    path = write_test_pattern(tmp_path / "wide.mp4", size="360x288", options=("-aspect", "16:9"))
+    letterbox = probe_source(parse_source(str(path))).letterbox
+    assert (letterbox.source_width, letterbox.source_height, letterbox.content_size) == (360, 288, (256, 144))
+
+
+def test_damaged_packets_do_not_end_a_file(tmp_path):
+    path = write_test_pattern(tmp_path / "damaged.mp4")
+    content = bytearray(path.read_bytes())
+    content[len(content) // 4 : len(content) // 4 + 1500] = b"\xff" * 1500
+    path.write_bytes(content)
+    frames = read_file(path)
+    assert len(frames) < 30
+    assert frames[-1].timestamp_s == pytest.approx(29 / 15, abs=1e-3)
+
+
+def test_unusable_files_name_their_cause(tmp_path):
+    (tmp_path / "text.mp4").write_text("no video")
+    run_ffmpeg("-f", "lavfi", "-i", "sine=d=0.1", tmp_path / "audio.wav")
+    for name, message in {"text.mp4": "Invalid data", "audio.wav": "no video stream", "absent": "no such"}.items():
+        with pytest.raises(InvalidInputError, match=f"{name}: .*{message}"):
+            probe_source(parse_source(str(tmp_path / name)))
+
+
+def test_character_device_is_opened_as_a_v4l2_camera():
+    with pytest.raises(InvalidInputError, match="/dev/null: Inappropriate ioctl"):
+        probe_source(parse_source("/dev/null"))
+
+
+@pytest.mark.parametrize("text", ["rtsp:/u:PASSWORD@camera/1", "u:PASSWORD@camera", "http://u:PASSWORD@camera/1"])
+def test_mistyped_url_is_refused_without_its_password(text):
+    with pytest.raises(InvalidInputError) as error:
+        parse_source(text)
+    assert "PASSWORD" not in str(error.value)
+
+
+def test_rtsp_error_holds_no_password(tmp_path):
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4")) as server:
+        source = parse_source(server.url.replace("viewer", "stranger"))
+        with pytest.raises(UnavailableError, match="401") as error:
+            probe_source(source)
+    assert RTSP_PASSWORD not in "".join(traceback.format_exception(error.value)) + repr(source)
+
+
+def test_rtsp_source_resumes_after_a_stall_and_a_restart(tmp_path, caplog):
+    with (
+        RtspServer(write_test_pattern(tmp_path / "street.mp4", fps=30, duration_s=30)) as server,
+        contextlib.closing(read_frames(parse_source(server.url), 10, threading.Event())) as frames,
+    ):
+        frame_indexes = [frame.frame_index for frame in itertools.islice(frames, 3)]
+
+        def read_past_warning(warning_count):
+            while len(caplog.records) < warning_count:
+                frame_indexes.append(next(frames).frame_index)
+
+        def restart_server(record):
+            if len(caplog.records) == 0:
+                server.stop()
+                server.start()
+            return True
+
+        server.process.send_signal(signal.SIGSTOP)
+        caplog.handler.addFilter(restart_server)
+        try:
+            read_past_warning(1)
+        finally:
+            caplog.handler.removeFilter(restart_server)
+        server.stop()
+        server.start()
+        read_past_warning(2)
+    assert min(np.diff(frame_indexes)) > 0
+    assert caplog.text.count("reconnecting") >= 2
+    assert RTSP_PASSWORD not in caplog.text

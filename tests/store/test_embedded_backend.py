@@ -1,0 +1,29 @@
+import contextlib
+
+from dpsplit.cluster.helper_keys import initialize_helper
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.store.blobs import get_blob, put_blob
+from dpsplit.store.embedded_backend import connect_helper_store
+from dpsplit.store.interface import ABSENT_REVISION, Transaction
+
+
+@contextlib.asynccontextmanager
+async def open_helper_store(configuration):
+    store = connect_helper_store(Runtime(configuration, Role.AGGREGATION_HELPER, "helper-0"))
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+async def test_helper_keeps_its_first_answer_across_a_restart_without_the_fleet_store(deployment, tmp_path):
+    initialize_helper(tmp_path, "helper-0")
+    answer = bytes(range(256)) * 10_000
+    async with open_helper_store(deployment.configuration) as store:
+        digest = await put_blob(store, "answers/blobs/", answer)
+        assert await store.commit_transaction(Transaction({"answers/1": ABSENT_REVISION}, {"answers/1": digest}))
+    async with open_helper_store(deployment.configuration) as store:
+        assert await store.commit_transaction(Transaction({"answers/1": ABSENT_REVISION}, {"answers/1": b""})) is None
+        assert await get_blob(store, "answers/blobs/", (await store.get_entry("answers/1")).value) == answer
+        assert sum(len(entry.value) for entry in (await store.scan_prefix("answers/")).values()) > len(answer)

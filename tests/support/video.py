@@ -1,0 +1,90 @@
+"""Video files made by the ffmpeg program, a real RTSP server, and the `dpsplit` command as a process."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from dpsplit.cluster.local_configuration import generate_free_ports
+
+RTSP_PASSWORD = "s3cret-Passw0rd"
+COMMAND = (sys.executable, "-m", "dpsplit")
+
+
+def run_ffmpeg(*arguments, content=None):
+    subprocess.run(["ffmpeg", "-v", "error", "-y", *map(str, arguments)], input=content, check=True)
+
+
+def write_video(path, images, *, fps=15, options=("-c:v", "libx264rgb", "-qp", "0")):
+    """Encode uint8[T, height, width, 3], by default without loss."""
+    size = f"{images.shape[2]}x{images.shape[1]}"
+    source = ("-f", "rawvideo", "-pix_fmt", "rgb24", "-s", size, "-r", fps, "-i", "-")
+    run_ffmpeg(*source, *options, path, content=images.tobytes())
+    return path
+
+
+def write_test_pattern(path, *, size="320x180", fps=15, duration_s=2, options=()):
+    source = ("-f", "lavfi", "-i", f"testsrc=s={size}:r={fps}:d={duration_s}")
+    run_ffmpeg(*source, "-pix_fmt", "yuv420p", "-preset", "ultrafast", "-g", 15, *options, path)
+    return path
+
+
+class RtspServer:
+    def __init__(self, video_path):
+        self._port = next(generate_free_ports())
+        self.video_path = video_path
+        self.url = f"rtsp://viewer:{RTSP_PASSWORD}@127.0.0.1:{self._port}/street"
+
+    def start(self):
+        script_path = Path(__file__).with_name("rtsp_server.py")
+        arguments = ["/usr/bin/python3", "-I", script_path, self.video_path, str(self._port), "viewer", RTSP_PASSWORD]
+        self.process = subprocess.Popen(arguments, stdout=subprocess.PIPE)
+        assert self.process.stdout.readline() == b"ready\n", "install the GStreamer packages that .ci/run lists"
+
+    def stop(self):
+        self.process.kill()
+        self.process.communicate()
+
+    def __enter__(self):
+        self.start()
+        return self
+
+    def __exit__(self, *exception):
+        self.stop()
+
+
+def run_command(*arguments, expected_status=0, **options):
+    result = subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True, **options)
+    assert result.returncode == expected_status, result.stderr
+    assert "Traceback" not in result.stderr
+    return result
+
+
+@contextlib.contextmanager
+def start_command(*arguments, log_path, **options):
+    """Run the command during the block, then send SIGTERM and expect a clean exit."""
+    with log_path.open("w") as log_file:
+        process = subprocess.Popen([*COMMAND, *map(str, arguments)], stdout=log_file, stderr=log_file, **options)
+    try:
+        yield process
+    finally:
+        process.terminate()
+        try:
+            process.wait(60)
+        finally:
+            process.kill()
+    assert process.returncode == 0, log_path.read_text()
+    assert "Traceback" not in log_path.read_text(), log_path.read_text()
+
+
+def wait_for_text(path, text, *, count=1, timeout_s=120):
+    timeout_at_s = time.monotonic() + timeout_s
+    while (content := path.read_text() if path.exists() else "").count(text) < count:
+        assert time.monotonic() < timeout_at_s, f"{path} has {text!r} fewer than {count} times: {content[-2000:]}"
+        time.sleep(0.05)
+
+
+def read_results(path):
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]

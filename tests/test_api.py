@@ -1,0 +1,27 @@
+import numpy as np
+import psutil
+import pytest
+
+from dpsplit.api import Calibration, Detector, DpsplitError, InvalidInputError
+
+CALIBRATION = Calibration(source_width=640, source_height=360, face_size_pixels=30)
+
+
+def test_each_image_gets_one_labelled_result_and_no_process_remains():
+    image, earlier_children = np.zeros((360, 640, 3), np.uint8), psutil.Process().children(recursive=True)
+    with Detector(CALIBRATION) as detector:
+        results = [detector.detect_frame(image) for _ in range(10)]
+        for invalid_image in (image[:180, :320], image.astype(np.float32), image[..., 0], None):
+            with pytest.raises(InvalidInputError):
+                detector.detect_frame(invalid_image)
+    assert all((result.source == "local") == (result.reason is not None) for result in results)
+    assert any(result.source == "offloaded" for result in results)
+    assert results[-1].timestamp - results[0].timestamp > 7.9 / 15
+    assert set(psutil.Process().children(recursive=True)) <= set(earlier_children)
+    with pytest.raises(DpsplitError, match="`with` block"):
+        detector.detect_frame(image)
+
+
+def test_start_error_reaches_the_caller(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"dpsplit\.toml"), Detector(CALIBRATION, configuration_path=tmp_path):
+        pass
