@@ -73,6 +73,7 @@ class Device:
             profile=profile,
             reference=camera.reference,
             label_directory=camera.label_directory,
+            letterbox=camera.letterbox,
             get_model=self._get_current_model,
             get_edge=lambda: self._link.edge,
         )

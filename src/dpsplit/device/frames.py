@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.data.frames import Letterbox
 from dpsplit.privacy.certificate import Region
 
 
@@ -21,6 +22,7 @@ class Camera:
     mask: NDArray[np.bool_] | None = None  # cells that no release may depend on
     source_digest: bytes | None = None  # identifies a recorded source; None for a live one
     label_directory: Path | None = None
+    letterbox: Letterbox | None = None  # maps the label files' boxes from the source image
 
 
 class Frame(NamedTuple):

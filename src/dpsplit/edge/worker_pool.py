@@ -38,7 +38,7 @@ class WorkerPool:
     def __init__(self, workers: list[WorkerClient]) -> None:
         self.workers = workers
         self._assignments: dict[str, _Assignment] = {}
-        self._started_at_s = time.monotonic()
+        self._started_at_s = self._counted_at_s = time.monotonic()
         self._status_counts = [0] * len(Status)
         self._hold_counts = [0] * HOLD_BUCKET_COUNT
         self._latest_version = 0
@@ -49,7 +49,7 @@ class WorkerPool:
 
     def get_status(self) -> EdgeStatus:
         return EdgeStatus(
-            uptime_s=time.monotonic() - self._started_at_s,
+            uptime_s=self._counted_at_s - self._started_at_s,
             worker_count=len(self.workers),
             session_count=len(self._assignments),
             guest_session_count=sum(assignment.is_guest for assignment in self._assignments.values()),
@@ -112,6 +112,7 @@ class WorkerPool:
                 device_id = worker.release_session_id(session_id)
                 if self._assignments.get(device_id, ())[:2] == (worker, session_id):
                     del self._assignments[device_id]
+        self._counted_at_s = time.monotonic()
         self._status_counts = np.sum([report.status_counts for report in reports], axis=0).tolist()
         self._hold_counts = np.sum([report.hold_counts for report in reports], axis=0).tolist()
         return {prefix for report in reports for prefix in report.missing_digest_prefixes}
