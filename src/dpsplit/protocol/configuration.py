@@ -8,7 +8,7 @@ from pydantic import AfterValidator, Field, ValidationInfo, model_validator
 
 from dpsplit.privacy import profiles
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import Settings, load_settings
+from dpsplit.protocol.files import Keyword, Settings, load_settings
 from dpsplit.protocol.identity import NAME_PATTERN, Role
 
 CONFIGURATION_FILE_NAME = "dpsplit.toml"
@@ -58,7 +58,7 @@ class StoreEndpoint(Endpoint):
 
 
 class StoreSettings(Settings):
-    kind: Literal["sqlite", "etcd"] = "sqlite"
+    kind: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
     members: tuple[StoreEndpoint, ...]
 
     @model_validator(mode="after")
@@ -77,7 +77,7 @@ class AggregationHelperEndpoint(Endpoint):
 
 
 class PrivacySettings(Settings):
-    profile: profiles.ProfileName = profiles.DEFAULT_PROFILE_NAME
+    profile: Annotated[profiles.ProfileName, Keyword] = profiles.DEFAULT_PROFILE_NAME
     rate_fraction: float = Field(default=profiles.DEFAULT_RATE_FRACTION, ge=1 / 8, le=1)
     burst_frame_count: int = Field(default=profiles.DEFAULT_BURST_FRAME_COUNT, ge=0)
 
