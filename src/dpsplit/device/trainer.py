@@ -14,6 +14,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.device.frames import Frame
@@ -23,7 +24,13 @@ from dpsplit.privacy.accounting import compute_training_frame_cost
 from dpsplit.privacy.profiles import Profile
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.configuration import Endpoint
-from dpsplit.protocol.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.protocol.errors import (
+    ConflictError,
+    DpsplitError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from dpsplit.protocol.files import write_file_atomically
 from dpsplit.protocol.messages import CHARGE_UPDATE, ChargeUpdateRequest, ModelVersion
 from dpsplit.protocol.method import Method, RequestT, ResponseT
@@ -75,6 +82,7 @@ class Trainer:
         label_directory: Path | None,
         get_model: Callable[[], tuple[ModelVersion, Model] | None],
         get_edge: Callable[[], Endpoint | None],
+        letterbox: Letterbox | None = None,
     ) -> None:
         self._runtime = runtime
         self._settings = runtime.configuration.rounds
@@ -83,6 +91,7 @@ class Trainer:
             graphs=graphs,
             reference=reference,
             label_directory=label_directory,
+            letterbox=letterbox or Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
             use_teacher_labels=self._settings.use_teacher_labels,
             cost=profile.cap,
         )
@@ -141,12 +150,13 @@ class Trainer:
                     stored = await self._create_upload(verified_round, closes_at_s)
             async with asyncio.timeout(closes_at_s - time.monotonic()):
                 upload = await self._charge_upload(stored, round_number)
-            async with asyncio.timeout(closes_at_s - time.monotonic() + _MIN_RESEND_TIME_S):
-                await self._send_upload(upload)
+            with contextlib.suppress(ConflictError):  # the round has ended
+                async with asyncio.timeout(closes_at_s - time.monotonic() + _MIN_RESEND_TIME_S):
+                    await self._send_upload(upload)
         except TimeoutError:
             pass
         except (DpsplitError, OSError) as error:
-            _logger.info("this device leaves round %d: %s", round_number, error)
+            _logger.warning("this device leaves round %d: %s", round_number, error)
         with contextlib.suppress(OSError):
             self._path.unlink()
 
@@ -194,7 +204,7 @@ class Trainer:
     async def _compute_update(
         self, verified_round: VerifiedRound, model: Model, remaining_s: float
     ) -> NDArray[np.int64]:
-        """Return the clipped update at the scheduled time. It is zero without frames, on a failure, or if it is late."""
+        """Return the clipped update at the scheduled time. It is zero without frames, on failure, or if late."""
         fps = self._runtime.configuration.fleet.fps
         schedule = draw_schedule(remaining_s, frame_count=self._settings.training_frame_count, fps=fps)
         ends_at_s = time.monotonic() + sum(schedule)
@@ -208,12 +218,14 @@ class Trainer:
             try:
                 update = await asyncio.wait_for(asyncio.wrap_future(future), ends_at_s - time.monotonic())
             except Exception as error:  # whether a device sends must not depend on its frames or labels
-                _logger.warning("the update of round %d is zero: %s", verified_round.round_number, type(error).__name__)
+                cause = str(error) if isinstance(error, InvalidInputError) else type(error).__name__
+                _logger.warning("the update of round %d is zero: %s", verified_round.round_number, cause)
         await asyncio.sleep(ends_at_s - time.monotonic())
         return update
 
     async def _collect_frames(self, timeout_s: float) -> list[Frame]:
-        self._frames = frames = []
+        frames: list[Frame] = []
+        self._frames = frames
         self._has_all_frames.clear()
         try:
             with contextlib.suppress(TimeoutError):

@@ -1,7 +1,6 @@
 """The frames that a device sets aside for one round, their labels, and the update computed from them."""
 
 import functools
-import logging
 import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -10,6 +9,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.data import datasets
+from dpsplit.data.frames import Boxes, Letterbox
 from dpsplit.detector.gradients import compute_gradient, label_frames
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
@@ -17,8 +18,6 @@ from dpsplit.device.frames import Frame
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 
 _NICENESS_INCREMENT = 10
-
-_logger = logging.getLogger(__name__)
 
 
 @functools.cache
@@ -39,17 +38,22 @@ class UpdateSource:
     graphs: Graphs
     reference: NDArray[np.uint8] | None
     label_directory: Path | None
+    letterbox: Letterbox
     use_teacher_labels: bool
     cost: int
 
     def compute_update(self, model: Model, frames: list[Frame], mechanism: UpdateMechanism) -> NDArray[np.int64]:
-        """Return the clipped gradient of `frames`."""
+        """Return the clipped gradient of `frames`. Unless every frame has labels, the noise-free model labels them."""
         pixels = np.stack([frame.pixels for frame in frames])
-        labels = None if self.use_teacher_labels else self._find_labels(frames)
-        if labels is None:
+        candidates = [] if self.use_teacher_labels else [self._find_labels(frame, model) for frame in frames]
+        labels = [boxes for boxes in candidates if boxes is not None]
+        if len(labels) < len(frames):
             labels = label_frames(self.graphs, model, pixels, self.reference)
         return mechanism.clip_update(compute_gradient(self.graphs, model, pixels, self.reference, labels, self.cost))
 
-    def _find_labels(self, frames: list[Frame]) -> list[NDArray[np.float32]] | None:
-        labels = [frame.labels for frame in frames if frame.labels is not None]
-        return labels if len(labels) == len(frames) else None
+    def _find_labels(self, frame: Frame, model: Model) -> Boxes | None:
+        """A label file is in YOLO format, and is named for the frame's index. An empty one means no object."""
+        if frame.labels is not None or self.label_directory is None:
+            return frame.labels
+        path = self.label_directory / f"{frame.index}.txt"
+        return datasets.read_input_labels(path, len(model.class_names), self.letterbox) if path.exists() else None

@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Callable
 
 import numpy as np
 
-from dpsplit.federation.districts import Districts, OpenRound, compute_poll_interval
+from dpsplit.federation.districts import Districts, OpenRound
 from dpsplit.federation.masking import RESIDUE_TYPE, parse_residues
-from dpsplit.federation.planning import count_replacements, rank_devices
+from dpsplit.federation.planning import compute_grace_period, compute_poll_interval, count_replacements, rank_devices
 from dpsplit.federation.round_state import FixedSum
 from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
@@ -20,7 +20,6 @@ from dpsplit.protocol.round_messages import SUM_UPLOADS, VALIDATE_HEADERS, Heade
 from dpsplit.protocol.runtime import Runtime
 
 _MIN_REPLACEMENT_TIME_FRACTION = 0.3
-_MAX_GRACE_PERIOD_S = 5.0
 _VALIDATION_BATCH_SIZE = 4096
 _VALIDATION_TIMEOUT_S = 10
 _SUM_TIMEOUT_S = 5
@@ -68,7 +67,7 @@ class Collector:
         expected_ids = set().union(table.summed_ids, *table.assign_uploads().values())
         await self._list_uploads()
         self._runtime.report_event("uploads_listed", round_number=round_number, upload_count=len(table.valid_headers))
-        deadline_s = time.monotonic() + min(_MAX_GRACE_PERIOD_S, self._interval_s / 4)
+        deadline_s = time.monotonic() + compute_grace_period(self._interval_s)
         while True:
             is_last_attempt = time.monotonic() >= deadline_s
             assignments = table.assign_uploads()

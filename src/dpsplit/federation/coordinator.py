@@ -2,16 +2,17 @@
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import secrets
 
 import prometheus_client
 
+from dpsplit.accountant.records import MODEL_ACTION_PREFIX
 from dpsplit.detector.model import load_model, load_packaged_model
 from dpsplit.federation.election import Election
 from dpsplit.federation.leader import Leader
 from dpsplit.federation.model_builder import ModelBuilder
+from dpsplit.federation.records import read_restore_marker
 from dpsplit.federation.registry import RECENT_VERSION_COUNT, Candidate, Registry
 from dpsplit.federation.round_log import RoundLog
 from dpsplit.protocol import round_messages
@@ -35,10 +36,11 @@ from dpsplit.protocol.rpc_client import generate_backoff_delays
 from dpsplit.protocol.rpc_server import Handlers, serve_methods
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.protocol.tasks import run_concurrently
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store, Transaction
 
-ACTION_PREFIX = "models/actions/"
+_RESTORE_POLL_INTERVAL_S = 2
 _RECENT_OUTCOME_COUNT = 20
 
 _logger = logging.getLogger(__name__)
@@ -76,31 +78,47 @@ class _Coordinator:
         check_health = self._registry.read_latest_version
         async with serve_methods(self._runtime, handlers, registry=self._build_metrics(), check_health=check_health):
             self._runtime.report_event(READY_EVENT)
-            election = Election(self._store, self._runtime.name)
-            while self._runtime.configuration.rounds.enabled:
-                await election.acquire_leadership()
-                await self._lead_rounds(election)
-            await asyncio.Event().wait()
+            await run_concurrently(self._run_elections(), self._follow_restores())
 
     async def _initialize_registry(self) -> None:
         """Commit the first version if there is none, and fail now if the validation data is invalid."""
         configuration, delays_s = self._runtime.configuration, generate_backoff_delays()
         while True:
             try:
+                await self._skip_lost_versions()
                 if latest_version := await self._registry.read_latest_version():
                     statement = (await self._registry.read_version(latest_version)).statement
-                    model = self._builder.parse_checked_model(await self._registry.read_content(statement))
-                    if configuration.rounds.enabled:
-                        await asyncio.to_thread(self._builder.compute_loss, model)
+                    await asyncio.to_thread(
+                        self._builder.load_usable_model, await self._registry.read_content(statement)
+                    )
                     return
                 path = configuration.model.path
                 content = (load_model(path) if path else load_packaged_model(configuration.privacy.profile)).content
-                self._builder.parse_checked_model(content)
-                candidate = Candidate(parent_version=0, content=content, origin="base", base_version=1)
+                await asyncio.to_thread(self._builder.load_usable_model, content)
+                candidate = Candidate(parent_version=0, content=content, origin="base")
                 await self._registry.commit_version(candidate, self._runtime.get_wall_time_s())
             except UnavailableError as error:
                 _logger.warning("waiting for the store: %s", error)
                 await asyncio.sleep(next(delays_s))
+
+    async def _skip_lost_versions(self) -> None:
+        """After a restore, clients may hold later versions than the store. Commit its weights again above those."""
+        latest_version = await self._registry.read_latest_version()
+        if 0 < latest_version < (await read_restore_marker(self._store)).min_version:
+            candidate = await self._registry.build_rollback(latest_version, latest_version)
+            await self._registry.commit_version(candidate, self._runtime.get_wall_time_s())
+
+    async def _follow_restores(self) -> None:
+        while True:
+            await asyncio.sleep(_RESTORE_POLL_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                await self._skip_lost_versions()
+
+    async def _run_elections(self) -> None:
+        election = Election(self._store, self._runtime.name)
+        while self._runtime.configuration.rounds.enabled:
+            await election.acquire_leadership()
+            await self._lead_rounds(election)
 
     async def _lead_rounds(self, election: Election) -> None:
         self._leader = Leader(self._runtime, self._store, self._builder)
@@ -175,28 +193,20 @@ class _Coordinator:
 
     async def _commit_model(self, caller: Identity, request: CommitModelRequest) -> Signed:
         """Commit an import or a rollback with its log entry. A repeat returns the version that the first committed."""
-        version = request.parent_version + 1
-        source = await self._registry.read_version(request.source_version) if request.source_version else None
-        candidate = Candidate(
-            parent_version=request.parent_version,
-            content=await self._registry.read_content(source.statement) if source else request.content,
-            origin="rollback" if source else "base",
-            base_version=source.base_version if source else version,
-            source=source,
-        )
-        model = await asyncio.to_thread(self._builder.parse_checked_model, candidate.content)
-        if self._runtime.configuration.rounds.enabled:
-            await asyncio.to_thread(self._builder.compute_loss, model)
-        digest = hashlib.sha256(candidate.content).digest()
+        candidate = Candidate(parent_version=request.parent_version, content=request.content, origin="base")
+        if request.source_version:
+            candidate = await self._registry.build_rollback(request.parent_version, request.source_version)
+        digest = (await asyncio.to_thread(self._builder.load_usable_model, candidate.content)).digest
+        version = max(request.parent_version + 1, (await read_restore_marker(self._store)).min_version)
         action = OperatorAction(
             action_id=secrets.token_hex(8),
             time_s=self._runtime.get_wall_time_s(),
             operator=caller.name,
-            action="rollback_model" if source else "import_model",
+            action="rollback_model" if request.source_version else "import_model",
             reason=request.reason,
             changes={"model": {"version": version, "digest": digest.hex(), "source_version": request.source_version}},
         )
-        log_entry = Transaction({}, {ACTION_PREFIX + action.action_id: encode_message(action)})
+        log_entry = Transaction({}, {MODEL_ACTION_PREFIX + action.action_id: encode_message(action)})
         await self._registry.commit_version(candidate, action.time_s, log_entry)
         for record in await self._registry.read_versions([version]):
             if (record.statement.origin, record.statement.digest) == (candidate.origin, digest):

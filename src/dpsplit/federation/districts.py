@@ -7,6 +7,7 @@ import time
 from dataclasses import dataclass, field
 
 from dpsplit.federation.masking import VerifiedRound
+from dpsplit.federation.planning import compute_poll_interval
 from dpsplit.federation.round_state import UploadTable
 from dpsplit.protocol.configuration import Endpoint
 from dpsplit.protocol.errors import DpsplitError
@@ -15,10 +16,6 @@ from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.tasks import run_concurrently
 
 _logger = logging.getLogger(__name__)
-
-
-def compute_poll_interval(round_interval_s: float) -> float:
-    return min(1.0, round_interval_s / 40)
 
 
 @dataclass

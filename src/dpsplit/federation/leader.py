@@ -13,10 +13,16 @@ from dpsplit.accountant.records import read_training_budgets
 from dpsplit.detector.model import Model
 from dpsplit.federation import round_state
 from dpsplit.federation.collector import Collector
-from dpsplit.federation.districts import Districts, OpenRound, compute_poll_interval
+from dpsplit.federation.districts import Districts, OpenRound
 from dpsplit.federation.masking import VerifiedRound, build_manifest, parse_residues, unmask_sum
 from dpsplit.federation.model_builder import ModelBuilder
-from dpsplit.federation.planning import compute_closing_time, plan_round
+from dpsplit.federation.planning import (
+    compute_closing_time,
+    compute_max_helper_outage,
+    compute_poll_interval,
+    plan_round,
+)
+from dpsplit.federation.records import read_restore_marker
 from dpsplit.federation.registry import Candidate, Registry
 from dpsplit.federation.round_log import RoundLog, StoredRound, build_transition
 from dpsplit.federation.round_state import FixedSum
@@ -32,7 +38,6 @@ from dpsplit.protocol.signatures import Signer
 from dpsplit.protocol.tasks import run_concurrently
 from dpsplit.store.interface import Store
 
-MIN_HELPER_OUTAGE_S = 60  # a round waits this long, or one interval if that is longer, for the aggregation helper
 _RETRY_DELAY_S = 0.2
 _ANSWER_TIMEOUT_S = 5
 _ANSWER_TIMEOUT_PER_UPLOAD_S = 0.001
@@ -45,6 +50,7 @@ class Leader:
         self.idle_reason = ""
         self._runtime = runtime
         self._settings = runtime.configuration.rounds
+        self._store = store
         self._builder = builder
         self._signer = Signer(runtime.credentials)
         self._registry = Registry(store, self._signer)
@@ -54,6 +60,7 @@ class Leader:
         [self._helper] = runtime.configuration.get_endpoints(Role.AGGREGATION_HELPER)
         self._districts = Districts(runtime)
         self._collector: Collector | None = None
+        self._cleaned_round = 0
         self._models: dict[int, Model] = {}
         self._helper_failed_at_s: float | None = None
 
@@ -75,13 +82,20 @@ class Leader:
                 await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _advance_round(self) -> None:
-        current, latest_version = await self._log.read_round(), await self._registry.read_latest_version()
+        current, latest_version, marker = await asyncio.gather(
+            self._log.read_round(), self._registry.read_latest_version(), read_restore_marker(self._store)
+        )
+        if current and not current.record.has_ended and current.record.round_number < marker.min_round_number:
+            await self._abort_round(current, "the store was restored from a backup of this round")
+            return
         if current is None or current.record.state != "open":
             self._collector = None
             self._districts.announce_state(latest_version, current.record.round_number if current else 0, None)
+        if latest_version < marker.min_version:
+            raise UnavailableError(f"version {marker.min_version}, the first after a restore, is not committed yet")
         if current is None or current.record.has_ended:
             self._helper_failed_at_s = None
-            self.idle_reason = await self._open_round(current, latest_version)
+            self.idle_reason = await self._open_round(current, latest_version, marker.min_round_number)
             if self.idle_reason:
                 await asyncio.sleep(compute_poll_interval(self._settings.interval_s))
         elif latest_version != current.parameters.parent_version:
@@ -91,11 +105,12 @@ class Leader:
         else:
             await self._commit_round(current)
 
-    async def _open_round(self, previous: StoredRound | None, latest_version: int) -> str:
+    async def _open_round(self, previous: StoredRound | None, latest_version: int, min_round_number: int) -> str:
         """Open a round and return "", or return the reason why it could not commit or must not run."""
         interval_s, online_ids = self._settings.interval_s, self._districts.get_online_ids()
-        if previous:
+        if previous and previous.record.round_number != self._cleaned_round:
             await self._log.delete_blobs(previous.record)
+            self._cleaned_round = previous.record.round_number
         parent, _ = await self._prepare_models(latest_version)
         if len(online_ids) < MIN_CONTRIBUTOR_COUNT:
             return f"{len(online_ids)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
@@ -104,7 +119,8 @@ class Leader:
         if (await self._accountants.call_method(GET_FLEET_POLICY, Empty())).is_training_paused:
             return "an operator has paused the rounds"
         answered_round = await self._runtime.client.call_method(self._helper, GET_ANSWERED_ROUND, Empty())
-        finished_round_count = max(answered_round, previous.record.round_number if previous else 0)
+        finished_round_count = previous.record.ordinal if previous else 0
+        round_number = max(min_round_number, answered_round + 1, previous.record.round_number + 1 if previous else 1)
         budgets = await self._read_budgets()
         plan = plan_round(
             {device_id: budgets.get(device_id, 0) for device_id in self._districts.get_online_ids()},
@@ -117,7 +133,7 @@ class Leader:
         if closes_at_s != compute_closing_time(self._runtime.get_wall_time_s(), interval_s):
             return "the round's time passed while it was planned"
         parameters = RoundParameters(
-            round_number=finished_round_count + 1,
+            round_number=round_number,
             parent_version=latest_version,
             parent_digest=parent.digest,
             value_count=len(parent.get_trainable_vector()),
@@ -231,16 +247,15 @@ class Leader:
             for number in (version, base_version):
                 statement = (await self._registry.read_version(number)).statement
                 models[number] = self._models.get(number) or await asyncio.to_thread(
-                    self._builder.parse_checked_model, await self._registry.read_content(statement)
+                    self._builder.load_usable_model, await self._registry.read_content(statement)
                 )
-                await asyncio.to_thread(self._builder.compute_loss, models[number])
             self._models = models
         return self._models[version], self._models[min(self._models)]
 
     async def _handle_helper_failure(self, current: StoredRound, error: UnavailableError) -> None:
         """The devices have paid for their uploads, so the round waits for a while before it gives them up."""
         self._helper_failed_at_s = self._helper_failed_at_s or time.monotonic()
-        if time.monotonic() - self._helper_failed_at_s < max(self._settings.interval_s, MIN_HELPER_OUTAGE_S):
+        if time.monotonic() - self._helper_failed_at_s < compute_max_helper_outage(self._settings.interval_s):
             raise error
         await self._abort_round(current, f"the aggregation helper is unavailable: {error}")
 

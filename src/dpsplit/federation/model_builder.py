@@ -13,7 +13,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, parse_model
 from dpsplit.federation.optimizer import propose_step
 from dpsplit.federation.validation import choose_step_fraction, compute_validation_loss, load_validation_clips
-from dpsplit.privacy.certificate import DEFAULT_REGION
+from dpsplit.privacy.certificate import FACE_REGION
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS, UpdateMechanism
 from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.errors import InvalidInputError
@@ -36,14 +36,16 @@ class ModelBuilder:
         self._losses: dict[bytes, float] = {}
         self._load_clips = functools.lru_cache(maxsize=1)(functools.partial(load_validation_clips, self._settings))
 
-    def parse_checked_model(self, content: bytes) -> Model:
-        """Return the model, or raise InvalidInputError if a device or an edge would reject it."""
+    def load_usable_model(self, content: bytes) -> Model:
+        """Return the model, or raise InvalidInputError if a device would reject it or a round could not use it."""
         model = parse_model(content)
         self._graphs.check_model(model)
         try:
-            DeviceNetwork(self._graphs, model, None).build_mechanism(DEFAULT_REGION, None)
+            DeviceNetwork(self._graphs, model, None).build_mechanism(FACE_REGION, None)
         except ValueError as error:
             raise InvalidInputError(f"the model has no sensitivity certificate: {error}") from error
+        if self._settings.enabled:
+            self.compute_loss(model)
         return model
 
     def get_validation_clips(self, model: Model) -> list[Clip]:

@@ -1,4 +1,4 @@
-"""The choice of a round's devices, noise multiplier and closing time. No I/O."""
+"""The choice of a round's devices, noise multiplier and times. No I/O."""
 
 import math
 from collections.abc import Mapping
@@ -18,7 +18,7 @@ _SUFFICIENT_DURATION_S = 60
 
 @dataclass(frozen=True)
 class RoundPlan:
-    """The planned count is the number of `invited_ids`, so that the shares of noise never add up to more than needed."""
+    """The planned count is the number of `invited_ids`, so the shares of noise add up to no more than needed."""
 
     noise_multiplier: float
     invited_ids: list[str]
@@ -29,6 +29,21 @@ def compute_closing_time(wall_time_s: float, interval_s: float) -> float | None:
     closes_at_s = (wall_time_s // interval_s + 1) * interval_s
     min_duration_s = min(_MIN_DURATION_FRACTION * interval_s, _SUFFICIENT_DURATION_S)
     return closes_at_s if wall_time_s >= 0 and closes_at_s - wall_time_s >= min_duration_s else None
+
+
+def compute_poll_interval(interval_s: float) -> float:
+    """Return the seconds between two calls of the leader to an edge."""
+    return min(1.0, interval_s / 40)
+
+
+def compute_grace_period(interval_s: float) -> float:
+    """Return the most seconds for which a close waits for resent or late uploads."""
+    return min(5.0, interval_s / 4)
+
+
+def compute_max_helper_outage(interval_s: float) -> float:
+    """Return the most seconds for which a close waits for the aggregation helper."""
+    return max(60.0, interval_s)
 
 
 def rank_devices(budgets: Mapping[str, int], min_budget: int) -> list[str]:

@@ -12,11 +12,11 @@ from typing import Literal
 
 from msgspec import Struct
 
-from dpsplit.federation.records import build_key, delete_keys, read_record
+from dpsplit.federation.records import build_key, decode_record, delete_keys, read_record, read_restore_marker
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.errors import NotFoundError
 from dpsplit.protocol.messages import ModelVersion
-from dpsplit.protocol.round_messages import MAX_PAGE_SIZE, Manifest, VersionSummary
+from dpsplit.protocol.round_messages import Manifest, VersionSummary
 from dpsplit.protocol.signatures import Signed, Signer
 from dpsplit.store.blobs import delete_blob, get_blob, get_blob_prefix, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Store, Transaction
@@ -49,7 +49,7 @@ class Candidate:
     parent_version: int
     content: bytes
     origin: Literal["base", "round", "rollback"]
-    base_version: int
+    base_version: int = 0  # 0 for a base model, which is its own base
     round_number: int = 0
     manifest: Manifest | None = None
     optimizer_state: bytes = b""
@@ -71,8 +71,7 @@ class Registry:
 
     async def read_latest_version(self) -> int:
         """Return 0 for an empty registry."""
-        signed, _ = await read_record(self._store, LATEST_VERSION_KEY, Signed)
-        return decode_message(signed.body, ModelVersion).version if signed else 0
+        return (await self._read_latest())[0]
 
     async def read_version(self, version: int) -> VersionRecord:
         record, _ = await read_record(self._store, build_key(_VERSION_PREFIX, version), VersionRecord)
@@ -81,11 +80,16 @@ class Registry:
         return record
 
     async def list_versions(self, first_version: int) -> list[VersionSummary]:
+        """Return one page. The scan reads 1,000 numbers at a time, which crosses the gap of a restore quickly."""
         latest_version = await self.read_latest_version()
         records: list[VersionRecord] = []
-        while not records and first_version <= latest_version:  # a restore from a backup skips version numbers
-            versions = range(first_version, min(latest_version + 1, first_version + MAX_PAGE_SIZE))
-            records, first_version = await self.read_versions(versions), versions.stop
+        while not records and first_version <= latest_version:
+            entries = await self._store.scan_prefix(build_key(_VERSION_PREFIX, first_version)[:-4])
+            first_key = build_key(_VERSION_PREFIX, first_version)
+            records = [
+                decode_record(key, entry.value, VersionRecord) for key, entry in entries.items() if key >= first_key
+            ]
+            first_version += 1000 - first_version % 1000
         return [
             VersionSummary(
                 record.signed_statement,
@@ -122,29 +126,44 @@ class Registry:
     async def commit_version(
         self, candidate: Candidate, committed_at_s: float, companion: Transaction | None = None
     ) -> VersionRecord | None:
-        """Commit `candidate` as `parent_version + 1`, atomically with `companion`.
+        """Commit `candidate` under the next unused number, atomically with `companion`.
 
-        Return None, with nothing committed, if that version exists or a comparison of `companion` fails.
+        Return None, with nothing committed, if its parent is not the latest version or `companion`'s comparison fails.
         """
-        if candidate.parent_version != await self.read_latest_version():
+        latest_version, latest_revision = await self._read_latest()
+        if candidate.parent_version != latest_version:
             return None
-        if candidate.parent_version:
-            await self._delete_obsolete_blobs(await self.read_version(candidate.parent_version))
-        record = await self._write_blobs(candidate, committed_at_s)
-        key, companion = build_key(_VERSION_PREFIX, candidate.parent_version + 1), companion or Transaction({})
+        if latest_version:
+            await self._delete_obsolete_blobs(await self.read_version(latest_version))
+        version = max(latest_version + 1, (await read_restore_marker(self._store)).min_version)
+        record = await self._write_blobs(candidate, version, committed_at_s)
+        key, companion = build_key(_VERSION_PREFIX, version), companion or Transaction({})
         transaction = Transaction(
-            {key: ABSENT_REVISION, **companion.expected_revisions},
+            {LATEST_VERSION_KEY: latest_revision, key: ABSENT_REVISION, **companion.expected_revisions},
             {
-                key: encode_message(record),
                 LATEST_VERSION_KEY: encode_message(record.signed_statement),
+                key: encode_message(record),
                 **companion.puts,
             },
-            companion.deletes,
         )
         return record if await self._store.commit_transaction(transaction) is not None else None
 
-    async def _write_blobs(self, candidate: Candidate, committed_at_s: float) -> VersionRecord:
-        version = candidate.parent_version + 1
+    async def build_rollback(self, parent_version: int, source_version: int) -> Candidate:
+        source = await self.read_version(source_version)
+        content = await self.read_content(source.statement)
+        return Candidate(
+            parent_version=parent_version,
+            content=content,
+            origin="rollback",
+            base_version=source.base_version,
+            source=source,
+        )
+
+    async def _read_latest(self) -> tuple[int, int]:
+        signed, revision = await read_record(self._store, LATEST_VERSION_KEY, Signed)
+        return decode_message(signed.body, ModelVersion).version if signed else 0, revision
+
+    async def _write_blobs(self, candidate: Candidate, version: int, committed_at_s: float) -> VersionRecord:
         manifest_version, manifest_digest, contributor_count = 0, b"", 0
         round_number, source_version = candidate.round_number, 0
         blobs = [candidate.content, candidate.optimizer_state]
@@ -174,7 +193,12 @@ class Registry:
         optimizer_digest = hashlib.sha256(candidate.optimizer_state).digest() if candidate.optimizer_state else b""
         signed_statement = self._signer.sign_statement(statement)
         return VersionRecord(
-            signed_statement, committed_at_s, candidate.base_version, manifest_version, source_version, optimizer_digest
+            signed_statement,
+            committed_at_s,
+            candidate.base_version or version,
+            manifest_version,
+            source_version,
+            optimizer_digest,
         )
 
     async def _delete_obsolete_blobs(self, latest: VersionRecord) -> None:
@@ -185,7 +209,7 @@ class Registry:
         used_prefixes = tuple(get_blob_prefix(prefix, digest) for digest in digests if digest)
         await delete_keys(self._store, prefix, lambda key: not key.startswith(used_prefixes))  # of failed attempts
         expiring_versions = [version - (RECENT_VERSION_COUNT << shift) for shift in range(version.bit_length())]
-        for record in await self.read_versions([version - 1, *expiring_versions]):
+        for record in await self.read_versions([statement.parent_version, *expiring_versions]):
             earlier = record.statement
             prefix = build_key(_BLOB_PREFIX, earlier.version)
             if record.optimizer_digest:

@@ -1,9 +1,10 @@
 """Reading and changing the model registry through whichever coordinator answers."""
 
+import contextlib
 import hashlib
 
 from dpsplit.protocol import round_messages
-from dpsplit.protocol.errors import DpsplitError
+from dpsplit.protocol.errors import ConflictError, DpsplitError
 from dpsplit.protocol.messages import Empty, ModelVersion
 from dpsplit.protocol.round_messages import (
     CommitModelRequest,
@@ -73,6 +74,13 @@ class RegistryClient:
             raise DpsplitError(f"the manifest of version {statement.version} does not match its signed digest")
         return manifest
 
-    async def commit_model(self, request: CommitModelRequest) -> ModelVersion:
-        method = round_messages.COMMIT_MODEL
-        return self.verify_version(await self._coordinators.call_method(method, request, timeout_s=_TRANSFER_TIMEOUT_S))
+    async def commit_model(self, *, reason: str = "", content: bytes = b"", source_version: int = 0) -> ModelVersion:
+        """Commit `content` as a base model, or the weights of `source_version`, after whichever version is latest."""
+        while True:
+            request = CommitModelRequest((await self.get_version()).version, reason, source_version, content)
+            with contextlib.suppress(ConflictError):  # a round committed first
+                return self.verify_version(
+                    await self._coordinators.call_method(
+                        round_messages.COMMIT_MODEL, request, timeout_s=_TRANSFER_TIMEOUT_S
+                    )
+                )

@@ -38,6 +38,7 @@ class RoundRecord(Struct, frozen=True):
     closes_at_s: float
     blob_digest: bytes
     invited_count: int
+    ordinal: int  # counts rounds, whereas a restore from a backup skips round numbers
     contributor_count: int = 0
     format_version: Literal[1] = 1
 
@@ -66,7 +67,15 @@ def open_round(
         _require_state(previous, "committed", "aborted")
         if round_number <= previous.round_number:
             raise ConflictError(f"round_number must exceed {previous.round_number}, got {round_number}")
-    return RoundRecord(round_number, "open", parameters, closes_at_s, blob_digest, invited_count)
+    return RoundRecord(
+        round_number,
+        "open",
+        parameters,
+        closes_at_s,
+        blob_digest,
+        invited_count,
+        previous.ordinal + 1 if previous else 1,
+    )
 
 
 def fix_manifest(record: RoundRecord, fixed_sum: FixedSum, blob_digest: bytes) -> RoundRecord:

@@ -1,15 +1,19 @@
 """The check of a candidate model on public data. It reads no device data, so it costs no privacy."""
 
+import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from dpsplit.data.datasets import Dataset, load_dataset
 from dpsplit.data.frames import Clip
 from dpsplit.data.scenes import SceneSettings, derive_unseen_seed, render_clip
+from dpsplit.data.sprites import CLASS_NAMES
 from dpsplit.detector.gradients import compute_loss
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.protocol.configuration import RoundSettings
+from dpsplit.protocol.errors import InvalidInputError
 
 STEP_FRACTIONS = (1.0, 0.5, 0.25)
 LOSS_TOLERANCE = 0.05
@@ -17,16 +21,35 @@ CLIP_COUNT = 16
 
 
 def load_validation_clips(settings: RoundSettings, class_names: Sequence[str]) -> list[Clip]:
-    return [
-        render_clip(
-            SceneSettings(
-                seed=derive_unseen_seed("round validation", 0, index),
-                frame_count=settings.training_frame_count,
-                is_moving=index % 2 == 1,
-            )
+    """Return the operator's data, or else synthetic daylight clips. Their number is fixed, to bound a round's close."""
+    frame_count = settings.training_frame_count
+    if settings.validation_data:
+        return _sample_clips(load_dataset(settings.validation_data), class_names, frame_count)
+    if tuple(class_names) != CLASS_NAMES:
+        raise InvalidInputError(
+            f"the model's classes {list(class_names)} are not those of the synthetic scenes: set rounds.validation_data"
         )
-        for index in range(CLIP_COUNT)
+    clips = []
+    for index in range(CLIP_COUNT):
+        seed = derive_unseen_seed("round validation", 0, index)
+        clip = render_clip(SceneSettings(seed=seed, frame_count=frame_count, is_moving=index % 2 == 1))
+        clips.append(clip)
+    return clips
+
+
+def _sample_clips(dataset: Dataset, class_names: Sequence[str], frame_count: int) -> list[Clip]:
+    mapped_dataset = dataset.map_classes(class_names)
+    if not mapped_dataset.count_labels():
+        raise InvalidInputError(
+            f"rounds.validation_data = {str(dataset.path)!r}: no label has a class of the model, {list(class_names)}"
+        )
+    windows = [
+        sequence.select_frames(start, start + frame_count)
+        for sequence in mapped_dataset.sequences
+        for start in range(0, len(sequence.images), frame_count)
     ]
+    clip_count = round(CLIP_COUNT * frame_count / np.mean([len(window.images) for window in windows]))
+    return [window.load_clip() for window in windows[:: math.ceil(len(windows) / clip_count)]]
 
 
 def compute_validation_loss(graphs: Graphs, model: Model, clips: Sequence[Clip], cost: int) -> float:

@@ -1,0 +1,235 @@
+"""A device's trainer against a real accountant and real edges. The test announces the rounds."""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import threading
+
+import numpy as np
+import pytest
+
+from dpsplit.accountant.server import run_accountant
+from dpsplit.data.scenes import SceneSettings, render_clip
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.device import trainer as trainer_module
+from dpsplit.device import training_data
+from dpsplit.device.frames import Frame
+from dpsplit.device.trainer import UPLOAD_FILE_NAME, Schedule, Trainer, draw_schedule
+from dpsplit.edge.federation import EdgeFederation
+from dpsplit.privacy.accounting import compute_update_cost
+from dpsplit.privacy.profiles import get_profile
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import RoundParameters
+from dpsplit.protocol.network import Network
+from dpsplit.protocol.round_messages import SEND_UPLOAD, SYNC_EDGE, RoundAnnouncement, SyncEdgeRequest
+from dpsplit.protocol.rpc_server import serve_methods
+from tests.support.accountant import enroll_devices, open_operator
+from tests.support.deployment import Deployment, run_role, wait_until
+from tests.support.rounds import UploadFactory
+from tests.support.store import serve_store
+
+DEVICE_ID = "camera"
+UPDATE_COST = compute_update_cost(noise_multiplier=2.0)
+CLIP = render_clip(SceneSettings(seed=1, frame_count=4))
+MODEL = load_packaged_model("balanced")
+
+
+class Fixture(Network):
+    def __init__(self, deployment):
+        self.deployment = deployment
+        self.edges = {}
+        self.edge_index = 0
+        self.sent_uploads = []
+        self.events = collections.defaultdict(list)
+        self.blocked_method_name = None
+        self.upload_path = deployment.configuration.get_data_directory(Role.DEVICE, DEVICE_ID) / UPLOAD_FILE_NAME
+        self.upload_path.parent.mkdir(parents=True)
+
+    async def exchange(self, endpoint, method_name, request, send):
+        self.events[method_name].append(self.upload_path.exists())
+        if method_name == self.blocked_method_name:
+            await asyncio.Event().wait()
+        response = await send()
+        if method_name == SEND_UPLOAD.name:
+            self.sent_uploads.append((endpoint.name, request))
+        return response
+
+    async def announce_round(self, round_number=1, noise_multiplier=2.0):
+        value_count = len(MODEL.get_trainable_vector())
+        parameters = RoundParameters(round_number, 1, MODEL.digest, value_count, 1e-6, noise_multiplier, 200)
+        announcement = RoundAnnouncement(UploadFactory(self.deployment).verify_round(parameters).signed_parameters, 600)
+        for edge in self.edges.values():
+            await edge.handlers[SYNC_EDGE](None, SyncEdgeRequest(0, round_number, announcement, b"", [DEVICE_ID], 0))
+
+    @contextlib.asynccontextmanager
+    async def run_trainer(self):
+        def record_event(name, /, **values):
+            self.events[name].append(values)
+
+        async def offer_frames():
+            for index in itertools.count():
+                frame = Frame(index, 0, 0, CLIP.frames[index % 4], CLIP.labels[index % 4])
+                if trainer.offer_frame(frame):
+                    self.events["frame_set_aside"].append(index)
+                await asyncio.sleep(0.002)
+
+        trainer = Trainer(
+            self.deployment.build_runtime(Role.DEVICE, DEVICE_ID, network=self, report_event=record_event),
+            graphs=load_graphs(None),
+            profile=get_profile("balanced"),
+            reference=CLIP.reference,
+            label_directory=None,
+            get_model=lambda: (None, MODEL),
+            get_edge=lambda: self.deployment.configuration.edges[self.edge_index],
+        )
+        trainer.observe_invitation(1)
+        async with asyncio.TaskGroup() as task_group:
+            tasks = [task_group.create_task(coroutine) for coroutine in (trainer.run(), offer_frames())]
+            yield trainer
+            for task in tasks:
+                task.cancel()
+
+    async def read_spend(self):
+        async with open_operator(self.deployment) as operator:
+            return (await operator.read_accounts([DEVICE_ID]))[DEVICE_ID].training_spend
+
+
+@pytest.fixture
+async def fixture(tmp_path, monkeypatch):
+    monkeypatch.setattr(trainer_module, "draw_schedule", lambda *_, **__: Schedule(0, 0.2, 0))
+    deployment = Deployment(tmp_path, overrides={"rounds": {"interval_s": 5}}, edge_count=2)
+    fixture = Fixture(deployment)
+    async with serve_store(deployment), contextlib.AsyncExitStack() as stack:
+        await enroll_devices(deployment, [DEVICE_ID])
+        await stack.enter_async_context(run_role(run_accountant, deployment.build_runtime(Role.ACCOUNTANT)))
+        for endpoint in deployment.configuration.edges:
+            runtime = deployment.build_runtime(Role.EDGE, endpoint.name)
+            edge = EdgeFederation(runtime, get_online_devices=list, on_model=None, on_invitations=lambda: None)
+            await stack.enter_async_context(serve_methods(runtime, edge.handlers))
+            fixture.edges[endpoint.name] = edge
+        await fixture.announce_round()
+        yield fixture
+        await deployment.close()
+
+
+async def test_failover_and_restart_resend_identical_bytes_for_one_charge(fixture):
+    async with fixture.run_trainer() as trainer:
+        await wait_until(lambda: len(fixture.sent_uploads) == 1)
+        fixture.edge_index = 1
+        trainer.observe_invitation(0)
+        trainer.observe_edge_change()
+        await wait_until(lambda: len(fixture.sent_uploads) == 2)
+    async with fixture.run_trainer():
+        await wait_until(lambda: len(fixture.sent_uploads) == 3)
+    edge_names, requests = zip(*fixture.sent_uploads, strict=True)
+    assert (edge_names, len(set(requests))) == (("edge-0", "edge-1", "edge-1"), 1)
+    assert all(fixture.events["charge_update"])  # the upload was on the disk before each charge
+    assert len(fixture.events["upload_created"]) == 1
+    assert len(fixture.events["frame_set_aside"]) <= 4
+    assert await fixture.read_spend() == UPDATE_COST
+
+
+async def test_crash_before_the_charge_sends_the_stored_bytes_later(fixture):
+    fixture.blocked_method_name = "charge_update"
+    async with fixture.run_trainer():
+        await wait_until(lambda: fixture.events["charge_update"])
+    assert fixture.events["send_upload"] == []
+    fixture.blocked_method_name = None
+    async with fixture.run_trainer():
+        [(_, request)] = await wait_until(lambda: fixture.sent_uploads)
+    [event] = fixture.events["upload_created"]
+    assert event["values"] in request
+
+
+async def test_device_that_lost_its_disk_sends_no_second_upload_and_joins_the_next_round(fixture):
+    async with fixture.run_trainer():
+        await wait_until(lambda: fixture.sent_uploads)
+    fixture.upload_path.unlink()
+    fixture.edge_index = 1
+    async with fixture.run_trainer() as trainer:
+        await wait_until(lambda: len(fixture.events["upload_stored"]) == 2 and not fixture.upload_path.exists())
+        assert (len(fixture.sent_uploads), await fixture.read_spend()) == (1, UPDATE_COST)
+        await fixture.announce_round(2, noise_multiplier=4.0)
+        trainer.observe_invitation(2)
+        await wait_until(lambda: len(fixture.sent_uploads) == 2)
+    assert await fixture.read_spend() == UPDATE_COST + UPDATE_COST // 4
+
+
+async def test_upload_that_cannot_be_stored_is_neither_charged_nor_sent(fixture, caplog):
+    fixture.upload_path.parent.rmdir()
+    async with fixture.run_trainer():
+        await wait_until(lambda: "leaves round 1" in caplog.text)
+    assert fixture.events["charge_update"] == fixture.events["send_upload"] == []
+
+
+async def test_noise_multiplier_that_would_exceed_the_frame_cap_is_refused(fixture, caplog):
+    await fixture.announce_round(2, noise_multiplier=1.3)
+    async with fixture.run_trainer() as trainer:
+        trainer.observe_invitation(2)
+        await wait_until(lambda: "more than the cap" in caplog.text)
+    assert fixture.events["frame_set_aside"] == fixture.events["upload_created"] == []
+
+
+@pytest.mark.parametrize("failure", ["error", "late", "nan"])
+async def test_failed_gradient_sends_a_noised_zero_update(fixture, monkeypatch, failure):
+    has_test_ended = threading.Event()
+
+    def compute_gradient(*arguments):
+        if failure == "error":
+            raise RuntimeError("the graph failed")
+        if failure == "late":
+            has_test_ended.wait()
+            return np.ones(len(MODEL.get_trainable_vector()))
+        return np.full(len(MODEL.get_trainable_vector()), np.nan)
+
+    monkeypatch.setattr(training_data, "compute_gradient", compute_gradient)
+    try:
+        async with fixture.run_trainer():
+            await wait_until(lambda: fixture.sent_uploads)
+    finally:
+        has_test_ended.set()
+    [event] = fixture.events["upload_created"]
+    assert not event["clipped_update"].any()
+    assert event["noised_update"].std() == pytest.approx(8192 / 200**0.5, rel=0.05)
+
+
+def test_schedules_spread_over_the_round_and_end_before_its_close():
+    send_times_s = [sum(draw_schedule(29, frame_count=4, fps=5)) for _ in range(2000)]
+    assert max(send_times_s) <= 0.8 * 29
+    assert np.histogram(send_times_s, [0, 9, 14, 19, 29])[0].min() > 200
+
+
+def build_source(**options):
+    defaults = {"label_directory": None, "use_teacher_labels": False, "letterbox": training_data.Letterbox(512, 192)}
+    return training_data.UpdateSource(
+        graphs=load_graphs(None), reference=CLIP.reference, cost=10**6, **defaults | options
+    )
+
+
+@pytest.mark.parametrize("frame_count", [1, 4])
+def test_update_has_the_same_norm_for_any_number_of_frames(deployment, frame_count):
+    mechanism = UploadFactory(deployment).build_round(clip_norm=1e-6).mechanism
+    frames = [Frame(index, 0, 0, CLIP.frames[index]) for index in range(frame_count)]
+    update = build_source().compute_update(MODEL, frames, mechanism)
+    assert 0.9 * mechanism.clip_steps < np.linalg.norm(update) <= mechanism.clip_steps
+
+
+def test_labels_come_from_the_frame_or_the_directory_or_the_teacher(deployment, tmp_path, monkeypatch):
+    used_labels, teacher_labels = [], [np.zeros((7, 5), np.float32)]
+    monkeypatch.setattr(training_data, "label_frames", lambda *_: teacher_labels)
+    monkeypatch.setattr(training_data, "compute_gradient", lambda *args: used_labels.append(args[4]) or np.zeros(1))
+    (tmp_path / "5.txt").write_bytes(b"\xef\xbb\xbf1 0.5 0.5 0.5 1.0\r\n\r\n")
+    mechanism, own_labels = UploadFactory(deployment).build_round().mechanism, np.ones((1, 5), np.float32)
+    for index, labels, use_teacher_labels in [
+        (5, own_labels, False),
+        (5, None, False),
+        (6, None, False),
+        (5, own_labels, True),
+    ]:
+        source = build_source(label_directory=tmp_path, use_teacher_labels=use_teacher_labels)
+        source.compute_update(MODEL, [Frame(index, 0, 0, CLIP.frames[0], labels)], mechanism)
+    assert used_labels[0][0] is own_labels
+    assert used_labels[1][0].tolist() == [[1, 64, 48, 192, 144]]
+    assert used_labels[2] is used_labels[3] is teacher_labels
