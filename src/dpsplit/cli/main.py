@@ -12,6 +12,7 @@ from dpsplit.cli import (
     deployment,
     enroll,
     epsilon,
+    models,
     policy,
     privacy_report,
     simulate,
@@ -39,6 +40,7 @@ app.command("status")(status.print_status)
 app.add_typer(enroll.app, name="enroll")
 app.command("revoke")(enroll.revoke_devices)
 app.add_typer(budget.app, name="budget")
+app.add_typer(models.app, name="models")
 app.command("privacy-report")(privacy_report.print_privacy_report)
 app.add_typer(policy.offloading_app, name="offloading")
 app.add_typer(policy.rounds_app, name="rounds")
