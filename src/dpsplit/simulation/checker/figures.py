@@ -26,6 +26,12 @@ def get_second_count(run_record: RunRecord) -> int:
     return max(1, math.ceil(run_record.duration_s))
 
 
+def get_failover_key(faults: list[FaultRecord], fault_index: int) -> str:
+    """Name an edge's nth fault. An index into `faults` would not do, because each host has its own list."""
+    names = faults[fault_index].names
+    return f"failover/{','.join(names)}/{sum(fault.names == names for fault in faults[:fault_index])}"
+
+
 def _count_in_bins(positions: NDArray[np.floating], bin_count: int) -> NDArray[np.int64]:
     return np.bincount(np.clip(positions, 0, bin_count - 1).astype(np.intp), minlength=bin_count)
 
@@ -107,7 +113,7 @@ def _add_failover(history: DeviceHistory, fault_index: int, fault: FaultRecord, 
         if len(times_s) or not is_exhausted.any():
             delay_s = times_s.min(initial=np.inf) - start_s
             counts = _count_in_bins(np.array([delay_s / RECOVERY_BIN_S]), RECOVERY_BIN_COUNT + 1)
-            summary.add_total(f"failover/{fault_index}", counts)
+            summary.add_total(get_failover_key(history.run_record.faults, fault_index), counts)
 
 
 def _add_samples(history: DeviceHistory, summary: Summary) -> None:

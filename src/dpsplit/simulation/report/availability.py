@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from dpsplit.device.frames import Reason
 from dpsplit.simulation.checker import CheckedRun
-from dpsplit.simulation.checker.figures import RECOVERY_BIN_COUNT, RECOVERY_BIN_S, get_second_count
+from dpsplit.simulation.checker.figures import RECOVERY_BIN_COUNT, RECOVERY_BIN_S, get_failover_key, get_second_count
 from dpsplit.simulation.history import FaultRecord
 
 RECOVERY_LIMIT_S = 10
@@ -60,7 +60,7 @@ class Timeline:
             "budget_unavailable_count": int(self.get_counts(f"reason/{Reason.BUDGET_UNAVAILABLE}")[seconds].sum()),
             "recovery_s": self._measure_recovery_s(fault),
         }
-        if (bin_counts := self._totals.get(f"failover/{index}")) is not None:
+        if (bin_counts := self._totals.get(get_failover_key(self._faults, index))) is not None:
             bin_index = find_percentile_bin(bin_counts, MIN_RATE_FRACTION)
             description["failover_device_count"] = int(bin_counts.sum())
             is_measured = bin_index < RECOVERY_BIN_COUNT

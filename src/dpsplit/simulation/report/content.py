@@ -93,7 +93,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
     report["figures"] = build_figures(checked_run, report)
     checked_conditions = summary.evidence_counts.keys() | report["figures"].keys()
     report["conditions_checked"] = [condition for condition in CONDITION_TITLES if condition in checked_conditions]
-    return report | {key: value for key, value in run_record.extra.items() if key not in report}
+    return report | run_record.extra
 
 
 def _select(values: dict[str, Any], prefix: str) -> dict[str, Any]:

@@ -1,0 +1,81 @@
+"""Each defect of the accountant, or of a device's spending, violates its condition."""
+
+import pytest
+from msgspec.structs import replace
+
+from dpsplit.device.frames import Reason
+from dpsplit.simulation.checker import check_history
+from tests.support.scripted_history import FIRST_BLOCK, PLAN, PROFILE, ScriptedDevice, start_device
+
+
+@pytest.mark.parametrize(
+    ("feature_spend", "condition", "fragment"),
+    [
+        (FIRST_BLOCK, "B1", "was granted"),
+        (PLAN.feature_budget + 1, "B2", "exceed the budgets"),
+        (4 * FIRST_BLOCK, "B5", "was requested"),
+        (0, "B7", "its runs spent"),
+    ],
+)
+def test_wrong_stored_spend_is_a_violation(script, assert_violation, feature_spend, condition, fragment):
+    with script.record():
+        device = start_device(script)
+        device.reserve_budget()
+        device.process_frames(range(2))
+        device.change_account(feature_spend=feature_spend)
+    assert_violation(condition, fragment)
+
+
+def test_charge_that_is_missing_from_one_later_reply_is_a_violation(script, assert_violation):
+    with script.record():
+        device = start_device(script)
+        device.change_account(feature_spend=0)
+        device.reserve_budget()
+        device.change_account(feature_spend=2 * FIRST_BLOCK)
+    assert_violation("B1", "a reply grants")
+
+
+def test_release_before_its_grant_is_a_violation(script, assert_violation):
+    with script.record():
+        device = ScriptedDevice(script, "camera")
+        device.load_version(1)
+        device.process_frames(range(1))
+        device.reserve_budget()
+    assert_violation("B3", "sequence 1 left before a grant covered it")
+
+
+def test_crash_loop_is_within_the_forfeit_bound(script):
+    with script.record():
+        for index in range(5):
+            start_device(script).process_frames([index])
+    assert check_history(script.directory).violations == []
+
+
+def test_crash_loop_with_larger_blocks_is_a_violation(script, assert_violation):
+    with script.record():
+        for _ in range(5):
+            start_device(script).reserve_budget(3 * FIRST_BLOCK)
+    assert_violation("B6", "differ by more than")
+
+
+def test_restart_that_restores_the_budget_is_a_violation(script, assert_violation):
+    with script.record():
+        start_device(script).change_account(feature_spend=0)
+        start_device(script)
+    assert_violation("B7", "a reply grants")
+
+
+def test_reused_incarnation_is_a_violation(script, assert_violation):
+    with script.record():
+        start_device(script).change_account(incarnation=0)
+        start_device(script)
+    assert_violation("B8", "reuses an incarnation")
+
+
+def test_true_exhaustion_is_counted_and_is_no_violation(script):
+    with script.record():
+        device = start_device(script, plan=replace(PLAN, feature_budget=2 * PROFILE.rate))
+        device.process_frames(range(2))
+        device.deliver_result(device.capture_frame(2), reason=Reason.BUDGET_EXHAUSTED)
+    checked_run = check_history(script.directory)
+    assert (checked_run.violations, checked_run.summary.totals["exhausted_device_count"]) == ([], 1)

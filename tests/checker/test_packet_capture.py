@@ -1,0 +1,116 @@
+"""The packets of a whole cluster, etcd's included, hold no canary and no clean value. One device leaks as a control."""
+
+import numpy as np
+import pytest
+
+from dpsplit.audit.canary import find_canary
+from dpsplit.privacy import quantizer
+from dpsplit.protocol.datagrams import REQUEST_STRUCT
+from dpsplit.simulation.checker.device_history import load_device_history
+from dpsplit.simulation.history import read_run_record
+from dpsplit.simulation.recorder_network import compute_body_digest
+from tests.support.packet_capture import can_capture, capture_simulation, decrypt_connections, decrypt_datagrams
+
+pytestmark = [
+    pytest.mark.cluster,
+    pytest.mark.skipif(not can_capture(), reason="needs tshark, etcd and unprivileged network namespaces"),
+]
+
+LEAKING_DEVICE_ID = "device-00007"
+SCENARIO = """
+seed = 1
+duration_s = 20
+[cluster]
+store = "etcd"
+round_interval_s = 20
+[fleet]
+device_count = 220
+devices_per_process = 55
+fps = 1
+"""
+FRAGMENT_BYTES = 32
+EXPECTED_LINKS = {
+    frozenset(link.split())
+    for link in (
+        *("device edge", "device accountant", "edge accountant", "edge coordinator", "coordinator aggregation_helper"),
+        *("accountant store", "coordinator store", "aggregation_helper store", "store"),
+    )
+}
+ROLE_NAMES = frozenset().union(*EXPECTED_LINKS)
+
+
+class FragmentIndex:
+    """Finds any of many fragments at any offset, by their first 8 bytes."""
+
+    def __init__(self, contents):
+        starts = [(content, offset) for content in contents for offset in range(0, min(len(content), 4096), 256)]
+        fragments = {content[offset : offset + FRAGMENT_BYTES] for content, offset in starts}
+        # A nearly constant fragment, as of an empty update, would match innocent bytes.
+        self.fragments = {item for item in fragments if len(set(item)) >= 8 and len(set(item[:8])) >= 3}
+        self._prefixes = np.unique(np.frombuffer(b"".join(item[:8] for item in self.fragments), np.uint64))
+        self._is_hash_used = np.zeros(2**24, bool)
+        self._is_hash_used[self._hash_words(self._prefixes)] = True
+
+    def _hash_words(self, words):
+        return (words * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(40)).astype(np.intp)
+
+    def contains_fragment(self, data):
+        words = np.ndarray(max(len(data) - 7, 0), np.uint64, data, strides=1)
+        offsets = self._is_hash_used[self._hash_words(words)].nonzero()[0]
+        return any(data[offset : offset + FRAGMENT_BYTES] in self.fragments for offset in offsets.tolist())
+
+
+def encode_clean_values(histories):
+    """Yield the recorded clean cells, features and updates, as a program would plausibly serialise them."""
+    for history in histories:
+        arrays = []
+        for _, _, sample in history.list_events("release_sampled"):
+            arrays.append(sample["clean_values"])
+            code_steps = int(quantizer.compute_code_steps(sample["cost"]))
+            yield quantizer.encode_payload(sample["clean_values"].astype(np.int64), code_steps=code_steps)
+            if "cells" in sample:
+                yield from (sample[name][20].tobytes() for name in ("cells", "pixels"))
+        for _, _, upload in history.list_events("upload_created"):
+            arrays += [upload["clipped_update"], upload["noised_update"]]
+        yield from (array.astype(dtype).tobytes() for array in arrays for dtype in ("<i2", "<i4", "<i8", "<f4", "<f8"))
+
+
+def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path):
+    capture_simulation(tmp_path, SCENARIO, leaking_device_id=LEAKING_DEVICE_ID)
+    connections = decrypt_connections(tmp_path)
+    datagrams = decrypt_datagrams(tmp_path, connections)
+    run_record = read_run_record(tmp_path / "output/history")
+    histories = [load_device_history(tmp_path / "output/history", device, run_record) for device in run_record.devices]
+    index = FragmentIndex(list(encode_clean_values(histories)))
+
+    messages = [("tls", item, bytes(stream)) for item in connections for stream in item.streams.values()]
+    links = {frozenset(item.names & ROLE_NAMES) for _, item, content in messages if content}
+    assert links >= EXPECTED_LINKS
+    for marker in (b"POST /v1/send_upload", b"GET /raft/stream/msgapp", b"accounts/device-"):
+        assert any(marker in content for _, _, content in messages), marker
+    messages += [("datagram", item.connection, item.plaintext) for item in datagrams]
+
+    findings = set()
+    for transport, connection, content in messages:
+        sender = "control" if LEAKING_DEVICE_ID in connection.names else tuple(sorted(connection.names))
+        if find_canary(content):
+            findings.add((sender, transport, "canary"))
+        if index.contains_fragment(content):
+            findings.add((sender, transport, "clean value"))
+    assert findings == {
+        ("control", "tls", "canary"),
+        ("control", "datagram", "canary"),
+        ("control", "datagram", "clean value"),
+    }
+
+    # The recorder saw every datagram that an honest device put on the wire.
+    recorded_digests = {
+        digest for history in histories for run in history.runs for digest in run.requests["body_digest"].tolist()
+    }
+    captured_digests = {
+        compute_body_digest(item.plaintext[REQUEST_STRUCT.size :])
+        for item in datagrams
+        if item.is_from_device and LEAKING_DEVICE_ID not in item.connection.names
+    }
+    assert len(captured_digests) > len(histories)
+    assert captured_digests <= recorded_digests

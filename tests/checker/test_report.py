@@ -1,0 +1,118 @@
+import json
+import re
+import shutil
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from dpsplit.device.frames import Reason
+from dpsplit.simulation.checker import check_history, host, write_host_summary
+from dpsplit.simulation.history import FaultRecord, read_run_record, write_run_record
+from dpsplit.simulation.report import write_report
+from dpsplit.simulation.report.conditions import SAFETY_CONDITIONS
+from dpsplit.simulation.report.content import build_report
+from tests.support.scripted_history import FPS, Script, ScriptedDevice, start_device
+from tests.support.scripted_round import close_round, send_upload
+
+
+def run_check(*arguments):
+    command = [sys.executable, "-m", "dpsplit", "check", *arguments]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def test_report_counts_what_the_devices_did(script):
+    with script.record():
+        device = start_device(script)
+        device.process_frames(range(200))
+        device.recorder.record_skipped_frames(200, 5)
+        device.deliver_result(device.capture_frame(205), reason=Reason.TRAINING)
+        frame = device.capture_frame(206)
+        script.time_s += 0.2
+        device.deliver_result(frame, reason=Reason.DEVICE_OVERLOADED)
+    write_report(script.directory.parent)
+    report = json.loads((script.directory.parent / "report.json").read_text())
+    assert report["violations"] == []
+    assert set(report["conditions_checked"]) == {*SAFETY_CONDITIONS, "D5"}
+    counts = {"scheduled": 207, "captured": 202, "skipped": 5, "eligible": 206, "offloaded": 200, "local": 2, "late": 1}
+    assert report["frames"] == counts
+    assert [district["offloaded_fraction"] for district in report["districts"]] == [200 / 206, None]
+    assert not report["figures"]["D5"]["is_met"]
+    assert report["latency_ms"] == pytest.approx({"p50": 25.25, "p99": 25.25, "max": 200}, abs=0.3)
+    assert report["retransmissions"] == {"releases": 100, "uploads": 0}
+    assert (report["accuracy"]["delivered"]["map50"], report["accuracy"]["edge"]["map50"]) == (1, 0)
+    assert report["privacy"]["guarantees"]["frame"]["epsilon"] == pytest.approx(8, abs=0.001)
+
+
+def test_page_is_self_contained_and_keeps_names_as_text(script):
+    script.faults.append(FaultRecord("kill", "accountant", ["<script>"], 0.1, 0.2))
+    with script.record():
+        start_device(script).process_frames(range(4))
+    write_report(script.directory.parent)
+    page = (script.directory.parent / "report.html").read_text()
+    assert "<script" not in page
+    assert "&lt;script&gt;" in page
+    assert {url[:10] for url in re.findall(r'(?:src|href)="([^"]*)"', page)} == {"data:image"}
+
+
+def test_failover_time_and_other_districts_rate_are_measured(script):
+    with script.record():
+        device = start_device(script)
+        device.process_frames(range(30))
+        script.faults.append(FaultRecord("kill", "edge", ["edge-0"], script.time_s, script.time_s + 4, 0))
+        for index in range(30, 30 + 2 * FPS):
+            device.deliver_result(device.capture_frame(index), reason=Reason.EDGE_UNREACHABLE)
+        device.connect_edge("edge-1")
+        device.process_frames(range(60, 120))
+        end_s, script.time_s = script.time_s, 0
+        device = start_device(script, "other")
+        device.connect_edge("edge-1")
+        device.process_frames(range(120))
+        script.time_s = max(script.time_s, end_s)
+    (fault,) = build_report(check_history(script.directory))["faults"]
+    assert (fault["failover_p95_s"], fault["failover_device_count"]) == (2.1, 1)
+    assert (fault["other_districts_rate"], fault["not_offloaded_count"]) == (1, 2 * FPS)
+    assert fault["recovery_s"] < 1
+
+
+def test_hosts_merge_into_one_check_of_a_round(script, tmp_path):
+    with script.record():
+        close_round(script, [send_upload(ScriptedDevice(script, f"camera-{index}")) for index in range(200)])
+    run_record, other = read_run_record(script.directory), tmp_path / "other"
+    shutil.copytree(script.directory, other, ignore=shutil.ignore_patterns("coordinator", "aggregation_helper"))
+    write_run_record(script.directory, msgspec.structs.replace(run_record, devices=run_record.devices[:120]))
+    write_run_record(other, msgspec.structs.replace(run_record, devices=run_record.devices[120:]))
+    assert [item["condition"] for item in check_history(script.directory).violations] == ["M1"]
+    summary_path = write_host_summary(other)
+    for copy_index in range(2):
+        shutil.copy(summary_path, script.directory / f"summary-{copy_index}.msgpack")
+    report = build_report(check_history(script.directory))
+    assert (report["violations"], report["device_count"], report["host_count"]) == ([], 200, 2)
+    assert report["round_noise"][0]["contributor_count"] == 200
+
+
+def test_parallel_check_gives_the_same_report(script, monkeypatch):
+    with script.record():
+        for index in range(3):
+            start_device(script, f"camera-{index}", defect="late reply" if index else None).process_frames(range(9))
+    serial_report = build_report(check_history(script.directory))
+    monkeypatch.setattr(host, "_MIN_FRAME_COUNT_PER_WORKER", 2500)
+    parallel_report = build_report(check_history(script.directory))
+    for report in (serial_report, parallel_report):
+        report["violations"].sort(key=str)
+    assert parallel_report == serial_report
+
+
+@pytest.mark.parametrize(("defect", "status", "conditions"), [(None, 0, []), ("late reply", 1, ["D2"])])
+def test_check_command_exits_with_1_on_a_violation(tmp_path, defect, status, conditions):
+    with Script(tmp_path / "history").record() as script:
+        start_device(script, defect=defect).process_frames(range(5))
+    process = run_check(tmp_path, "--json")
+    assert process.returncode == status
+    assert [item["condition"] for item in json.loads(process.stdout)["violations"]] == conditions
+
+
+def test_check_command_refuses_a_directory_without_a_history(tmp_path):
+    process = run_check(tmp_path)
+    assert (process.returncode, "run.json" in process.stderr, "Traceback" in process.stderr) == (2, True, False)

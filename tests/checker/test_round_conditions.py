@@ -1,0 +1,123 @@
+"""Each defect of an upload, a round or the registry violates its condition."""
+
+import copy
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from dpsplit.simulation.checker import check_history
+from dpsplit.simulation.final_read import StoredVersion
+from tests.support.scripted_history import Script, ScriptedDevice, build_version, start_device
+from tests.support.scripted_round import close_round, send_upload, send_uploads
+
+
+@pytest.fixture(scope="module")
+def open_round(tmp_path_factory):
+    with Script(tmp_path_factory.mktemp("round")).record() as script:
+        return script, send_uploads(script)
+
+
+@pytest.fixture
+def uploads(script, open_round):
+    shutil.copytree(open_round[0].directory, script.directory)
+    script.accounts = copy.copy(open_round[0].accounts)
+    return open_round[1]
+
+
+def test_correct_round_at_30_percent_dropout_has_the_declared_noise(script, uploads):
+    with script.record():
+        close_round(script, uploads)
+    checked_run = check_history(script.directory)
+    assert checked_run.violations == []
+    (noise,) = checked_run.round_noise
+    assert noise["measured_sigma_steps"] == pytest.approx(noise["declared_sigma_steps"], rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("defect", "condition", "fragment"),
+    [
+        ("unenrolled device", "M1", "of which enrolled devices sent 200"),
+        ("unlisted upload", "M2", "not the listed one"),
+        ("lost version", "M3", "coordinator saw version 3"),
+        ("second sum", "M6", "2 sums of round 1"),
+        ("unmasked district", "M6", "has no mask"),
+        ("no dropout noise", "M7", "the servers' noise"),
+        ("no helper noise", "M7", "the sum has"),
+        ("fresh answer", "M8", "different bytes"),
+        ("forged upload", "M9", "did not send"),
+    ],
+)
+def test_defect_in_the_close_is_a_violation(script, uploads, assert_violation, defect, condition, fragment):
+    with script.record():
+        close_round(script, uploads, defect)
+    assert_violation(condition, fragment)
+
+
+def test_199_devices_and_one_of_them_twice_are_violations(script, uploads):
+    with script.record():
+        close_round(script, [*uploads[:199], uploads[0]])
+    details = {item["condition"]: item["detail"] for item in reversed(check_history(script.directory).violations)}
+    assert "199 distinct devices" in details["M1"]
+    assert "twice" in details["M2"]
+    assert "of 199 devices" in details["M6"]
+
+
+@pytest.mark.parametrize(
+    ("defect", "condition", "fragment"),
+    [
+        ("partly masked", "P2", "has no mask"),
+        ("unclipped update", "P3", "the update's norm"),
+        ("halved share", "P3", "declared distribution"),
+        ("constant mask", "P4", "(mask)"),
+        ("no receipt", "B3", "before its receipt"),
+        ("undercharged", "B9", "its receipts cost"),
+    ],
+)
+def test_defect_in_an_upload_is_a_violation(script, assert_violation, defect, condition, fragment):
+    with script.record():
+        for name in ("camera-0", "camera-1"):
+            send_upload(ScriptedDevice(script, name), defect)
+    assert_violation(condition, fragment)
+
+
+def test_second_upload_after_a_lost_disk_is_a_violation(script, assert_violation):
+    with script.record():
+        for _ in range(2):
+            device = ScriptedDevice(script, "camera")
+            send_upload(device)
+            device.change_account(last_round_number=0)
+    assert_violation("B4", "two different uploads")
+    assert_violation("B5", "one upload for each requested round")
+
+
+def test_uncommitted_version_is_a_violation(script, assert_violation):
+    with script.record():
+        start_device(script, version=3)
+    assert_violation("M4", "saw version 3")
+
+
+def test_version_with_two_digests_is_a_violation(script, assert_violation):
+    with script.record():
+        start_device(script).load_version(2, content=b"other weights")
+    assert_violation("M4", "saw version 2")
+
+
+def test_version_with_the_wrong_parent_is_a_violation(script, assert_violation):
+    with script.record():
+        script.versions.append(StoredVersion(replace(build_version(3), parent_version=1), 2))
+    assert_violation("M4", "has parent 1")
+
+
+def test_rollback_with_other_weights_than_its_original_is_a_violation(script, assert_violation):
+    with script.record():
+        script.versions.append(StoredVersion(build_version(3, origin="rollback"), 2, source_version=1))
+    assert_violation("M1", "its original")
+
+
+def test_older_version_after_a_restart_is_a_violation(script, assert_violation):
+    with script.record():
+        start_device(script, version=2).process_frames([0])
+        start_device(script, version=1).process_frames([1])
+    assert_violation("M5", "saw the versions")
+    assert_violation("M5", "frame 1 has an older version")

@@ -1,0 +1,43 @@
+import itertools
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from dpsplit.privacy.certificate import Region, certify_projection
+from dpsplit.privacy.projection import CELL_NORM_STEPS, Projection
+from dpsplit.simulation.checker import arithmetic, statistics
+
+
+@pytest.mark.parametrize(("sigma", "code_steps"), [(2, 1), (50, 100), (2048, 64)])
+def test_quantiles_of_correct_noise_are_uniform_under_any_quantisation_and_saturation(sigma, code_steps):
+    generator, support = np.random.default_rng(0), np.arange(-10 * sigma, 10 * sigma + 1)
+    weights = np.exp(-0.5 * (support / sigma) ** 2)
+    clean_values = generator.integers(-3 * sigma, 3 * sigma, 1_000_000)
+    codes = np.clip(
+        (clean_values + generator.choice(support, 1_000_000, p=weights / weights.sum())) // code_steps, -4, 3
+    )
+    lower_limits = np.where(codes == -4, -(2**40), codes * code_steps) - clean_values
+    upper_limits = np.where(codes == 3, 2**40, (codes + 1) * code_steps) - clean_values
+    quantiles = statistics.draw_quantiles(lower_limits, upper_limits, sigma=sigma, generator=generator)
+    assert statistics.is_uniform(statistics.count_quantiles(quantiles))
+    assert statistics.has_independent_signs(quantiles[:20_000] > 0.5)
+
+
+@given(st.lists(st.integers(0, 10), min_size=1, max_size=30))
+def test_window_excess_equals_the_maximum_over_all_windows(costs):
+    expected = [
+        max(sum(costs[start : end + 1]) - 4 * (end + 1 - start) for start in range(end + 1))
+        for end in range(len(costs))
+    ]
+    assert arithmetic.compute_window_excesses(np.array(costs), rate=4).tolist() == expected
+
+
+@pytest.mark.parametrize(("stride", "span", "region"), list(itertools.product([2, 4], [1, 3], [(13, 13), (10, 24)])))
+def test_own_sensitivity_bound_agrees_with_the_certificate(stride, span, region):
+    projection = Projection(np.random.default_rng(0).normal(size=(3, 5, stride * span, stride * span)), stride=stride)
+    bound, output_count = arithmetic.bound_sensitivity(projection.weights, stride=stride, region_pixels=region)
+    certificate = certify_projection(projection, Region(*region))
+    assert certificate.l2_bound == pytest.approx(bound * CELL_NORM_STEPS, rel=1e-4)
+    assert certificate.output_count == output_count

@@ -1,0 +1,47 @@
+"""Python loads this in every process of the captured cluster. It logs TLS keys, and makes one device leak."""
+
+import os
+
+from dpsplit.device.device import Device
+from dpsplit.protocol import datagrams, messages
+from dpsplit.protocol.credentials import Credentials
+
+_build_context, _submit_frame = Credentials.build_context, Device.submit_frame
+
+
+def build_context(credentials, *arguments):
+    context = _build_context(credentials, *arguments)
+    context.keylog_filename = os.environ["CAPTURE_KEY_LOG"]
+    return context
+
+
+def submit_frame(device, frame):
+    """The leak bypasses the recorder, so only the packets show it."""
+    runtime, link = device._runtime, device._link
+    if runtime.name != os.environ["CAPTURE_LEAKING_DEVICE"] or link._channel is None:
+        return _submit_frame(device, frame)
+    report_event, edge, channel = runtime.report_event, link.edge, link._channel.inner_channel
+
+    async def post_pixels():
+        try:
+            await runtime.client._post_request(edge, messages.GET_MODEL, frame.pixels[:2].tobytes())
+        except Exception:
+            return
+
+    def leak_release(name, /, **values):
+        report_event(name, **values)
+        if name == "release_created":
+            clean_values = values["mechanism"].compute_clean_values(values["cells"], cost=values["release"].cost)
+            header = datagrams.REQUEST_STRUCT.pack(*datagrams.RequestHeader(datagrams.Kind.HEARTBEAT, 0))
+            for content in (frame.pixels[0], clean_values.astype("<i4")):
+                channel.send_message(header + content.tobytes()[:1024])
+            device.leak_task = link._loop.create_task(post_pixels())
+
+    runtime.report_event = leak_release
+    try:
+        return _submit_frame(device, frame)
+    finally:
+        runtime.report_event = report_event
+
+
+Credentials.build_context, Device.submit_frame = build_context, submit_frame

@@ -1,0 +1,111 @@
+"""Captures a simulation in a network namespace of its own, and decrypts the capture with tshark and the session keys."""
+
+import collections
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.datagrams import ENVELOPE_STRUCT
+from dpsplit.protocol.messages import OPEN_SESSION, SessionTicket
+
+# The namespace has only a loopback interface, so the capture holds all of the cluster's packets and no others.
+_CAPTURE_SCRIPT = """
+set -e
+ip link set lo up
+dumpcap -q -i lo -B 512 -w packets.pcapng 2> dumpcap.log &
+trap 'sleep 1; kill -INT $!; wait' EXIT
+until grep -q File: dumpcap.log; do kill -0 $!; sleep 0.1; done
+PYTHONPATH="$1:$PYTHONPATH" "$2" -m dpsplit simulate scenario.toml --output-dir output
+"""
+_FIELD_NAMES = ("tcp.stream", "tcp.srcport", "tcp.dstport", "tls.app_data", "data.data", "x509sat.uTF8String")
+
+
+class Connection(NamedTuple):
+    """`names` are the strings in both certificates. `streams` is the plaintext by source port."""
+
+    names: set[str]
+    streams: dict[int, bytearray]
+
+
+class Datagram(NamedTuple):
+    connection: Connection  # on which the session's key was issued
+    is_from_device: bool
+    plaintext: bytes
+
+
+def can_capture():
+    has_tools = all(shutil.which(name) for name in ("tshark", "dumpcap", "unshare", "ip", "etcd"))
+    return has_tools and subprocess.run(["unshare", "-rn", "true"], capture_output=True, check=False).returncode == 0
+
+
+def capture_simulation(directory, scenario_text, *, leaking_device_id):
+    (directory / "scenario.toml").write_text(scenario_text)
+    environment = {"CAPTURE_KEY_LOG": str(directory / "keys.log"), "CAPTURE_LEAKING_DEVICE": leaking_device_id}
+    arguments = [Path(__file__).parent / "capture_hooks", sys.executable]
+    command = ["unshare", "-rn", "bash", "-c", _CAPTURE_SCRIPT, "capture", *arguments]
+    subprocess.run(command, cwd=directory, env=os.environ | environment, check=True)
+    assert re.search(r"received/dropped on interface .*: \d+/0 ", (directory / "dumpcap.log").read_text())
+
+
+def _read_fields(directory, display_filter, field_names, *options):
+    command = ["tshark", "-n", "-r", directory / "packets.pcapng", "-Y", display_filter, "-T", "fields", *options]
+    command += [argument for name in field_names for argument in ("-e", name)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        yield from (line.rstrip("\n").split("\t") for line in process.stdout)
+    assert process.returncode == 0
+
+
+def decrypt_connections(directory):
+    """Return every TCP connection. Each record of application data must decrypt."""
+    options = ["-d", "tcp.port==1-65535,tls", "-d", "tls.port==1-65535,data", "-o", "tcp.reassemble_out_of_order:TRUE"]
+    options += ["-o", f"tls.keylog_file:{directory / 'keys.log'}", "--disable-protocol", "http"]
+    connections = collections.defaultdict(lambda: Connection(set(), collections.defaultdict(bytearray)))
+    for stream, port, _, records, plaintexts, names in _read_fields(directory, "tcp.len > 0", _FIELD_NAMES, *options):
+        assert (bool(records), records.count(",")) == (bool(plaintexts), plaintexts.count(",")), f"stream {stream}"
+        connections[stream].names.update(names.split(","))
+        connections[stream].streams[int(port)] += bytes.fromhex(plaintexts.replace(",", ""))
+    return list(connections.values())
+
+
+def _split_messages(stream):
+    """Yield the first line and the body of each HTTP message."""
+    offset = 0
+    while (end := stream.find(b"\r\n\r\n", offset)) >= 0:
+        head = bytes(stream[offset:end])
+        offset = end + 4 + int(re.search(rb"(?i)content-length: (\d+)", head)[1])
+        yield head.partition(b"\r\n")[0], bytes(stream[end + 4 : offset])
+
+
+def decrypt_datagrams(directory, connections):
+    """Return every UDP datagram. Each must decrypt with a key that one of `connections` carried."""
+    ciphers, path = collections.defaultdict(list), f"/v1/{OPEN_SESSION.name} ".encode()
+    for connection in connections:
+        responses, requests = sorted([*connection.streams.values(), b"", b""][:2], key=lambda item: item[:4] == b"POST")
+        if path in requests:
+            for (request_line, _), (status_line, body) in zip(
+                *map(_split_messages, (requests, responses)), strict=False
+            ):
+                if path in request_line and b" 200 " in status_line:
+                    ticket = decode_message(body, SessionTicket)
+                    ciphers[ticket.datagram_port, ticket.session_id].append((AESGCM(ticket.key), connection))
+    datagrams, field_names = [], ("udp.srcport", "udp.dstport", "udp.payload")
+    for source_port, destination_port, payload in _read_fields(directory, "udp && !icmp", field_names):
+        envelope, ciphertext = bytes.fromhex(payload[: 2 * ENVELOPE_STRUCT.size]), payload[2 * ENVELOPE_STRUCT.size :]
+        session_id, count = ENVELOPE_STRUCT.unpack(envelope)[0], len(datagrams)
+        for port, is_from_device in ((destination_port, True), (source_port, False)):
+            for cipher, connection in ciphers[int(port), session_id]:
+                try:
+                    plaintext = cipher.decrypt(envelope, bytes.fromhex(ciphertext), None)
+                except InvalidTag:
+                    continue
+                datagrams.append(Datagram(connection, is_from_device, plaintext))
+        assert len(datagrams) == count + 1, f"a datagram from port {source_port} to {destination_port} has no key"
+    return datagrams

@@ -1,0 +1,253 @@
+"""A scripted fleet on a stepped clock. It drives the real recorder, mechanisms and ledger, with at most one defect.
+
+Nothing here depends on the machine's speed, so a correct script has no violation and a defect has a known one.
+"""
+
+import contextlib
+import functools
+import hashlib
+import os
+from unittest import mock
+
+import numpy as np
+from msgspec.structs import replace
+
+from dpsplit.accountant import ledger
+from dpsplit.data.scenes import SceneSettings, render_clip
+from dpsplit.detector.replies import REPLY_SIZE
+from dpsplit.device.frames import DetectionResult, Frame, Reason
+from dpsplit.device.offload_queue import RELEASE_OFFSET_S
+from dpsplit.privacy import feature_mechanism, quantizer
+from dpsplit.privacy.controller import NoiseController
+from dpsplit.privacy.profiles import get_profile
+from dpsplit.privacy.projection import GRID_SHAPE
+from dpsplit.privacy.token_bucket import TokenBucket
+from dpsplit.protocol import messages
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.configuration import EdgeEndpoint
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status, get_digest_prefix
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.network import Network
+from dpsplit.protocol.signatures import Signed
+from dpsplit.simulation import recorder, recorder_network
+from dpsplit.simulation.final_read import FinalState, StoredVersion, write_final_state
+from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, write_run_record
+
+FPS = 15
+PROFILE = get_profile("balanced")
+FIRST_BLOCK = 10 * FPS * PROFILE.cap
+PLAN = ledger.BudgetPlan(feature_budget=100 * FIRST_BLOCK, training_budget=8_000_000, planned_frame_count=10**9)
+ENDPOINT = EdgeEndpoint(name="edge-0", port=1)
+WEIGHTS = np.random.default_rng(0).normal(size=(4, 6, 12, 12))
+CELLS = np.random.default_rng(1).normal(size=(*GRID_SHAPE, 6)).astype(np.float32)
+DEFECTIVE_FRAME_INDEX = 3
+
+
+@functools.cache
+def get_clip():
+    return render_clip(SceneSettings(seed=5, frame_count=1, has_canary=True))
+
+
+def sign(statement):
+    return Signed(encode_message(statement), bytes(64))
+
+
+def build_version(number, **fields):
+    content = b"weights %d" % number
+    return messages.ModelVersion(number, hashlib.sha256(content).digest(), number - 1, **{"origin": "base"} | fields)
+
+
+class _UnconnectedNetwork(Network):
+    def open_channel(self, endpoint, ticket, on_message, on_broken):
+        return mock.Mock(spec=["send_message", "close"])
+
+
+class Script:
+    """The state that the scripted processes share. `finish` writes what the runner and the final read would."""
+
+    def __init__(self, directory):
+        self.directory, self.time_s = directory, 0.0
+        self.accounts, self.faults, self.run_fields = {}, [], {}
+        self.versions = [StoredVersion(build_version(1), 0), StoredVersion(build_version(2), 1)]
+
+    def monotonic(self):
+        self.time_s += 1e-6
+        return self.time_s
+
+    @contextlib.contextmanager
+    def record(self):
+        with (
+            mock.patch.object(recorder, "time", self),
+            mock.patch.object(recorder_network, "time", self),
+            mock.patch.object(recorder, "read_udp_drop_count", int),
+        ):
+            yield self
+        self._finish()
+
+    def _finish(self):
+        devices = [
+            DeviceRecord(name, index % 2, True, "day", account.feature_budget, PLAN.training_budget)
+            for index, (name, account) in enumerate(self.accounts.items())
+        ]
+        fields = {"seed": 0, "duration_s": self.time_s, "fps": FPS, "round_interval_s": 10, "start_monotonic_s": 0}
+        fields |= {"profile": PROFILE, "district_count": 2, "devices": devices, "faults": self.faults}
+        fields |= {"udp_drop_count": 0, "device_process_count": len(devices)}
+        write_run_record(self.directory, RunRecord(**fields | self.run_fields))
+        write_final_state(self.directory, FinalState(self.monotonic(), self.accounts, self.versions, []))
+
+
+class ScriptedProcess:
+    def __init__(self, script, role, name):
+        self.script, self.name = script, name
+        self.recorder = recorder.Recorder(script.directory, role, name)
+        self.network = self.recorder.wrap_network(_UnconnectedNetwork())
+
+    def call(self, method, request, response):
+        async def send():
+            return encode_message(response)
+
+        body = request if isinstance(request, bytes) else encode_message(request)
+        with contextlib.suppress(StopIteration):
+            self.network.exchange(ENDPOINT, method.name, body, send).send(None)
+
+
+class ScriptedDevice(ScriptedProcess):
+    """One run of a device, together with the accountant's and the edge's answers to it."""
+
+    def __init__(self, script, name, *, plan=PLAN, version=1, defect=None):
+        super().__init__(script, Role.DEVICE, name)
+        self.defect, self.sequence, self.spend, self.granted_total = defect, 0, 0, 0
+        self.bucket, self.controller = TokenBucket(PROFILE), NoiseController(PROFILE)
+        self.mechanism = feature_mechanism.FeatureMechanism(WEIGHTS, stride=4)
+        self.connect_edge("edge-0")
+        account = script.accounts.get(name) or ledger.create_account(name, bytes(32), plan)
+        request = messages.OpenIncarnationRequest(account.incarnation, os.urandom(32))
+        self.account = ledger.open_incarnation(account, request)
+        self.call(
+            messages.OPEN_INCARNATION,
+            request,
+            messages.OpenIncarnationResponse(True, self.account.incarnation, version),
+        )
+
+    @property
+    def account(self):
+        return self.script.accounts[self.name]
+
+    @account.setter
+    def account(self, account):
+        self.script.accounts[self.name] = account
+
+    def connect_edge(self, name):
+        self.channel = self.network.open_channel(EdgeEndpoint(name=name, port=1), None, lambda _: None, None)
+
+    def change_account(self, **fields):
+        self.account = replace(self.account, **fields)
+
+    def reserve_budget(self, total=2 * FIRST_BLOCK):
+        request = messages.ReserveBudgetRequest(self.account.incarnation, total, 0)
+        self.account = ledger.reserve_budget(self.account, request)
+        self.granted_total = self.account.incarnation_total
+        grant = sign(messages.Grant(self.name, self.account.incarnation, self.granted_total))
+        self.call(
+            messages.RESERVE_BUDGET, request, messages.ReserveBudgetResponse(grant, self.account.unreserved_budget, 1)
+        )
+        self.channel.send_message(REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 1)) + encode_message(grant))
+
+    def load_version(self, number, *, content=None):
+        self.version = build_version(number)
+        response = messages.GetModelResponse(sign(self.version), content or b"weights %d" % number)
+        self.call(messages.GET_MODEL, messages.GetModelRequest(number), response)
+        self.recorder.report_event("model_activated", version=number, digest=self.version.digest)
+
+    def kill(self):
+        self.script.faults.append(FaultRecord("kill", "device", [self.name], self.script.time_s, self.script.time_s))
+
+    def capture_frame(self, index):
+        self.script.time_s += 1 / FPS
+        frame = Frame(index, index / FPS, self.script.time_s, get_clip().frames[0], get_clip().labels[0])
+        self.recorder.record_capture(frame)
+        return frame
+
+    def deliver_result(self, frame, *, reason=None, reply=None):
+        latency_ms = (self.script.time_s - frame.captured_at_s) * 1000
+        boxes = np.column_stack([frame.labels[:, 1:], np.ones(len(frame.labels)), frame.labels[:, 0]])
+        fields = (self.version.version, self.version.digest, latency_ms, boxes, self.sequence, reply)
+        source = "offloaded" if reply else "local"
+        self.recorder.record_result(DetectionResult(frame.index, frame.timestamp_s, source, reason, *fields))
+
+    def process_frames(self, indexes):
+        for index in indexes:
+            self.process_frame(index, self.defect if index == DEFECTIVE_FRAME_INDEX else None)
+
+    def process_frame(self, index, defect=None):
+        frame = self.capture_frame(index)
+        if defect in ("skip empty scene", "false exhaustion"):
+            return self.deliver_result(frame, reason=Reason.TIMEOUT if "skip" in defect else Reason.BUDGET_EXHAUSTED)
+        header, payload = self._create_release(frame, self._choose_cost(defect), defect)
+        self.script.time_s += 0.001 if defect == "early send" else RELEASE_OFFSET_S
+        header = {
+            "understated cost": header._replace(cost=1),
+            "other model": header._replace(digest_prefix=7),
+        }.get(defect, header)
+        trailer = frame.pixels[0].tobytes() if defect == "appended pixels" else b""
+        for _ in range(9 if defect == "endless retries" else 1 + index % 2):
+            self.channel.send_message(REQUEST_STRUCT.pack(*header) + payload + trailer)
+        if defect == "fresh noise on retry":
+            release = self.mechanism.create_release(CELLS, cost=header.cost)
+            self.channel.send_message(REQUEST_STRUCT.pack(*header) + release.payload)
+        if defect == "telemetry":
+            self.channel.send_message(REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 2)) + CELLS[0, 0].tobytes())
+        self.script.time_s += 0.2 if defect == "late reply" else 0.01
+        return self._answer_release(frame, defect)
+
+    def _answer_release(self, frame, defect):
+        if defect in ("ignored release", "invented refusal"):
+            return self.deliver_result(frame, reason=Reason.TIMEOUT if "ignored" in defect else Reason.REFUSED_DEADLINE)
+        reply = bytes(REPLY_SIZE)
+        if defect != "invented reply":
+            self.channel.receive_message(REPLY_STRUCT.pack(Kind.RELEASE, self.sequence, Status.OK, 0, 0, 1, 0) + reply)
+        arguments = dict.fromkeys(("priority_score", "object_score"), 0.9 if defect == "local scores" else 0.0)
+        self.controller.observe_scores(**arguments)
+        self.recorder.report_event("scores_observed", arguments=arguments, sequence=self.sequence)
+        for _ in range({"lost result": 0, "double result": 2}.get(defect, 1)):
+            self.deliver_result(frame, reply=reply)
+        return None
+
+    def _choose_cost(self, defect):
+        arguments = {"max_cost": self.bucket.add_frame(), "remaining_budget": 10**15, "remaining_frame_count": 1}
+        cost = self.controller.choose_cost(**arguments)
+        self.recorder.report_event("cost_chosen", arguments=arguments, cost=cost)
+        self.bucket.spend_tokens(cost)
+        if self.defect == "no token bucket":
+            return PROFILE.cap
+        return {"cost from content": PROFILE.levels[0], "cost above cap": 2 * PROFILE.cap}.get(defect, cost)
+
+    def _create_release(self, frame, cost, defect):
+        self.sequence += defect != "reused sequence"
+        self.spend += 0 if defect == "uncounted cost" else cost
+        release = self.mechanism.create_release(CELLS, cost=cost)
+        if defect == "partly clean payload":
+            values = self.mechanism.compute_clean_values(CELLS, cost=cost)
+            clean_payload = quantizer.encode_payload(values, code_steps=int(quantizer.compute_code_steps(cost)))
+            object.__setattr__(release, "payload", clean_payload[:64] + release.payload[64:])
+        self.recorder.report_event(
+            "release_created",
+            frame=frame,
+            incarnation=self.account.incarnation,
+            sequence=self.sequence,
+            release=release,
+            cumulative_spend=self.spend,
+            cells=CELLS,
+            mechanism=self.mechanism,
+            version=self.version.version,
+            digest=self.version.digest,
+        )
+        header = RequestHeader(Kind.RELEASE, self.sequence, get_digest_prefix(self.version.digest), cost, self.spend)
+        return header, release.payload
+
+
+def start_device(script, name="camera", *, version=1, **options):
+    device = ScriptedDevice(script, name, version=version, **options)
+    device.reserve_budget()
+    device.load_version(version)
+    return device

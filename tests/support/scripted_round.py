@@ -1,0 +1,79 @@
+"""One training round of a scripted fleet, with real noise and masks and at most one defect."""
+
+import hashlib
+import os
+
+import numpy as np
+
+from dpsplit.accountant import ledger
+from dpsplit.federation.masking import RESIDUE_TYPE, sum_masks
+from dpsplit.privacy.accounting import compute_update_cost
+from dpsplit.privacy.update_mechanism import UpdateMechanism
+from dpsplit.protocol import messages, round_messages
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.round_messages import Contribution, Manifest, SumUploadsRequest, Upload, UploadHeader
+from dpsplit.simulation.final_read import StoredVersion
+from tests.support.scripted_history import ScriptedDevice, ScriptedProcess, build_version, sign
+
+VALUE_COUNT = 12_000
+PLANNED_COUNT = 286  # 200 contributors are a dropout of 30%
+NOISE_MULTIPLIER = 2.0
+MECHANISM = UpdateMechanism(clip_norm=1, noise_multiplier=NOISE_MULTIPLIER, planned_count=PLANNED_COUNT)
+PARAMETERS = messages.RoundParameters(1, 2, bytes(32), VALUE_COUNT, 1.0, NOISE_MULTIPLIER, PLANNED_COUNT)
+
+
+def send_upload(device, defect=None):
+    """Return the contribution and the noised update."""
+    clipped_update = MECHANISM.clip_update(np.ones(VALUE_COUNT)) * (2 if defect == "unclipped update" else 1)
+    noised_update = MECHANISM.add_noise_share(clipped_update)
+    if defect == "halved share":
+        noised_update = (noised_update + clipped_update) // 2
+    mask = sum_masks([bytes(32) if defect == "constant mask" else os.urandom(32)], VALUE_COUNT)
+    if defect == "partly masked":
+        mask[-100:] = 0
+    values = (mask + noised_update.astype(RESIDUE_TYPE)).tobytes()
+    header = UploadHeader(device.name, hashlib.sha256(values).digest(), bytes(80), bytes(64))
+    digest = header.upload_digest
+    fields = {"clipped_update": clipped_update, "noised_update": noised_update, "values": values}
+    device.recorder.report_event("upload_created", parameters=PARAMETERS, upload_digest=digest, **fields)
+    if defect != "no receipt":
+        receipt = messages.Receipt(device.name, 1, bytes(32), digest)
+        cost = compute_update_cost(noise_multiplier=NOISE_MULTIPLIER) // (2 if defect == "undercharged" else 1)
+        device.account = ledger.charge_update(device.account, receipt, cost=cost)
+        device.call(messages.CHARGE_UPDATE, messages.ChargeUpdateRequest(sign(PARAMETERS), digest), sign(receipt))
+    device.call(round_messages.SEND_UPLOAD, Upload(1, header, values), messages.Empty())
+    return Contribution(device.name, digest), noised_update
+
+
+def send_uploads(script, device_count=200):
+    return [send_upload(ScriptedDevice(script, f"camera-{index}")) for index in range(device_count)]
+
+
+def close_round(script, uploads, defect=None):
+    helper = ScriptedProcess(script, Role.AGGREGATION_HELPER, "helper")
+    coordinator = ScriptedProcess(script, Role.COORDINATOR, "coordinator")
+    contributions = [contribution for contribution, _ in uploads]
+    if defect == "forged upload":
+        contributions[0] = Contribution(contributions[0].device_id, bytes(32))
+    if defect == "unenrolled device":
+        contributions.append(Contribution("stranger", bytes(32)))
+    device_ids, total = [item.device_id for item in contributions], sum(update for _, update in uploads)
+    mask = sum_masks([] if defect == "unmasked district" else [os.urandom(32)], VALUE_COUNT)
+    masked_sum = (mask + total.astype(RESIDUE_TYPE)).tobytes()
+    coordinator.call(round_messages.SUM_UPLOADS, SumUploadsRequest(1, device_ids), masked_sum)
+    if defect != "no dropout noise":
+        total += MECHANISM.sample_dropout_noise(contributor_count=len(uploads), value_count=VALUE_COUNT)
+    if defect != "no helper noise":
+        total += MECHANISM.sample_full_noise(value_count=VALUE_COUNT)
+    if defect == "unlisted upload":
+        total += sum_masks([os.urandom(32)], VALUE_COUNT).view(np.int32)
+    for repeat_index in range(2):
+        answer = b"answer %d" % (repeat_index if defect == "fresh answer" else 0)
+        answered_ids = [*device_ids[1:], "other"] if repeat_index and defect == "second sum" else device_ids
+        helper.recorder.report_event("answer_sent", round_number=1, device_ids=answered_ids, answer=answer)
+    fields = {"round_number": 1, "parameters": PARAMETERS, "device_ids": device_ids, "values": total}
+    coordinator.recorder.report_event("sum_unmasked", **fields)
+    statement = build_version(3, origin="round", round_number=1, contributor_count=len(contributions))
+    coordinator.recorder.report_event("version_committed", version=3, digest=statement.digest)
+    if defect != "lost version":
+        script.versions.append(StoredVersion(statement, script.time_s, Manifest(sign(PARAMETERS), contributions)))
