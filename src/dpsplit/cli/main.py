@@ -5,6 +5,7 @@ import sys
 import typer
 
 from dpsplit.cli import (
+    audit,
     budget,
     camera,
     check,
@@ -12,6 +13,7 @@ from dpsplit.cli import (
     deployment,
     enroll,
     epsilon,
+    evaluate,
     models,
     policy,
     privacy_report,
@@ -48,6 +50,8 @@ app.command("calibrate")(camera.calibrate_camera)
 app.command("detect")(camera.detect_objects)
 app.command("check")(check.check_recorded_run)
 app.command("epsilon")(epsilon.print_epsilon)
+app.command("evaluate")(evaluate.evaluate_model)
+app.command("audit")(audit.audit_model)
 app.command("train")(train.train_model)
 app.command("export-graphs")(train.export_model_graphs)
 

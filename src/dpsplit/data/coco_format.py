@@ -12,7 +12,7 @@ from dpsplit.data.labelled_images import (
     build_boxes,
     compute_polygon_bounds,
     find_existing_path,
-    read_image,
+    read_image_size,
     read_text,
 )
 from dpsplit.protocol.errors import InvalidInputError
@@ -110,7 +110,7 @@ def read_coco(path: Path) -> LabelledImages:
     images = []
     for index, image in enumerate(document.images):
         image_path = _find_image(path, index, image.file_name)
-        width, height = (image.width, image.height) if image.width and image.height else read_image(image_path).size
+        width, height = (image.width, image.height) if image.width and image.height else read_image_size(image_path)
         labels, ignore_regions = (
             build_boxes(
                 [

@@ -10,8 +10,8 @@ import pydantic
 
 from dpsplit.data.coco_format import read_coco
 from dpsplit.data.frames import FRAME_RATE_HZ, Boxes, Clip, Letterbox, Pixels
-from dpsplit.data.labelled_images import LabelledImage, read_image
-from dpsplit.data.yolo_format import read_yolo
+from dpsplit.data.labelled_images import LabelledImage, read_image, read_image_size
+from dpsplit.data.yolo_format import read_label_file, read_yolo
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import Settings, load_settings
 
@@ -41,6 +41,19 @@ def _map_labels_to_input(labels: Boxes, letterbox: Letterbox) -> Boxes:
     return np.concatenate([labels[:, :1], letterbox.map_boxes_to_input(source_boxes)], axis=1)
 
 
+def read_input_labels(label_path: Path, class_count: int, letterbox: Letterbox) -> Boxes:
+    """Return the boxes of one YOLO label file, in input pixels."""
+    return _map_labels_to_input(read_label_file(label_path, class_count), letterbox)
+
+
+def map_box_classes(boxes: Boxes, source_names: Sequence[str], target_names: Sequence[str]) -> Boxes:
+    """Renumber labels by class name, in any letter case, and drop those of classes outside `target_names`."""
+    indexes = {name.casefold(): index for index, name in enumerate(target_names)}
+    mapped_boxes = boxes.copy()
+    mapped_boxes[:, 0] = [indexes.get(source_names[int(index)].casefold(), -1) for index in boxes[:, 0]]
+    return mapped_boxes[mapped_boxes[:, 0] >= 0]
+
+
 @dataclass(frozen=True)
 class ImageSequence:
     """Consecutive frames of one camera, or one still image."""
@@ -51,9 +64,6 @@ class ImageSequence:
 
     def select_frames(self, start: int, stop: int) -> "ImageSequence":
         return replace(self, images=self.images[start:stop])
-
-    def load_letterbox(self) -> Letterbox:
-        return Letterbox(*read_image(self.images[0].path).size)
 
     def load_clip(self) -> Clip:
         frames, labels, ignore_regions, letterboxes = [], [], [], set()
@@ -81,20 +91,19 @@ class Dataset:
     sequences: list[ImageSequence]
 
     def map_classes(self, class_names: Sequence[str]) -> "Dataset":
-        """Renumber labels by name, in any letter case, and drop the labels of classes outside `class_names`."""
-        indexes = {name.casefold(): index for index, name in enumerate(class_names)}
-        new_indexes = np.array([indexes.get(name.casefold(), -1) for name in self.class_names])
-
-        def map_boxes(boxes: Boxes) -> Boxes:
-            mapped_boxes = boxes.copy()
-            mapped_boxes[:, 0] = new_indexes[boxes[:, 0].astype(int)]
-            return mapped_boxes[mapped_boxes[:, 0] >= 0]
-
         def map_image(image: LabelledImage) -> LabelledImage:
-            return LabelledImage(image.path, map_boxes(image.labels), map_boxes(image.ignore_regions))
+            labels, ignore_regions = (
+                map_box_classes(boxes, self.class_names, class_names) for boxes in (image.labels, image.ignore_regions)
+            )
+            return LabelledImage(image.path, labels, ignore_regions)
 
         sequences = [replace(sequence, images=list(map(map_image, sequence.images))) for sequence in self.sequences]
         return replace(self, class_names=tuple(class_names), sequences=sequences)
+
+    def scale_region_size(self, source_size_pixels: float) -> int:
+        """Return the size, in input pixels, that covers a region of `source_size_pixels` in every image."""
+        sizes = {read_image_size(sequence.images[0].path) for sequence in self.sequences}
+        return max(Letterbox(*size).scale_region_size(source_size_pixels) for size in sizes)
 
     def count_labels(self) -> dict[str, int]:
         """Return the number of labels of each class that has any."""

@@ -1,11 +1,12 @@
 """What the YOLO and COCO readers produce: image files with boxes in fractions of the image size."""
 
-from collections.abc import Iterable, Sequence
+import contextlib
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from PIL import Image, ImageOps
+from PIL import ExifTags, Image, ImageOps
 
 from dpsplit.data.frames import Boxes
 from dpsplit.protocol.errors import InvalidInputError
@@ -53,13 +54,26 @@ def read_text(path: Path) -> str:
         raise InvalidInputError(f"{path}: cannot be read as UTF-8 text: {error}") from error
 
 
-def read_image(path: Path) -> Image.Image:
-    """Return the RGB image as annotation tools display it, with its EXIF orientation applied."""
+@contextlib.contextmanager
+def _open_image(path: Path) -> Iterator[Image.Image]:
     try:
         with Image.open(path) as image:
-            upright_image = ImageOps.exif_transpose(image)
+            yield image
     except (OSError, ValueError, Image.DecompressionBombError) as error:
         raise InvalidInputError(f"{path}: cannot be read as an image: {error}") from error
+
+
+def read_image_size(path: Path) -> tuple[int, int]:
+    """Return the (width, height) of `read_image(path)`."""
+    with _open_image(path) as image:
+        is_transposed = image.getexif().get(ExifTags.Base.Orientation) in (5, 6, 7, 8)
+        return (image.height, image.width) if is_transposed else image.size
+
+
+def read_image(path: Path) -> Image.Image:
+    """Return the RGB image as annotation tools display it, with its EXIF orientation applied."""
+    with _open_image(path) as image:
+        upright_image = ImageOps.exif_transpose(image)
     if upright_image.mode.startswith("I;16"):  # Pillow would saturate these values
         upright_image = Image.fromarray((np.asarray(upright_image) >> 8).astype(np.uint8))
     return upright_image.convert("RGB")

@@ -4,10 +4,12 @@ import multiprocessing
 import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from typing import Any, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 JobT = TypeVar("JobT")
 ResultT = TypeVar("ResultT")
+# Receives the number of finished jobs and the number of all jobs.
+ProgressCallback: TypeAlias = Callable[[int, int], None]
 
 _worker_state: dict[str, Any] = {}
 
@@ -24,12 +26,17 @@ def _run_job(index: int) -> Any:
     return _worker_state["function"](_worker_state["jobs"][index])
 
 
-def map_in_processes(function: Callable[[JobT], ResultT], jobs: Sequence[JobT]) -> Iterator[ResultT]:
+def map_in_processes(
+    function: Callable[[JobT], ResultT], jobs: Sequence[JobT], on_progress: ProgressCallback | None = None
+) -> Iterator[ResultT]:
     """Yield `function(job)` in the order of `jobs`. Workers are forked, so only the results are serialised."""
     executor = ProcessPoolExecutor(
         max(1, min(count_cores(), len(jobs))), multiprocessing.get_context("fork"), _initialize_worker, (function, jobs)
     )
     try:
-        yield from executor.map(_run_job, range(len(jobs)))
+        for finished_count, result in enumerate(executor.map(_run_job, range(len(jobs))), start=1):
+            if on_progress is not None:
+                on_progress(finished_count, len(jobs))
+            yield result
     finally:
         executor.shutdown(cancel_futures=True)

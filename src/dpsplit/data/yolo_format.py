@@ -6,6 +6,7 @@ from typing import Any
 
 import yaml
 
+from dpsplit.data.frames import Boxes
 from dpsplit.data.labelled_images import (
     LabelledImage,
     LabelledImages,
@@ -84,7 +85,7 @@ def _parse_label(line: str, class_count: int, has_keypoints: bool) -> tuple[floa
     return class_index, x - width / 2, y - height / 2, x + width / 2, y + height / 2
 
 
-def _read_labels(label_path: Path, class_count: int, has_keypoints: bool) -> list[tuple[float, ...]]:
+def read_label_file(label_path: Path, class_count: int, has_keypoints: bool = False) -> Boxes:
     rows = []
     for line_number, line in enumerate(read_text(label_path).splitlines(), start=1):
         if content := line.partition("#")[0].strip():
@@ -92,7 +93,7 @@ def _read_labels(label_path: Path, class_count: int, has_keypoints: bool) -> lis
                 rows.append(_parse_label(content, class_count, has_keypoints))
             except ValueError as error:
                 raise InvalidInputError(f"{label_path}: line {line_number} = {line[:80]!r}: {error}") from error
-    return rows
+    return build_boxes(rows)
 
 
 def read_yolo(path: Path, split: str | None) -> LabelledImages:
@@ -126,6 +127,6 @@ def read_yolo(path: Path, split: str | None) -> LabelledImages:
         )
     images = []
     for image_path, label_path in zip(image_paths, label_paths, strict=True):
-        rows = _read_labels(label_path, len(class_names), "kpt_shape" in table) if label_path else []
-        images.append(LabelledImage(image_path, build_boxes(rows), build_boxes([])))
+        labels = read_label_file(label_path, len(class_names), "kpt_shape" in table) if label_path else build_boxes([])
+        images.append(LabelledImage(image_path, labels, build_boxes([])))
     return LabelledImages(class_names, images, key)

@@ -1,0 +1,116 @@
+"""The audited scenes: one person and one vehicle that stay in view, unoccluded, for a whole appearance."""
+
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Literal, TypeAlias, get_args
+
+import numpy as np
+
+from dpsplit.data.datasets import ImageSequence
+from dpsplit.data.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH
+from dpsplit.data.scenes import Lighting, Scene, SceneSettings, build_scene, derive_unseen_seed
+from dpsplit.data.sprites import MAX_FACE_SIZE, VEHICLE
+from dpsplit.data.tracks import SCORED_MARGIN, Track, TrackSampler
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
+from dpsplit.privacy.profiles import Profile
+from dpsplit.privacy.token_bucket import TokenBucket
+
+Secret: TypeAlias = Literal["face", "plate"]
+SECRETS: tuple[Secret, ...] = get_args(Secret)
+APPEARANCE_FRAME_COUNT = APPEARANCE_DURATION_S * FRAME_RATE_HZ
+# The face identities of an audit are 0 to IDENTITY_COUNT - 1.
+IDENTITY_COUNT = 100
+_NEUTRAL_LIGHTING = Lighting(np.ones(3, np.float32), np.zeros(3, np.float32), np.zeros(3, np.float32), has_rain=False)
+
+
+def compute_max_costs(profile: Profile) -> list[int]:
+    """Return each frame's cost in the most expensive appearance that the token bucket allows: it starts full."""
+    bucket = TokenBucket(profile)
+    for _ in range(profile.burst // profile.rate + 1):
+        bucket.add_frame()
+    costs = []
+    for _ in range(APPEARANCE_FRAME_COUNT):
+        costs.append(bucket.add_frame())
+        bucket.spend_tokens(costs[-1])
+    return costs
+
+
+def get_subject(scene: Scene, secret: Secret) -> Track:
+    return scene.tracks[SECRETS.index(secret)]
+
+
+def replace_face(scene: Scene, face_identity: int | None) -> Scene:
+    person, vehicle = scene.tracks
+    person = replace(person, appearance=replace(person.appearance, face_identity=face_identity))
+    return replace(scene, tracks=[person, vehicle])
+
+
+def replace_plate(scene: Scene, plate_text: str | None) -> Scene:
+    person, vehicle = scene.tracks
+    vehicle = replace(vehicle, appearance=replace(vehicle.appearance, plate_text=plate_text))
+    return replace(scene, tracks=[person, vehicle])
+
+
+def subsample_frames(scene: Scene, frame_count: int) -> Scene:
+    """Return `frame_count` frames that are evenly spread over the appearance."""
+    speed_factor = scene.settings.frame_count / frame_count
+    return replace(
+        scene,
+        settings=replace(scene.settings, frame_count=frame_count),
+        camera_lefts=scene.camera_lefts[:frame_count],
+        tracks=[replace(track, speed=track.speed * speed_factor) for track in scene.tracks],
+    )
+
+
+@dataclass(frozen=True)
+class AppearanceSampler:
+    """The camera stands still, also on a bus. With `sequences`, their images replace the synthetic streets.
+
+    Subjects have the sizes of the synthetic scenes, scaled down if `region_size` would not cover their faces.
+    """
+
+    seed: int
+    region_size: int
+    sequences: Sequence[ImageSequence] = ()
+
+    def create_generator(self, purpose: str, index: int) -> random.Random:
+        return random.Random(derive_unseen_seed(f"audit {purpose}", self.seed, index))
+
+    def sample_empty_scene(self, generator: random.Random, *, is_fixed: bool) -> Scene:
+        """`is_fixed` applies to synthetic streets. A sequence is a fixed camera's if it has a reference image."""
+        scene = build_scene(SceneSettings(generator.getrandbits(62), 1, is_moving=not is_fixed, activity=0))
+        if not self.sequences:
+            return scene
+        sequence = generator.choice(self.sequences)
+        index = generator.randrange(len(sequence.images))
+        clip = sequence.select_frames(index, index + 1).load_clip()
+        return Scene(scene.settings, clip.frames[0], np.zeros(1, np.int64), [], _NEUTRAL_LIGHTING, clip.reference)
+
+    def sample_appearance(self, generator: random.Random, empty_scene: Scene, *, is_still: bool) -> Scene:
+        """Unless `is_still`, both subjects cross as much of the view as their distance from each other allows."""
+        person, vehicle = (self._sample_subject(generator, is_vehicle=secret == "plate") for secret in SECRETS)
+        separation = (person.appearance.width + vehicle.appearance.width) / 2 + generator.uniform(0, 16)
+        start, end = SCORED_MARGIN, FRAME_WIDTH - SCORED_MARGIN - separation
+        start, end = (generator.uniform(start, end),) * 2 if is_still else generator.sample((start, end), 2)
+        speed = (end - start) / APPEARANCE_FRAME_COUNT
+        offsets = generator.sample((0, separation), 2)
+        tracks = [
+            replace(track, center_x=start + offset, speed=speed, is_animated=track is person and not is_still)
+            for track, offset in zip((person, vehicle), offsets, strict=True)
+        ]
+        scene = replace(
+            empty_scene,
+            settings=replace(empty_scene.settings, seed=generator.getrandbits(62), frame_count=APPEARANCE_FRAME_COUNT),
+            camera_lefts=empty_scene.camera_lefts.repeat(APPEARANCE_FRAME_COUNT),
+            tracks=tracks,
+        )
+        return replace_face(scene, generator.randrange(IDENTITY_COUNT))
+
+    def _sample_subject(self, generator: random.Random, *, is_vehicle: bool) -> Track:
+        sampler = TrackSampler(generator, FRAME_HEIGHT * generator.uniform(0.3, 0.5), camera_speed=0)
+        while ((track := sampler.sample_track()).appearance.class_index == VEHICLE) != is_vehicle:
+            pass
+        scale, appearance = min(1, self.region_size / MAX_FACE_SIZE), track.appearance
+        width, height = (max(1, int(size * scale)) for size in (appearance.width, appearance.height))
+        return replace(track, appearance=replace(appearance, width=width, height=height))

@@ -1,0 +1,80 @@
+"""`dpsplit audit`."""
+
+import importlib.util
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+from rich.table import Table
+
+from dpsplit.cli import evaluate
+from dpsplit.cli.output import JsonOption, print_json, stdout_console
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
+
+_COLUMN_KEYS = ("face_identification_rate", "plate_character_rate", "reconstruction_ssim")
+
+
+def _print_summary(report: dict[str, Any]) -> None:
+    table = Table("Attacker sees", "Face identified among 100", "Plate character read", "Reconstruction SSIM")
+    for access in ("released", "no_access", "noise_free"):
+        figures, errors = report[access], report[access]["standard_errors"]
+        table.add_row(access, *(f"{figures[key]:.3f} +- {errors[key]:.3f}" for key in _COLUMN_KEYS))
+    stdout_console.print(f"{report['trial_count']} appearances of 10 s, with standard errors:", table)
+    swap = report["identity_swap"]
+    stdout_console.print("An attacker who knows every other pixel, with the likelihood-ratio test:")
+    for secret in ("face", "plate"):
+        stdout_console.print(
+            f"  tells two {secret}s apart in {swap[secret]['success_rate']:.1%} of appearances "
+            f"(median mu {swap[secret]['median_mu']:.2f})"
+        )
+    stdout_console.print(f"  identifies a still face among 100 in {swap['informed_face_identification_rate']:.1%}")
+    evaluate.print_guarantees(report["guarantees"])
+
+
+def audit_model(
+    profile: evaluate.ProfileOption = DEFAULT_PROFILE_NAME,
+    model: evaluate.ModelOption = None,
+    data: evaluate.DataOption = None,
+    split: evaluate.SplitOption = None,
+    face_size: evaluate.FaceSizeOption = None,
+    seed: evaluate.SeedOption = 0,
+    training_count: Annotated[int, typer.Option(min=1, help="Appearances on which each attack is trained.")] = 64_000,
+    trial_count: Annotated[int, typer.Option(min=1, help="Appearances on which each attack is scored.")] = 1024,
+    picture: Annotated[Path | None, typer.Option(help="Write originals and reconstructions to this PNG file.")] = None,
+    graphs: evaluate.GraphsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Attack faces and plates over 10 s appearances, at the most that the token bucket allows.
+
+    With --data, the synthetic faces and plates are placed in the data set's images.
+    """
+    if importlib.util.find_spec("torch") is None:
+        raise DpsplitError(
+            "the audit needs PyTorch: run `pip install 'dpsplit[train]'`, or `make install` in a checkout"
+        )
+    if picture and not (picture.suffix.lower() == ".png" and picture.parent.is_dir()):
+        raise InvalidInputError(f"--picture = {picture}: expected a .png file in an existing directory")
+    from dpsplit.audit.appearances import AppearanceSampler
+    from dpsplit.audit.report import run_audit
+    from dpsplit.data.datasets import load_dataset
+
+    dataset = load_dataset(data, split) if data else None
+    region = evaluate.compute_region(face_size, dataset)
+    detector = evaluate.load_detector(model or profile, graphs, region)
+    result = run_audit(
+        detector,
+        get_profile(profile),
+        AppearanceSampler(seed, region.height, dataset.sequences if dataset else ()),
+        training_count=training_count,
+        trial_count=trial_count,
+        build_progress_callback=evaluate.build_progress_printer,
+    )
+    report = {"profile": profile, "seed": seed, "region_size": region.height} | result.report
+    report["guarantees"] = evaluate.describe_guarantees(detector, get_profile(profile))
+    if as_json:
+        print_json(report)
+    else:
+        _print_summary(report)
+    if picture:
+        result.write_picture(picture)
