@@ -1,0 +1,81 @@
+"""The edge's half of the detector: from releases and each device's recurrent state to replies."""
+
+import hashlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.detector.geometry import POSITION_COUNT
+from dpsplit.detector.graphs import Graphs, create_session, create_session_options, get_graph_path, onnxruntime
+from dpsplit.detector.model import CAMERA_TYPES, CameraType, Model
+from dpsplit.detector.replies import REPLY_SIZE
+from dpsplit.privacy.quantizer import decode_payloads, get_payload_size
+
+# The activations of this many releases fit in a core's L2 cache.
+_CHUNK_SIZE = 8
+_OUTPUT_NAMES = ["replies", "next_states"]
+
+
+def is_head_weight(name: str) -> bool:
+    return name.startswith("head.") or name == "max_cost"
+
+
+def get_head_digest(model: Model) -> bytes:
+    """Equal digests mean that one `EdgeHead`, and the states that it has built, serve both models."""
+    digest = hashlib.sha256()
+    for camera_type in CAMERA_TYPES:
+        for name, weight in sorted(model.get_camera_weights(camera_type).items()):
+            if is_head_weight(name) or name == "projection.weight":
+                digest.update(weight)
+    return digest.digest()
+
+
+class EdgeHead:
+    def __init__(self, graphs: Graphs, model: Model) -> None:
+        graphs.check_model(model)
+        self.payload_size = get_payload_size(POSITION_COUNT * len(model.weights["fixed.projection.weight"]))
+        self.reply_size = REPLY_SIZE
+        self.state_size = graphs.state_size
+        self._sessions = {camera_type: _create_head_session(graphs, model, camera_type) for camera_type in CAMERA_TYPES}
+
+    def run(
+        self,
+        payloads: NDArray[np.uint8],
+        costs: NDArray[np.int64],
+        gaps_ms: NDArray[np.float32],
+        is_fixed: NDArray[np.bool_],
+        states: NDArray[np.uint8],
+    ) -> tuple[NDArray[np.uint8], NDArray[np.uint8]]:
+        """Return each release's reply and next state, neither of which depends on the other rows.
+
+        `gaps_ms` is the time since the release that last updated the state. A state of zeros means no history.
+        """
+        replies, next_states = np.empty((len(payloads), REPLY_SIZE), np.int8), np.empty(states.shape, np.int8)
+        values, float_costs, signed_states = (
+            decode_payloads(payloads, costs),
+            costs.astype(np.float32),
+            states.view(np.int8),
+        )
+        gaps_ms = gaps_ms.astype(np.float32, copy=False)
+        for session, is_selected in ((self._sessions["fixed"], is_fixed), (self._sessions["moving"], ~is_fixed)):
+            selected_rows = np.flatnonzero(is_selected)
+            for start in range(0, len(selected_rows), _CHUNK_SIZE):
+                rows = selected_rows[start : start + _CHUNK_SIZE]
+                inputs = {
+                    "values": values[rows],
+                    "costs": float_costs[rows],
+                    "gaps_ms": gaps_ms[rows],
+                    "states": signed_states[rows],
+                }
+                replies[rows], next_states[rows] = session.run(_OUTPUT_NAMES, inputs)
+        return replies.view(np.uint8), next_states.view(np.uint8)
+
+
+def _create_head_session(graphs: Graphs, model: Model, camera_type: CameraType) -> onnxruntime.InferenceSession:
+    """The weights become constants of the session, so that ONNX Runtime can fold and pack them."""
+    weights = {name: value for name, value in model.get_camera_weights(camera_type).items() if is_head_weight(name)}
+    arrays = [value.astype(np.float32) for value in weights.values()]
+    options = create_session_options()
+    values = [onnxruntime.OrtValue.ortvalue_from_numpy(array) for array in arrays]
+    options.add_external_initializers(list(weights), values)
+    return create_session(get_graph_path(graphs.directory, camera_type, "head"), options)

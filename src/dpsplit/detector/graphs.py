@@ -1,0 +1,106 @@
+"""The ONNX graphs. They are packaged or installed by the operator, and never come from a server."""
+
+import functools
+import json
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.detector.model import CAMERA_TYPES, PACKAGED_DIRECTORY, CameraType, Model
+from dpsplit.protocol.errors import InvalidInputError
+
+os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
+import onnxruntime
+
+FORMAT_VERSION = 1
+INDEX_FILE_NAME = "graphs.json"
+_SHARED_GRAPH_NAMES = ("prepare", "encode", "fuse", "gradient")
+
+
+def get_graph_path(directory: Path, camera_type: CameraType, name: str) -> Path:
+    return directory / f"{camera_type}_{name}.onnx"
+
+
+def create_session_options() -> onnxruntime.SessionOptions:
+    """Return options for a session that starts no thread, and so survives a fork."""
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = options.inter_op_num_threads = 1
+    options.log_severity_level = 3
+    return options
+
+
+def create_session(path: Path, options: onnxruntime.SessionOptions) -> onnxruntime.InferenceSession:
+    try:
+        return onnxruntime.InferenceSession(path.read_bytes(), options, providers=["CPUExecutionProvider"])
+    except Exception as error:  # ONNX Runtime's errors have no narrower base class.
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
+class Graph:
+    """A session whose weights are inputs, so that all model versions and all forked devices share it."""
+
+    def __init__(self, path: Path) -> None:
+        options = create_session_options()
+        # An arena would keep each process's peak usage allocated.
+        options.enable_cpu_mem_arena = False
+        self.session = create_session(path, options)
+        self.input_names = [node.name for node in self.session.get_inputs()]
+        self.output_names = [node.name for node in self.session.get_outputs()]
+
+    def select_inputs(self, arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
+        """Return those of `arrays` that the graph reads."""
+        return {name: arrays[name] for name in self.input_names if name in arrays}
+
+    def compute_outputs(self, arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
+        return dict(zip(self.output_names, self.session.run(None, self.select_inputs(arrays)), strict=True))
+
+
+class Graphs:
+    """The graphs of one architecture."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        index_path = directory / INDEX_FILE_NAME
+        try:
+            index = json.loads(index_path.read_bytes())
+            if index["format_version"] != FORMAT_VERSION:
+                raise ValueError(f"format_version = {index['format_version']!r}, expected {FORMAT_VERSION}")
+            self.class_slot_count: int = index["class_slot_count"]
+            self.state_size: int = index["state_size"]
+            self._weight_types = {name: (dtype, tuple(shape)) for name, (dtype, shape) in index["weights"].items()}
+        except (OSError, ValueError, KeyError, TypeError) as error:
+            raise InvalidInputError(f"{index_path}: {error}") from error
+        self._graphs = {
+            (camera_type, name): Graph(get_graph_path(directory, camera_type, name))
+            for camera_type in CAMERA_TYPES
+            for name in _SHARED_GRAPH_NAMES
+        }
+
+    def get_graph(self, camera_type: CameraType, name: str) -> Graph:
+        return self._graphs[camera_type, name]
+
+    def check_model(self, model: Model) -> None:
+        """Raise InvalidInputError unless these graphs can run `model`."""
+        for name in sorted(self._weight_types.keys() | model.weights.keys()):
+            weight, expected = model.weights.get(name), self._weight_types.get(name)
+            actual = None if weight is None else (np.dtype(weight.dtype).name, weight.shape)
+            if actual != expected:
+                raise InvalidInputError(
+                    f"the model does not fit the graphs in {self.directory}: its weight {name} is "
+                    f"{actual or 'absent'}, expected {expected or 'none'}"
+                )
+        if len(model.class_names) > self.class_slot_count:
+            raise InvalidInputError(
+                f"the model has {len(model.class_names)} classes, "
+                f"but the graphs in {self.directory} have {self.class_slot_count} class outputs"
+            )
+
+
+@functools.cache
+def load_graphs(directory: Path | None = None) -> Graphs:
+    """Return the graphs in `directory`, or the packaged ones. Call this before forking devices."""
+    return Graphs(directory or PACKAGED_DIRECTORY)

@@ -1,0 +1,63 @@
+"""Turns a function of a network into an ONNX graph whose weights are inputs."""
+
+import logging
+import warnings
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import onnx
+import torch
+from torch import Tensor, nn
+
+OPSET_VERSION = 18
+
+
+class FunctionModule(nn.Module):
+    def __init__(self, function: Callable[..., Any], network: nn.Module | None = None) -> None:
+        super().__init__()
+        self.function, self.network = function, network
+
+    def forward(self, *arguments: Any) -> Any:
+        return self.function(*arguments)
+
+
+def call_with_weights(network: nn.Module, weights: Mapping[str, Tensor], function: Callable[[], Any]) -> Any:
+    """Call `function` while `weights` replace the entries of the network's state dictionary."""
+    replacements = {f"network.{name}": weight for name, weight in weights.items()}
+    return torch.func.functional_call(FunctionModule(function, network), replacements, ())
+
+
+def export_function(
+    function: Callable[[dict[str, Tensor]], Sequence[Tensor]],
+    inputs: Mapping[str, Tensor],
+    output_names: Sequence[str],
+    *,
+    batched_names: Sequence[str] = (),
+) -> onnx.ModelProto:
+    """Return the graph of `function`, without the inputs that it does not read and without source locations."""
+    logging.getLogger("torch.onnx").setLevel(logging.ERROR)
+    module = FunctionModule(lambda *arguments: function(dict(zip(inputs, arguments, strict=True)))).eval()
+    batch_axis = {0: torch.export.Dim("batch")}
+    with warnings.catch_warnings(action="ignore"):
+        program = torch.onnx.export(
+            module,
+            tuple(value.detach() for value in inputs.values()),
+            input_names=list(inputs),
+            output_names=output_names,
+            dynamic_shapes=(tuple(batch_axis if name in batched_names else None for name in inputs),)
+            if batched_names
+            else None,
+            opset_version=OPSET_VERSION,
+            verbose=False,
+        )
+    assert program is not None
+    model: onnx.ModelProto = program.model_proto
+    graph = model.graph
+    read_names = {name for node in graph.node for name in node.input}
+    for value in [value for value in graph.input if value.name not in read_names]:
+        graph.input.remove(value)
+    del graph.value_info[:]
+    for item in (model, graph, *graph.node, *graph.input, *graph.output, *graph.initializer):
+        item.ClearField("metadata_props")
+        item.ClearField("doc_string")
+    return model

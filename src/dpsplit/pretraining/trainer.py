@@ -1,0 +1,123 @@
+"""The optimisation of one camera network, one step at a time."""
+
+import contextlib
+import itertools
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from dpsplit.detector.geometry import OUTPUT_SHAPE
+from dpsplit.pretraining.clip_pool import CLIP_FRAME_COUNT, ClipPool, generate_schedule
+from dpsplit.pretraining.layers import flatten_positions
+from dpsplit.pretraining.loss import compute_detection_loss
+from dpsplit.pretraining.network import CameraNetwork, Memory, Sequences
+from dpsplit.pretraining.optimizer import Optimizer
+
+_WARMUP_FRACTION, _DECAY_FRACTION = 0.02, 0.7
+_SCHEDULE_STEP_COUNT = 32
+
+
+@dataclass(frozen=True)
+class Recipe:
+    camera_count: int = 8
+    sequence_length: int = 12
+    group_size: int = 3
+    learning_rate: float = 8e-3
+    weight_decay: float = 0.03
+    local_loss_weight: float = 0.5
+    fused_loss_weight: float = 0.5
+    is_local_only: bool = False
+
+
+class Trainer:
+    """Truncated backpropagation through time: each camera's memory carries over from one step to the next."""
+
+    def __init__(self, network: CameraNetwork, pool: ClipPool, recipe: Recipe, *, seed: int) -> None:
+        self.device = pool.pixels.device
+        self.network, self.pool, self.recipe = network.to(self.device), pool, recipe
+        self.optimizer = Optimizer(network, weight_decay=recipe.weight_decay)
+        has_bfloat16 = self.device.type == "cuda" or torch.cpu.get_capabilities().get("avx512_bf16", False)
+        self.dtype = torch.bfloat16 if has_bfloat16 else torch.float32
+        self.mean_loss = torch.zeros((), device=self.device)
+        self._memory = Memory(*(part.to(self.dtype) for part in network.create_memory(recipe.camera_count)))
+        generator = np.random.default_rng(seed)
+        self._schedule = generate_schedule(lambda: pool.clip_count, generator, camera_count=recipe.camera_count)
+        self._pending_schedules: list[Tensor] = []
+        self._step_schedule = torch.zeros(
+            recipe.sequence_length, 3, recipe.camera_count, dtype=torch.int64, device=self.device
+        )
+        self._stream = torch.cuda.Stream() if self.device.type == "cuda" else None
+        self._graph: torch.cuda.CUDAGraph | None = None
+
+    def run_step(self, progress: float) -> None:
+        """Take one step at `progress`, from 0 to 1. On a GPU this only enqueues it, on the trainer's own stream."""
+        with torch.cuda.stream(self._stream) if self._stream else contextlib.nullcontext():
+            if not self._pending_schedules:
+                rows = list(itertools.islice(self._schedule, _SCHEDULE_STEP_COUNT * self.recipe.sequence_length))
+                self._pending_schedules = list(
+                    torch.from_numpy(np.stack(rows)).to(self.device).chunk(_SCHEDULE_STEP_COUNT)
+                )
+            self._step_schedule.copy_(self._pending_schedules.pop(0))
+            if self._stream and not self._graph:
+                self._graph = self._capture_graph()
+            rate_factor = min(progress / _WARMUP_FRACTION + 0.01, (1 - progress) / _DECAY_FRACTION, 1)
+            self.optimizer.learning_rate.fill_(self.recipe.learning_rate * rate_factor)
+            if self._graph:
+                self._graph.replay()
+            else:
+                self._update_weights()
+
+    def compute_loss(self, sequences: Sequences, targets: Tensor) -> Tensor:
+        network, recipe = self.network, self.recipe
+        group_ends = slice(recipe.group_size - 1, None, recipe.group_size)
+        device_targets = targets[group_ends].flatten(0, 1)
+        if recipe.is_local_only:
+            context = self._memory.context.new_zeros(len(device_targets), *self._memory.context.shape[1:])
+            _, hidden = network.encoder(*(part[group_ends].flatten(0, 1) for part in sequences[:2]), context)
+            features = network.local(hidden)
+            reply_maps = torch.zeros_like(features[:, : 4 + network.fusion.slot_count])
+            return compute_detection_loss(flatten_positions(network.fusion(features, reply_maps)), device_targets)
+        # The memory is copied because autograd needs its old value after the assignment below.
+        memory = Memory(*(part.clone() for part in self._memory))
+        edge, hidden, memory = network(
+            sequences, memory, network.projection.compute_normalized_weight(), group_size=recipe.group_size
+        )
+        for stored, latest in zip(self._memory, memory, strict=True):
+            stored.copy_(latest.detach())
+        loss = compute_detection_loss(flatten_positions(edge.flatten(0, 1)), targets.flatten(0, 1))
+        local, fused = network.predict_on_device(hidden, edge[group_ends].flatten(0, 1).detach())
+        loss = loss + recipe.local_loss_weight * compute_detection_loss(local, device_targets)
+        return loss + recipe.fused_loss_weight * compute_detection_loss(fused, device_targets)
+
+    def _update_weights(self) -> None:
+        frame_indexes, cost_divisors, frame_gaps = self._step_schedule.unbind(1)
+        pixels = references = self._gather_cells(self.pool.pixels, frame_indexes)
+        if self.network.encoder.is_fixed:
+            references = self._gather_cells(self.pool.references, frame_indexes // CLIP_FRAME_COUNT)
+        costs = self.network.max_cost / cost_divisors
+        gaps_ms = frame_gaps * self.pool.frame_intervals_ms[frame_indexes // CLIP_FRAME_COUNT]
+        noise = torch.randn(*costs.shape, len(self.network.projection.weight), *OUTPUT_SHAPE, device=self.device)
+        sequences = Sequences(pixels, references, costs, gaps_ms, frame_gaps > 0, noise)
+        self.network.zero_grad()
+        with torch.autocast(self.device.type, torch.bfloat16, enabled=self.dtype == torch.bfloat16):
+            loss = self.compute_loss(sequences, self.pool.targets[frame_indexes])
+        loss.backward()
+        torch.nn.utils.clip_grad_norm_(self.network.parameters(), 2.0, foreach=True)
+        self.optimizer.apply_gradients()
+        self.mean_loss.lerp_(loss.detach(), 0.01 + 0.99 * (self.mean_loss == 0))
+
+    def _gather_cells(self, storage: Tensor, indexes: Tensor) -> Tensor:
+        """Copy eight bytes at a time, which is several times faster than indexing the bytes."""
+        words = storage.view(torch.int64).index_select(0, indexes.flatten())
+        return words.view(torch.int8).to(self.dtype).unflatten(0, indexes.shape)
+
+    def _capture_graph(self) -> torch.cuda.CUDAGraph:
+        torch.cuda.synchronize()
+        for _ in range(2):
+            self._update_weights()
+        graph = torch.cuda.CUDAGraph()
+        with torch.cuda.graph(graph, stream=self._stream):
+            self._update_weights()
+        return graph
