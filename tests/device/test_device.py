@@ -1,0 +1,216 @@
+import asyncio
+import itertools
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.device import budget
+from dpsplit.device.edge_link import rank_edges
+from dpsplit.device.frames import Reason
+from dpsplit.device.models import MODEL_FILE_NAME
+from dpsplit.privacy.profiles import get_profile
+from dpsplit.protocol import datagrams, messages
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.configuration import EdgeEndpoint
+from dpsplit.protocol.errors import ConflictError, PermissionDeniedError
+from dpsplit.protocol.identity import Role
+from tests.support.deployment import wait_until
+from tests.support.detection import DetectionCluster
+
+PROFILE = get_profile("balanced")
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with DetectionCluster(tmp_path).serve() as cluster:
+        yield cluster
+
+
+def group_payloads(transmissions):
+    """Return the distinct (header without the remaining time, payload) pairs of each sequence."""
+    groups = {}
+    for _, header, payload in transmissions:
+        groups.setdefault(header.sequence, set()).add((header[:-1], payload))
+    return groups
+
+
+async def test_every_frame_has_one_result_in_order_and_is_charged_first(cluster):
+    async with cluster.run_device() as running:
+        first = await running.detect()
+        assert (first.source, first.reason, first.model_version) == ("local", Reason.STARTING, None)
+        assert (await running.detect_until_offloaded()).model_version == 1
+        for _ in range(40):
+            running.submit_frame()
+            await asyncio.sleep(0.005)
+        await wait_until(lambda: len(running.results) == running.frame_count)
+    assert [result.frame_index for result in running.results] == list(range(running.frame_count))
+    assert all(result.latency_ms <= 150 for result in running.results if result.source == "offloaded")
+    headers = {header.sequence: header for _, header, _ in running.network.transmissions}.values()
+    assert [header.cumulative_spend for header in headers] == list(
+        itertools.accumulate(header.cost for header in headers)
+    )
+    assert max(header.cumulative_spend for header in headers) <= (await cluster.read_account()).feature_spend
+
+
+async def test_retry_resends_identical_bytes_and_lost_replies_give_local_results(cluster):
+    async with cluster.run_device() as running:
+        await running.detect_until_offloaded()
+        running.network.alter_reply = lambda plaintext: plaintext if plaintext[0] == datagrams.Kind.HEARTBEAT else None
+        transmissions = running.network.transmissions
+        result = await running.detect_until(lambda _: len(transmissions) > len(group_payloads(transmissions)))
+    assert (result.source, result.reply) == ("local", None)
+    assert all(len(payloads) == 1 for payloads in group_payloads(transmissions).values())
+
+
+@pytest.mark.parametrize("fault", ["stop", "partition"])
+async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, fault):
+    async with DetectionCluster(tmp_path, edge_count=2).serve() as cluster, cluster.run_device() as running:
+        transmissions = running.network.transmissions
+        await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-0")
+        if fault == "stop":
+            await cluster.stop_server("edge-0")
+        else:
+            running.network.silent_edge_names.add("edge-0")
+        await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-1")
+        if fault == "stop":
+            await cluster.start_server(Role.EDGE, "edge-0")
+        running.network.silent_edge_names.clear()
+        await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-0")
+    assert all(len(payloads) == 1 for payloads in group_payloads(transmissions).values())
+    assert {result.reason for result in running.results} & {Reason.EDGE_UNREACHABLE, Reason.TIMEOUT}
+
+
+async def test_exhausted_device_releases_nothing_also_after_a_wiped_disk(cluster):
+    plan = BudgetPlan(feature_budget=5 * PROFILE.cap, training_budget=0, planned_frame_count=1)
+    runtime = await cluster.enroll_device(plan=plan)
+    async with cluster.run_device(runtime) as running:
+        assert (await running.detect_until(lambda result: result.reason == Reason.BUDGET_EXHAUSTED)).source == "local"
+    spend = running.network.transmissions[-1][1].cumulative_spend
+    assert plan.feature_budget - PROFILE.levels[0] < spend <= plan.feature_budget
+    shutil.rmtree(runtime.data_directory)
+    async with cluster.run_device() as running:
+        await running.detect_until(lambda result: result.reason == Reason.BUDGET_EXHAUSTED)
+    assert not running.network.transmissions
+
+
+async def test_unreachable_accountant_is_not_exhaustion_and_costs_nothing_within_the_grant(cluster):
+    async with cluster.run_device(fps=0.2) as running:
+        await running.detect_until_offloaded()
+        await cluster.stop_server("accountant-0")
+        await running.detect_until(lambda result: result.reason == Reason.BUDGET_UNAVAILABLE)
+        recorded_spend = (await cluster.read_account()).feature_spend
+        assert 0 <= recorded_spend - running.network.transmissions[-1][1].cumulative_spend < PROFILE.levels[0]
+        await cluster.start_server(Role.ACCOUNTANT, "accountant-0")
+        await running.detect_until_offloaded()
+
+
+@given(st.integers(0, 10**13), st.sampled_from([1, 5, 15, 60]))
+def test_forfeit_is_within_the_stated_bounds(spent_total, fps):
+    first_block = budget.FIRST_BLOCK_S * fps * PROFILE.cap
+    forfeit = budget.compute_reservation_total(spent_total=spent_total, first_block=first_block) - spent_total
+    assert 2 * first_block <= forfeit <= min(70 * fps * PROFILE.cap, spent_total + 2 * first_block)
+
+
+async def test_repeated_stale_and_overdue_frames_are_not_released(cluster):
+    async with cluster.run_device() as running:
+        index = (await running.detect_until_offloaded()).frame_index
+        repeated, stale = await running.detect(index=index), await running.detect(age_s=1000)
+        await asyncio.sleep(0.2)
+        overdue = await running.detect_until(lambda result: result.sequence) and await running.detect(age_s=0.14)
+    assert [result.sequence for result in (repeated, stale, overdue)] == [None] * 3
+    assert (repeated.reason, stale.reason) == (Reason.REPEATED_FRAME,) * 2
+
+
+async def test_recorded_frames_are_released_by_one_run_only(cluster):
+    released_indexes = []
+    for frame_count in (10, 70):
+        async with cluster.run_device(source_digest=bytes(32), fps=1) as running:
+            await running.device.wait_until_online()
+            for index in range(frame_count):
+                await running.device.wait_for_capacity(index)
+                await running.detect(index=index)
+        released_indexes.append({result.frame_index for result in running.results if result.sequence})
+    assert all(released_indexes)
+    assert max(released_indexes[0]) < min(released_indexes[1])
+
+
+async def test_second_process_cannot_use_the_data_directory(cluster):
+    async with cluster.run_device():
+        with pytest.raises(ConflictError, match="another process"):
+            async with cluster.run_device():
+                pass
+
+
+async def test_revoked_device_stops_offloading_and_keeps_detecting(cluster):
+    async with cluster.run_device() as running:
+        await running.detect_until_offloaded()
+        async with cluster.open_operator() as operator:
+            await operator.revoke_devices(["camera"])
+        await running.detect_until(lambda result: result.reason in (Reason.EDGE_UNREACHABLE, Reason.OFFLOADING_STOPPED))
+    async with cluster.run_device(cluster.deployment.build_runtime(Role.DEVICE, "camera")) as running:
+        with pytest.raises(PermissionDeniedError, match="revoked"):
+            await running.device.wait_until_online()
+        assert (await running.detect()).reason == Reason.OFFLOADING_STOPPED
+
+
+async def test_fleet_wide_stop_ends_releases_until_it_is_lifted(cluster):
+    async with cluster.run_device() as running, cluster.open_operator() as operator:
+        await running.detect_until_offloaded()
+        await operator.set_offloading_stopped(True)
+        assert (await running.detect_until(lambda result: result.reason == Reason.OFFLOADING_STOPPED)).sequence is None
+        await operator.set_offloading_stopped(False)
+        await running.detect_until_offloaded()
+
+
+@pytest.mark.parametrize("field", ["content", "version"])
+async def test_model_with_a_wrong_digest_or_signature_is_never_used(cluster, field):
+    runtime, altered_responses = await cluster.enroll_device(), []
+
+    def alter_response(method_name, response):
+        if method_name != messages.GET_MODEL.name:
+            return response
+        message = decode_message(response, messages.GetModelResponse)
+        value = b"other" if field == "content" else msgspec.structs.replace(message.version, signature=bytes(64))
+        altered_responses.append(response)
+        return encode_message(msgspec.structs.replace(message, **{field: value}))
+
+    runtime.network.alter_response = alter_response
+    async with cluster.run_device(runtime) as running:
+        await running.detect_until(lambda _: len(altered_responses) > 2)
+    assert {(result.reason, result.model_version) for result in running.results} == {(Reason.STARTING, None)}
+
+
+async def test_damaged_model_file_is_replaced(cluster):
+    runtime = await cluster.enroll_device()
+    runtime.data_directory.mkdir(parents=True)
+    (runtime.data_directory / MODEL_FILE_NAME).write_bytes(b"\x83\xae")
+    async with cluster.run_device(runtime) as running:
+        assert (await running.detect_until_offloaded()).model_version == 1
+
+
+async def test_arbitrary_replies_cannot_stop_results_or_raise_the_cost(cluster):
+    random, header_size = np.random.default_rng(0), datagrams.REPLY_STRUCT.size
+    async with cluster.run_device() as running:
+        await running.detect_until_offloaded()
+        running.network.alter_reply = lambda plaintext: (
+            plaintext[:header_size] + random.bytes(len(plaintext) - header_size)
+        )
+        for _ in range(30):
+            assert np.isfinite((await running.detect()).boxes).all()
+        running.network.alter_reply = lambda plaintext: plaintext[: random.integers(len(plaintext))]
+        assert (await running.detect()).source == "local"
+    headers = [header for _, header, _ in running.network.transmissions]
+    assert max(header.cost for header in headers) <= PROFILE.cap
+    assert headers[-1].cumulative_spend <= running.frame_count * PROFILE.rate
+
+
+def test_failed_district_spreads_evenly_over_the_other_edges():
+    edges = [EdgeEndpoint(name=f"edge-{index}", port=1) for index in range(5)]
+    rankings = [rank_edges(edges, device_id=f"camera-{index}", home_edge=edges[2]) for index in range(4000)]
+    assert {ranking[0] for ranking in rankings} == {edges[2]}
+    assert all(900 < sum(ranking[1] is edge for ranking in rankings) < 1100 for edge in edges if edge is not edges[2])

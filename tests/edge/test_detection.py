@@ -1,0 +1,261 @@
+"""One worker's datagram path on a real socket. The test calls `serve_batch`, so it decides what a batch holds."""
+
+import socket
+import time
+
+import numpy as np
+import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from hypothesis import given
+from hypothesis import strategies as st
+
+from dpsplit.detector.edge_head import EdgeHead
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.edge import admission, detection
+from dpsplit.edge.inference import Inference
+from dpsplit.edge.secure_socket import SecureSocket
+from dpsplit.edge.sessions import SessionTable
+from dpsplit.edge.worker_messages import AddSession
+from dpsplit.protocol import datagrams
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.datagrams import Kind, ReplyHeader, RequestHeader, Status
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Grant
+from dpsplit.protocol.signatures import Signed, Signer
+
+COST = 1_000_000
+MODEL = load_packaged_model("balanced")
+HEAD = EdgeHead(load_graphs(), MODEL)
+
+
+def build_payload(seed):
+    return np.random.default_rng(seed).bytes(HEAD.payload_size)
+
+
+class Client:
+    def __init__(self, address, session_id, key):
+        self.socket = socket.socket(type=socket.SOCK_DGRAM)
+        self.socket.connect(address)
+        self.socket.settimeout(30)
+        self._session_id, self._cipher, self._counter = session_id, AESGCM(key), 0
+
+    def seal_message(self, plaintext):
+        self._counter += 1
+        envelope = datagrams.ENVELOPE_STRUCT.pack(self._session_id, self._counter)
+        return envelope + self._cipher.encrypt(envelope, plaintext, None)
+
+    def seal_release(self, sequence, body=None, **fields):
+        prefix = datagrams.get_digest_prefix(MODEL.digest)
+        header = RequestHeader(Kind.RELEASE, sequence, prefix, COST, sequence * COST, 67 * sequence, 150)._replace(
+            **fields
+        )
+        return self.seal_message(
+            datagrams.REQUEST_STRUCT.pack(*header) + (build_payload(sequence) if body is None else body)
+        )
+
+    def send_release(self, sequence, body=None, **fields):
+        self.socket.send(self.seal_release(sequence, body, **fields))
+
+    def receive_reply(self):
+        datagram = self.socket.recv(2000)
+        plaintext = self._cipher.decrypt(datagram[:12], datagram[12:], None)
+        return ReplyHeader._make(datagrams.REPLY_STRUCT.unpack_from(plaintext)), plaintext[
+            datagrams.REPLY_STRUCT.size :
+        ]
+
+
+class Worker:
+    def __init__(self, credentials):
+        self.table, self.signer, self.clients = SessionTable(), Signer(credentials), []
+        self.secure_socket = SecureSocket("127.0.0.1", 0, self.table.sessions)
+        inference = Inference(load_graphs(), self.table)
+        inference.add_model(MODEL)
+        self.service = detection.DetectionService(self.secure_socket, self.table, inference, credentials.trust)
+
+    def add_client(self, session_id=0, is_guest=False):
+        key = AESGCM.generate_key(256)
+        self.table.add_session(AddSession(session_id, key, f"camera-{session_id}", 1, 10 * COST, True, is_guest, 0))
+        self.clients.append(Client(self.secure_socket.socket.getsockname(), session_id, key))
+        return self.clients[-1]
+
+    def exchange(self, client, sequence, body=None, **fields):
+        client.send_release(sequence, body, **fields)
+        assert self.service.serve_batch() == 1
+        return client.receive_reply()
+
+
+@pytest.fixture
+def worker(deployment):
+    worker = Worker(deployment.build_runtime(Role.ACCOUNTANT).credentials)
+    yield worker
+    for owner in (worker.secure_socket, *worker.clients):
+        owner.socket.close()
+
+
+@pytest.fixture
+def without_time_limits(monkeypatch):
+    monkeypatch.setattr(detection, "_DEADLINE_MARGIN_S", -600)
+    monkeypatch.setattr(detection, "_MAX_BATCH_DURATION_S", 600)
+
+
+def compute_expected_replies(sequences):
+    state, replies = np.zeros((1, HEAD.state_size), np.uint8), []
+    for index, sequence in enumerate(sequences):
+        payloads = np.frombuffer(build_payload(sequence), np.uint8)[None]
+        gaps_ms = np.array([67 * (sequence - sequences[index - 1]) if index else 60_000], np.float32)
+        reply, state = HEAD.run(payloads, np.array([COST]), gaps_ms, np.array([True]), state)
+        replies.append(reply.tobytes())
+    return replies
+
+
+def test_each_device_gets_the_replies_of_its_own_history(worker, without_time_limits):
+    clients = [worker.add_client(index, is_guest=index % 3 == 0) for index in range(150)]
+    sequences = [[1 + index % 3, 5, 6 + index % 2] for index in range(150)]
+    for position in range(3):
+        for client, client_sequences in zip(clients, sequences, strict=True):
+            client.send_release(client_sequences[position])
+    assert worker.service.serve_batch() == 450
+    for client, client_sequences in zip(clients, sequences, strict=True):
+        assert [client.receive_reply()[1] for _ in range(3)] == compute_expected_replies(client_sequences)
+
+
+def test_retry_is_answered_and_leaves_the_history_unchanged(worker, without_time_limits):
+    client = worker.add_client()
+    replies = [worker.exchange(client, sequence) for sequence in (1, 2, 2, 1, 3)]
+    assert {header.status for header, _ in replies} == {Status.OK}
+    assert replies[-1][1] == compute_expected_replies([1, 2, 3])[-1]
+
+
+def test_reused_session_identifier_starts_without_history(worker, without_time_limits):
+    worker.exchange(worker.add_client(), 4)
+    assert worker.exchange(worker.add_client(), 1)[1] == compute_expected_replies([1])[0]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_status"),
+    [
+        ({"cumulative_spend": 10 * COST + 1}, Status.NOT_COVERED),
+        ({"cumulative_spend": COST + 1}, Status.NOT_COVERED),
+        ({"cost": 2**64 - 1}, Status.NOT_COVERED),
+        ({"cost": 0}, Status.MALFORMED),
+        ({"body": b"short"}, Status.MALFORMED),
+        ({"body": bytes(HEAD.payload_size + 1)}, Status.MALFORMED),
+        ({"kind": 9}, Status.MALFORMED),
+        ({"digest_prefix": 7}, Status.UNKNOWN_MODEL),
+    ],
+)
+def test_invalid_release_is_refused_with_its_reason(worker, without_time_limits, fields, expected_status):
+    client = worker.add_client()
+    worker.exchange(client, 1)
+    header, body = worker.exchange(client, 2, **fields)
+    assert (header.sequence, header.status, body) == (2, expected_status, b"")
+    assert worker.service.missing_digest_prefixes == ({7} if "digest_prefix" in fields else set())
+
+
+def test_time_in_the_socket_queue_counts_against_the_deadline(worker):
+    client = worker.add_client()
+    time.sleep(0.1)  # the kernel enables receive timestamps asynchronously
+    client.send_release(1, remaining_ms=40)
+    time.sleep(0.05)
+    worker.service.serve_batch()
+    header, _ = client.receive_reply()
+    assert header.status in (Status.DEADLINE, Status.OVERLOADED)
+    assert header.hold_ms >= 50
+
+
+def test_batch_beyond_the_time_limit_is_refused_explicitly(worker, monkeypatch):
+    monkeypatch.setattr(detection, "_MAX_BATCH_DURATION_S", -1)
+    assert worker.exchange(worker.add_client(), 1)[0].status == Status.OVERLOADED
+
+
+def test_only_a_later_grant_of_the_same_run_raises_the_covered_total(worker):
+    client, sign = worker.add_client(), worker.signer.sign_statement
+    valid_grant = sign(Grant("camera-0", 1, 20 * COST))
+    cases = [
+        (Signed(valid_grant.body, bytes(64)), 10),
+        (sign(Grant("camera-1", 1, 20 * COST)), 10),
+        (sign(Grant("camera-0", 0, 20 * COST)), 10),
+        ("not a grant", 10),
+        (valid_grant, 20),
+        (sign(Grant("camera-0", 1, 15 * COST)), 20),
+    ]
+    for grant, expected_count in cases:
+        header, _ = worker.exchange(client, 1, encode_message(grant), kind=Kind.HEARTBEAT)
+        assert header.covered_total == expected_count * COST
+
+
+def test_replayed_altered_truncated_and_foreign_datagrams_are_dropped(worker, without_time_limits):
+    client, other_client = worker.add_client(0), worker.add_client(1)
+    datagram = client.seal_release(1)
+    client.socket.send(datagram)
+    assert worker.service.serve_batch() == 1
+    reply, fresh = client.socket.recv(2000), client.seal_release(2)
+    flipped = [
+        fresh[:index] + bytes([fresh[index] ^ 1]) + fresh[index + 1 :]
+        for index in (0, 3, 5, 11, 20, 300, len(fresh) - 1)
+    ]
+    truncated = [fresh[:size] for size in (0, 1, 12, 28, 70, len(fresh) - 1)]
+    for invalid in (
+        datagram,
+        reply,
+        *flipped,
+        *truncated,
+        client.seal_message(b"\x01"),
+        client.seal_message(bytes(5000)),
+    ):
+        other_client.socket.send(invalid)
+    assert worker.service.serve_batch() == 0
+    client.socket.send(fresh)
+    assert worker.service.serve_batch() == 1
+
+
+def test_random_authentic_requests_are_all_answered(worker, without_time_limits):
+    client, random = worker.add_client(), np.random.default_rng(0)
+    for sequence in range(1, 150):
+        fields = {
+            name: int(random.integers(2**64, dtype=np.uint64))
+            for name in ("cost", "timestamp_ms")
+            if random.random() < 0.5
+        }
+        body = random.bytes(random.choice([0, 30, HEAD.payload_size]))
+        header, _ = worker.exchange(client, sequence, body, **{"cost": 1, "cumulative_spend": sequence} | fields)
+        assert header.sequence == sequence
+
+
+def test_flooding_device_is_limited_and_others_are_served(worker, without_time_limits):
+    flooding_client, client = worker.add_client(0), worker.add_client(1)
+    for _ in range(admission.FLOOD_REQUEST_COUNT // 50 + 1):
+        for _ in range(50):
+            flooding_client.send_release(1)
+        worker.service.serve_batch()
+    assert worker.service.status_counts[Status.OK] <= admission.MAX_REQUEST_COUNT
+    assert worker.service.flooding_session_ids == {0}
+    assert worker.exchange(client, 1)[0].status == Status.OK
+
+
+@given(st.lists(st.tuples(st.integers(0, 9), st.integers(1, 2)), max_size=60))
+def test_chunks_keep_each_session_in_order_and_serve_the_own_district_first(requests):
+    table = SessionTable()
+    table.is_guest[5:] = True
+    session_ids, head_numbers = np.array(requests, np.int64).reshape(-1, 2).T
+    chunks = admission.split_into_chunks(table, session_ids, head_numbers, max_chunk_size=4)
+    order = [index for chunk in chunks for index in chunk]
+    assert sorted(order) == list(range(len(requests)))
+    assert table.is_guest[session_ids[order]].tolist() == sorted(table.is_guest[session_ids])
+    for chunk in chunks:
+        assert len(set(session_ids[chunk])) == len(chunk) <= 4
+        assert len(set(head_numbers[chunk])) == 1
+    for session_id in set(session_ids):
+        assert [index for index in order if session_ids[index] == session_id] == np.flatnonzero(
+            session_ids == session_id
+        ).tolist()
+
+
+@given(st.lists(st.integers(0, 200) | st.integers(0, 2**63 - 1)))
+def test_replay_window_accepts_each_recent_counter_exactly_once(counters):
+    window, accepted = datagrams.ReplayWindow(), {0}
+    for counter in counters:
+        expected = counter not in accepted and max(accepted) - counter < datagrams.REPLAY_WINDOW_SIZE
+        assert window.accept_counter(counter) == expected
+        accepted |= {counter} if expected else set()

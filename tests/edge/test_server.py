@@ -1,0 +1,90 @@
+import asyncio
+
+import aiohttp
+import pytest
+
+from dpsplit.protocol import messages
+from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
+from dpsplit.protocol.errors import FencedError, PermissionDeniedError
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.signatures import Signed, Signer
+from tests.support.detection import DetectionCluster
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with DetectionCluster(tmp_path, worker_count=2).serve() as cluster:
+        yield cluster
+
+
+def sign_grant(cluster, device_id, incarnation=1, role=Role.ACCOUNTANT):
+    return Signer(cluster.deployment.build_runtime(role).credentials).sign_statement(
+        messages.Grant(device_id, incarnation, 10)
+    )
+
+
+async def open_session(cluster, runtime, grant):
+    request = messages.OpenSessionRequest(grant, False, "edge-0")
+    return await runtime.client.call_method(
+        cluster.configuration.edges[0], messages.OPEN_SESSION, request, timeout_s=30
+    )
+
+
+async def wait_for_status(cluster, predicate):
+    client = cluster.deployment.build_runtime(Role.MONITOR).client
+    async with asyncio.timeout(60):
+        while not predicate(
+            await client.call_method(cluster.configuration.edges[0], GET_EDGE_STATUS, messages.Empty(), timeout_s=30)
+        ):
+            await asyncio.sleep(0.1)
+
+
+async def test_session_needs_the_callers_own_current_grant(cluster):
+    runtime = await cluster.enroll_device()
+    grant = sign_grant(cluster, "camera", incarnation=2)
+    for invalid_grant in (
+        sign_grant(cluster, "other"),
+        sign_grant(cluster, "camera", role=Role.COORDINATOR),
+        Signed(grant.body, b""),
+    ):
+        with pytest.raises(PermissionDeniedError):
+            await open_session(cluster, runtime, invalid_grant)
+    await open_session(cluster, runtime, grant)
+    with pytest.raises(FencedError):
+        await open_session(cluster, runtime, sign_grant(cluster, "camera", incarnation=1))
+
+
+async def test_restarted_edge_refuses_a_revoked_device(cluster):
+    runtime = await cluster.enroll_device()
+    async with cluster.open_operator() as operator:
+        await operator.revoke_devices(["camera"])
+    await cluster.stop_server("edge-0")
+    await cluster.start_server(Role.EDGE, "edge-0")
+    with pytest.raises(PermissionDeniedError, match="revoked"):
+        await open_session(cluster, runtime, sign_grant(cluster, "camera"))
+
+
+async def test_sessions_are_spread_over_workers_and_expire_in_silence(cluster):
+    runtimes = [cluster.deployment.build_runtime(Role.DEVICE, f"camera-{index}") for index in range(8)]
+    tickets = await asyncio.gather(
+        *(open_session(cluster, runtime, sign_grant(cluster, runtime.name)) for runtime in runtimes)
+    )
+    ports = [ticket.datagram_port for ticket in tickets]
+    assert [ports.count(port) for port in set(ports)] == [4, 4]
+    assert len({ticket.key for ticket in tickets}) == 8
+    await wait_for_status(cluster, lambda status: status.session_count == 0)
+
+
+async def test_metrics_count_answered_releases(cluster):
+    async with cluster.run_device() as running:
+        await running.detect_until_offloaded()
+        await wait_for_status(cluster, lambda status: status.release_counts["ok"] == sum(status.hold_counts) > 0)
+    context = cluster.deployment.build_runtime(Role.MONITOR).credentials.client_context
+    url = f"https://127.0.0.1:{cluster.configuration.edges[0].port}/metrics"
+    async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
+        metrics = dict(line.rsplit(" ", 1) for line in (await response.text()).splitlines() if line[0] != "#")
+    assert (
+        float(metrics['dpsplit_edge_releases_total{status="ok"}'])
+        == float(metrics["dpsplit_edge_hold_seconds_count"])
+        > 0
+    )
