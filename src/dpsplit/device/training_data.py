@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.data import datasets
+from dpsplit.data.datasets import read_input_labels
 from dpsplit.data.frames import Boxes, Letterbox
 from dpsplit.detector.gradients import compute_gradient, label_frames
 from dpsplit.detector.graphs import Graphs
@@ -56,4 +56,4 @@ class UpdateSource:
         if frame.labels is not None or self.label_directory is None:
             return frame.labels
         path = self.label_directory / f"{frame.index}.txt"
-        return datasets.read_input_labels(path, len(model.class_names), self.letterbox) if path.exists() else None
+        return read_input_labels(path, len(model.class_names), self.letterbox) if path.exists() else None

@@ -2,10 +2,11 @@
 
 import math
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 import numpy as np
 
-from dpsplit.data.datasets import Dataset, load_dataset
+from dpsplit.data.datasets import Dataset, load_dataset, map_box_classes
 from dpsplit.data.frames import Clip
 from dpsplit.data.scenes import SceneSettings, derive_unseen_seed, render_clip
 from dpsplit.data.sprites import CLASS_NAMES
@@ -25,15 +26,15 @@ def load_validation_clips(settings: RoundSettings, class_names: Sequence[str]) -
     frame_count = settings.training_frame_count
     if settings.validation_data:
         return _sample_clips(load_dataset(settings.validation_data), class_names, frame_count)
-    if tuple(class_names) != CLASS_NAMES:
+    if not {name.casefold() for name in class_names} & set(CLASS_NAMES):
         raise InvalidInputError(
-            f"the model's classes {list(class_names)} are not those of the synthetic scenes: set rounds.validation_data"
+            f"the model's classes {list(class_names)} are not in the synthetic scenes: set rounds.validation_data"
         )
     clips = []
     for index in range(CLIP_COUNT):
         seed = derive_unseen_seed("round validation", 0, index)
         clip = render_clip(SceneSettings(seed=seed, frame_count=frame_count, is_moving=index % 2 == 1))
-        clips.append(clip)
+        clips.append(replace(clip, labels=[map_box_classes(boxes, CLASS_NAMES, class_names) for boxes in clip.labels]))
     return clips
 
 

@@ -1,0 +1,39 @@
+"""Moves the round and version numbers of a restored store past any that were used after its backup."""
+
+import math
+
+from dpsplit.federation.aggregation_helper import ANSWER_KEY, AnswerRecord
+from dpsplit.federation.records import RESTORE_KEY, RestoreMarker, read_record, read_restore_marker
+from dpsplit.federation.round_log import RoundLog
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.messages import ModelVersion
+from dpsplit.protocol.signatures import Signed
+from dpsplit.store.interface import LATEST_VERSION_KEY, Store, Transaction
+
+# Rounds are at least 5 s apart. A jump grows faster than that, so a second restore, of any backup, passes the first.
+_NUMBERS_PER_S = 1
+
+
+def count_rounds(duration_s: float, interval_s: float) -> int:
+    """Return the most rounds that are open during `duration_s`. Each closes at its own multiple of `interval_s`."""
+    return math.ceil(duration_s / interval_s) + 1
+
+
+async def skip_lost_numbers(store: Store, *, elapsed_s: float) -> RestoreMarker:
+    """Write the marker on which coordinators abort the open round and commit the latest weights again.
+
+    The aggregation helper's answers since the backup are lost, so it must refuse every round that it can have answered.
+    """
+    previous, current = await read_restore_marker(store), await RoundLog(store).read_round()
+    signed, _ = await read_record(store, LATEST_VERSION_KEY, Signed)
+    latest_version = decode_message(signed.body, ModelVersion).version if signed else 0
+    skipped_count = math.ceil(_NUMBERS_PER_S * elapsed_s)
+    marker = RestoreMarker(
+        min_version=max(previous.min_version, latest_version + 1) + skipped_count,
+        min_round_number=max(previous.min_round_number, current.record.round_number + 1 if current else 1)
+        + skipped_count,
+    )
+    answer = AnswerRecord(marker.min_round_number - 1, manifest_digest=b"", answer_digest=b"")
+    puts = {RESTORE_KEY: encode_message(marker), ANSWER_KEY: encode_message(answer)}
+    await store.commit_transaction(Transaction({}, puts))
+    return marker
