@@ -31,11 +31,11 @@ async def open_session(cluster, runtime, grant):
 
 
 async def wait_for_status(cluster, predicate):
-    client = cluster.deployment.build_runtime(Role.MONITOR).client
+    client, edge = cluster.deployment.build_runtime(Role.MONITOR).client, cluster.configuration.edges[0]
     async with asyncio.timeout(60):
-        while not predicate(
-            await client.call_method(cluster.configuration.edges[0], GET_EDGE_STATUS, messages.Empty(), timeout_s=30)
-        ):
+        while True:
+            if predicate(await client.call_method(edge, GET_EDGE_STATUS, messages.Empty(), timeout_s=30)):
+                return
             await asyncio.sleep(0.1)
 
 
