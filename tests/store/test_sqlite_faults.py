@@ -35,12 +35,14 @@ async def test_full_disk_refuses_writes_and_loses_nothing(deployment):
                 await store.commit_transaction(Transaction({}, puts))
                 values |= puts
         assert values
-        assert {key: entry.value for key, entry in (await store.scan_prefix("")).items()} == values
+        assert {key: entry.value for key, entry in (await store.scan_prefix("key/")).items()} == values
         resource.prlimit(member.process.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
-        assert await store.commit_transaction(Transaction({}, {"later": b"x"}))
+        assert await store.commit_transaction(Transaction({}, {"key/later": b"x"}))
         await member.kill()
         await start_members([member])
-        assert {key: entry.value for key, entry in (await store.scan_prefix("")).items()} == values | {"later": b"x"}
+        assert {key: entry.value for key, entry in (await store.scan_prefix("key/")).items()} == values | {
+            "key/later": b"x"
+        }
 
 
 async def test_missing_store_is_not_created(deployment):

@@ -14,6 +14,7 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from dpsplit.accountant import ledger, records
+from dpsplit.accountant.change_log import append_change
 from dpsplit.accountant.ledger import Account, BudgetPlan
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
@@ -140,13 +141,11 @@ class OperatorClient:
     async def log_action(self, action: OperatorAction) -> None:
         """Log an action that changes nothing in the store, such as signing a server's certificate."""
         transaction = Transaction({}, build_log_put(action))
+        append_change(self.runtime, transaction.puts)
         await retry_unavailable(lambda: self.store.commit_transaction(transaction))
 
     def build_action(self, name: str, reason: str) -> OperatorAction:
-        if len(reason) > MAX_REASON_LENGTH or not reason.isprintable():
-            raise InvalidInputError(
-                f"reason must be one printable line of at most {MAX_REASON_LENGTH} characters, got {reason[:60]!r}"
-            )
+        check_reason(reason)
         return OperatorAction(
             action_id=secrets.token_hex(8),
             time_s=self.runtime.get_wall_time_s(),
@@ -161,6 +160,7 @@ class OperatorClient:
             if getattr(switches, name) == value:
                 return
             puts = {records.SWITCHES_KEY: encode_message(replace(switches, **{name: value}))} | build_log_put(action)
+            append_change(self.runtime, puts)
             if await self.store.commit_transaction(Transaction({records.SWITCHES_KEY: revision}, puts)):
                 return
 
@@ -193,10 +193,18 @@ class OperatorClient:
         self, entries: dict[str, Entry | None], transition: _Transition, action: OperatorAction
     ) -> None:
         while transaction := _build_transaction(entries, transition, action):
+            append_change(self.runtime, transaction.puts)
             # A repeat of a commit that took effect fails its comparison, and the next pass finds nothing to change.
             if await retry_unavailable(lambda: self.store.commit_transaction(transaction)):
                 return
             entries = await self._read_entries(entries)
+
+
+def check_reason(reason: str) -> None:
+    if len(reason) > MAX_REASON_LENGTH or not reason.isprintable():
+        raise InvalidInputError(
+            f"reason must be one printable line of at most {MAX_REASON_LENGTH} characters, got {reason[:60]!r}"
+        )
 
 
 def build_log_put(action: OperatorAction) -> dict[str, bytes]:

@@ -6,6 +6,7 @@ import typer
 
 from dpsplit.cli import (
     audit,
+    backup,
     budget,
     camera,
     check,
@@ -46,6 +47,9 @@ app.add_typer(models.app, name="models")
 app.command("privacy-report")(privacy_report.print_privacy_report)
 app.add_typer(policy.offloading_app, name="offloading")
 app.add_typer(policy.rounds_app, name="rounds")
+app.command("backup")(backup.create_backup)
+app.command("restore")(backup.restore_store)
+app.command("reset-store")(backup.reset_member)
 app.command("calibrate")(camera.calibrate_camera)
 app.command("detect")(camera.detect_objects)
 app.command("check")(check.check_recorded_run)

@@ -1,10 +1,11 @@
 """Reading settings files, and writing files so that a crash leaves the old content or the new."""
 
+import contextlib
 import os
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, BinaryIO, TypeVar
 
 import pydantic
 
@@ -52,13 +53,21 @@ def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], N
 
     `on_written` is called before the content is synchronised.
     """
+    with open_file_atomically(path) as file:
+        file.write(content)
+        file.flush()
+        on_written()
+
+
+@contextlib.contextmanager
+def open_file_atomically(path: Path) -> Iterator[BinaryIO]:
+    """The streaming form of `write_file_atomically`. `path` is replaced only if the block ends without an error."""
     temporary_path = path.with_name(f".{path.name}.partial")  # one name, so that crashes leave at most one such file
     descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600)
     try:
         with os.fdopen(descriptor, "wb") as file:
-            file.write(content)
+            yield file
             file.flush()
-            on_written()
             os.fsync(descriptor)
         temporary_path.replace(path)
     finally:

@@ -18,6 +18,8 @@ WRITABLE_PREFIXES = {
 }
 # Holds the encoded `Signed` statement of the latest committed `ModelVersion`.
 LATEST_VERSION_KEY = "models/latest"
+# Absent only while a restore is incomplete. A store without this key serves operators only.
+COMPLETE_KEY = "store/complete"
 
 
 class Entry(NamedTuple):

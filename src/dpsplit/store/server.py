@@ -1,11 +1,16 @@
 """The `store` role."""
 
 import asyncio
+import errno
+import tempfile
+import time
+from pathlib import Path
 
-from dpsplit.protocol.configuration import Configuration
-from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.configuration import Configuration, Endpoint
+from dpsplit.protocol.errors import ConflictError, DpsplitError, InvalidInputError
+from dpsplit.protocol.files import synchronize_directory
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.rpc_server import serve_methods
+from dpsplit.protocol.rpc_server import open_listener, serve_methods
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.service import build_handlers
@@ -13,17 +18,43 @@ from dpsplit.store.sqlite_backend import SqliteBackend
 from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
 
 
-def initialize_store(configuration: Configuration, name: str) -> None:
+def initialize_store(configuration: Configuration, name: str, *, awaits_restore: bool = False) -> None:
     """Create the empty state of the member `name`. Existing state is never replaced."""
     configuration.get_endpoint(Role.STORE, name)
     directory = configuration.get_data_directory(Role.STORE, name)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     if any(directory.iterdir()):
         raise InvalidInputError(f"{directory}: a new store needs an empty directory")
+    synchronize_directory(directory.parent)
     if configuration.store.kind == "etcd":
-        MemberDirectory(directory).write_state(is_new=True)
+        MemberDirectory(directory).write_state(is_new=True, awaits_restore=awaits_restore)
     else:
-        create_database(directory / DATABASE_FILE_NAME)
+        create_database(directory / DATABASE_FILE_NAME, awaits_restore=awaits_restore)
+
+
+def reset_store(configuration: Configuration, name: str) -> Path | None:
+    """Give the stopped member `name` an empty state that awaits a restore. Return the path of its old state."""
+    if is_member_running(configuration.get_endpoint(Role.STORE, name)):
+        raise ConflictError(f"the store member {name} is running; stop it first")
+    directory, kept_path = configuration.get_data_directory(Role.STORE, name), None
+    if directory.exists() and any(directory.iterdir()):
+        kept_path = Path(
+            tempfile.mkdtemp(prefix=f"{name}.replaced-{time.strftime('%Y%m%d-%H%M%S')}-", dir=directory.parent)
+        )
+        directory.rename(kept_path)
+    initialize_store(configuration, name, awaits_restore=True)
+    return kept_path
+
+
+def is_member_running(endpoint: Endpoint) -> bool:
+    """Return whether the port of a member on this machine is in use. Raise if its address is not this machine's."""
+    try:
+        open_listener(endpoint.bind_host, endpoint.port).close()
+    except DpsplitError as error:
+        if getattr(error.__cause__, "errno", None) != errno.EADDRINUSE:
+            raise
+        return True
+    return False
 
 
 async def run_store(runtime: Runtime) -> None:

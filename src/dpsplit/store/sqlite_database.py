@@ -9,7 +9,7 @@ from dpsplit.protocol.errors import InvalidInputError, UnavailableError
 from dpsplit.protocol.files import write_file_atomically
 from dpsplit.store.access import PREFIX_END
 from dpsplit.store.backend import ENTRY_OVERHEAD_BYTES, TARGET_BATCH_BYTES
-from dpsplit.store.interface import ABSENT_REVISION, Entry, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, Entry, Transaction
 
 FORMAT_VERSION = 1
 DATABASE_FILE_NAME = "store.sqlite"
@@ -22,9 +22,12 @@ _SCHEMA = f"""
 """
 
 
-def create_database(path: Path) -> None:
+def create_database(path: Path, *, awaits_restore: bool = False) -> None:
     with contextlib.closing(sqlite3.connect(":memory:")) as connection:
         connection.executescript(_SCHEMA)
+        if not awaits_restore:
+            with connection:
+                connection.execute("INSERT INTO entries VALUES (?, 1, x'')", [COMPLETE_KEY])
         write_file_atomically(path, connection.serialize())
 
 

@@ -20,6 +20,7 @@ class MemberState(msgspec.Struct, frozen=True):
 
     format_version: int
     is_new: bool = False
+    awaits_restore: bool = False
 
 
 class MemberDirectory:
@@ -56,8 +57,10 @@ class MemberDirectory:
             )
         return state
 
-    def write_state(self, *, is_new: bool) -> None:
-        write_file_atomically(self._state_path, msgspec.json.encode(MemberState(FORMAT_VERSION, is_new)))
+    def write_state(self, *, is_new: bool, awaits_restore: bool = False) -> None:
+        write_file_atomically(
+            self._state_path, msgspec.json.encode(MemberState(FORMAT_VERSION, is_new, awaits_restore))
+        )
 
     def discard_etcd_data(self) -> None:
         """Leave an empty etcd directory. A crash leaves all of the old data or none."""

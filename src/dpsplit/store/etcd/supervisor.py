@@ -21,6 +21,7 @@ from dpsplit.store.etcd.member import LocalMember
 from dpsplit.store.etcd.messages import MemberStatus, collect_statuses
 from dpsplit.store.etcd.process import check_installation, get_peer_address
 from dpsplit.store.etcd.restart_plan import plan_restart
+from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, Transaction
 from dpsplit.store.service import build_handlers
 
 _SERVING_POLL_INTERVAL_S = 0.25
@@ -76,7 +77,7 @@ class _Supervisor:
                     await asyncio.sleep(_EXIT_DELAY_S)
                 status = await self._member.get_status()
                 if status.has_quorum:
-                    self._record_quorum()
+                    await self._record_quorum()
                     await asyncio.sleep(_SERVING_POLL_INTERVAL_S)
                 else:
                     await self._advance_recovery(status)
@@ -86,11 +87,15 @@ class _Supervisor:
                 self._log_state(f"recovery is retried: {error}")
             await asyncio.sleep(_RECOVERY_POLL_INTERVAL_S)
 
-    def _record_quorum(self) -> None:
+    async def _record_quorum(self) -> None:
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
         self._restart_count = 0
         self._log_state("the member serves")
         if not self._is_ready:
+            state = self._directory.read_state()
+            if state.is_new and not state.awaits_restore:
+                backend = EtcdBackend(self._member.get_serving_process)
+                await backend.commit_transactions([Transaction({COMPLETE_KEY: ABSENT_REVISION}, {COMPLETE_KEY: b""})])
             self._directory.write_state(is_new=False)
             self._is_ready = True
             self._runtime.report_event(READY_EVENT)

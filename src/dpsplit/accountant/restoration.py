@@ -1,0 +1,85 @@
+"""Turns the accounts of a backup into accounts that cover whatever the devices can have released since. No I/O."""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from dpsplit.accountant import ledger, records
+from dpsplit.accountant.change_log import Change
+from dpsplit.accountant.ledger import Account
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.configuration import PrivacySettings
+
+# A device keeps spending its last grant after the store is lost. A grant's unspent part covers at most this long.
+MAX_GRANT_S = 90
+# Several times the rate at which one account can commit.
+_INCARNATIONS_PER_S = 10_000
+
+
+@dataclass(frozen=True, kw_only=True)
+class LostPeriod:
+    """Upper bounds on what happened after the backup. `active_s` ends when the old store stopped, `elapsed_s` now."""
+
+    elapsed_s: float
+    active_s: float
+    max_fps: float
+    round_count: int
+    last_round_number: int
+
+
+def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dict[str, bytes]:
+    """Return `values` after `changes`, in order. No spend, budget or number of an account decreases."""
+    merged = dict(values)
+    for change in changes:
+        for key, value in change.puts.items():
+            if key.startswith(records.ACCOUNT_PREFIX) and key in merged:
+                earlier, later = (records.decode_record(key, item, Account) for item in (merged[key], value))
+                value = encode_message(_merge_accounts(earlier, later))
+            merged[key] = value
+    return merged
+
+
+def restore_accounts(accounts: Iterable[Account], period: LostPeriod, privacy: PrivacySettings) -> list[Account]:
+    """Fence each account, and charge every frame at the cap and every round at the most that a device accepts.
+
+    The cap is the configured one, or the larger one for which the account's budget was sized.
+    """
+    configured_cap = privacy.build_profile().cap
+    restored_accounts = []
+    for account in accounts:
+        planned_cap = math.ceil(account.feature_budget / max(account.planned_frame_count, 1) / privacy.rate_fraction)
+        restored_accounts.append(_restore_account(account, period, max(configured_cap, planned_cap)))
+    return restored_accounts
+
+
+def _restore_account(account: Account, period: LostPeriod, frame_cap: int) -> Account:
+    feature_charge = frame_cap * math.ceil(period.max_fps * (period.active_s + MAX_GRANT_S))
+    if account.frame_limits:  # no frame rate bounds a device that reads files
+        feature_charge = account.unreserved_budget
+    # A device refuses a round in which a training frame, which costs four times the update, would exceed its cap.
+    training_charge = math.ceil(frame_cap / 4) * period.round_count
+    return replace(
+        ledger.fence_incarnation(account, increment=math.ceil(_INCARNATIONS_PER_S * period.elapsed_s)),
+        feature_spend=min(account.feature_budget, account.feature_spend + feature_charge),
+        training_spend=min(account.training_budget, account.training_spend + training_charge),
+        frame_limits=dict.fromkeys(account.frame_limits, ledger.MAX_COUNT),
+        last_round_number=max(account.last_round_number, period.last_round_number),
+        last_parameters_digest=b"",
+        last_upload_digest=b"",
+    )
+
+
+def _merge_accounts(earlier: Account, later: Account) -> Account:
+    """The operator may have read `later` before the backup's snapshot, so each counter takes the larger value."""
+    names = (
+        "feature_budget",
+        "feature_spend",
+        "training_budget",
+        "training_spend",
+        "planned_frame_count",
+        "incarnation",
+    )
+    counters = {name: max(getattr(earlier, name), getattr(later, name)) for name in names}
+    return replace(later, frame_limits={**earlier.frame_limits, **later.frame_limits}, **counters)

@@ -1,0 +1,115 @@
+"""`dpsplit backup`, `dpsplit restore` and `dpsplit reset-store`."""
+
+import dataclasses
+import datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from dpsplit.cli.operator import DEFAULT_OPERATOR, OperatorOption, ReasonOption, build_operator_runtime, format_number
+from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json, stderr_console
+from dpsplit.protocol.errors import DpsplitError
+
+_MAX_CONFIGURABLE_FPS = 60
+
+
+def create_backup(
+    path: Annotated[Path, typer.Argument(metavar="FILE", help="The file to create.")],
+    configuration_path: ConfigurationOption = Path(),
+    operator: OperatorOption = DEFAULT_OPERATOR,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a consistent snapshot of the running store to a file."""
+    import uvloop
+
+    from dpsplit.accountant.client import retry_unavailable
+    from dpsplit.cluster.backup_file import BackupHeader, write_backup
+    from dpsplit.store.client import connect_store
+
+    runtime = build_operator_runtime(configuration_path, operator)
+
+    async def run_backup() -> BackupHeader:
+        store = connect_store(runtime)
+        try:
+            return await retry_unavailable(lambda: write_backup(runtime, store, path))
+        finally:
+            await store.close()
+            await runtime.client.close()
+
+    header = uvloop.run(run_backup())
+    size_bytes = path.stat().st_size
+    if as_json:
+        print_json(
+            {
+                "path": str(path),
+                "size_bytes": size_bytes,
+                "key_count": header.key_count,
+                "started_at_s": header.started_at_s,
+            }
+        )
+    else:
+        print(f"{path}: {header.key_count:,} keys, {size_bytes:,} bytes")
+
+
+def restore_store(
+    path: Annotated[Path, typer.Argument(metavar="FILE", help="A file that `dpsplit backup` wrote.")],
+    max_fps: Annotated[float, typer.Option(help="The highest frame rate of any device.")] = _MAX_CONFIGURABLE_FPS,
+    stopped_at: Annotated[
+        datetime.datetime | None,
+        typer.Option(
+            formats=["%Y-%m-%dT%H:%M:%S%z"],
+            metavar="2031-05-17T09:30:00Z",
+            help="When the old store last served. Later time is not charged. [default: now]",
+        ),
+    ] = None,
+    reason: ReasonOption = "",
+    configuration_path: ConfigurationOption = Path(),
+    operator: OperatorOption = DEFAULT_OPERATOR,
+    as_json: JsonOption = False,
+) -> None:
+    """Load a backup into a new store, and charge every device the most that it can have spent since."""
+    from dpsplit.cluster.backup_restore import RestoreResult, plan_restore, provide_store, restore_backup
+    from dpsplit.cluster.roles import run_until_terminated
+    from dpsplit.privacy.accounting import COST_PER_RHO
+
+    runtime = build_operator_runtime(configuration_path, operator)
+    stopped_at_s = stopped_at.timestamp() if stopped_at else None
+    plan = plan_restore(runtime, path, max_fps=max_fps, stopped_at_s=stopped_at_s, reason=reason)
+    for log_path in plan.change_log_paths:
+        stderr_console.print(f"Repeating the operator's changes since the backup from {log_path}", soft_wrap=True)
+
+    async def run_restore() -> RestoreResult:
+        async with provide_store(runtime.configuration, configuration_path) as kept_paths:
+            for kept_path in kept_paths:
+                stderr_console.print(f"The previous data is kept in {kept_path}", soft_wrap=True)
+            return await restore_backup(runtime, plan)
+
+    if (result := run_until_terminated(run_restore())) is None:
+        raise DpsplitError("the restore was interrupted; the store serves no other role until it is repeated")
+    if as_json:
+        print_json(dataclasses.asdict(result))
+        return
+    print(f"Restored {result.device_count:,} accounts, and repeated {result.repeated_action_count:,} later actions.")
+    for name, charge, exhausted_count in (
+        ("Feature", result.max_feature_charge, result.feature_exhausted_count),
+        ("Training", result.max_training_charge, result.training_exhausted_count),
+    ):
+        print(
+            f"{name} budgets were charged up to rho {format_number(charge / COST_PER_RHO)} for "
+            f"{result.charged_duration_s:,.0f} s; {exhausted_count:,} are exhausted."
+        )
+    print(f"The backup's model becomes version {result.first_version}. Start the servers, then restart the devices.")
+
+
+def reset_member(
+    name: Annotated[str, typer.Argument(help="The name of this machine's store member, which must be stopped.")],
+    configuration_path: ConfigurationOption = Path(),
+) -> None:
+    """Set a store member's data aside, so that it starts empty and waits for `dpsplit restore`."""
+    from dpsplit.protocol.configuration import load_configuration
+    from dpsplit.store.server import reset_store
+
+    if kept_path := reset_store(load_configuration(configuration_path), name):
+        print(f"The previous data is kept in {kept_path}")
+    print(f"Start {name}. Once every member is reset and running, run `dpsplit restore`.")

@@ -1,0 +1,190 @@
+"""Loads a backup into a store that was reset for it. Until the last write, that store serves operators only."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import AsyncIterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from dpsplit.accountant import records
+from dpsplit.accountant.change_log import Change, list_change_logs, read_changes
+from dpsplit.accountant.client import OperatorClient, build_log_put, check_reason, retry_unavailable
+from dpsplit.accountant.ledger import Account
+from dpsplit.accountant.restoration import LostPeriod, merge_changes, restore_accounts
+from dpsplit.cluster.backup_file import BackupHeader, read_pages, verify_backup
+from dpsplit.cluster.launcher import Launcher, wait_until_all_ready
+from dpsplit.cluster.roles import ServerProgram
+from dpsplit.federation.restoration import count_rounds, skip_lost_numbers
+from dpsplit.federation.round_log import ROUND_KEY
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.configuration import LOOPBACK_HOST, Configuration
+from dpsplit.protocol.credentials import Credentials
+from dpsplit.protocol.errors import ConflictError, InvalidInputError
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.store.client import StoreClient, connect_store
+from dpsplit.store.interface import COMPLETE_KEY, Transaction
+from dpsplit.store.server import is_member_running, reset_store
+
+# The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
+CLOCK_MARGIN_S = 60
+_OPERATOR_PREFIXES = (records.ACCOUNT_PREFIX, records.ACTION_PREFIX)
+_CONCURRENT_KEY_COUNT = 4096
+
+
+@dataclass(frozen=True, kw_only=True)
+class RestorePlan:
+    """Everything that is read and checked before any store is changed."""
+
+    path: Path
+    header: BackupHeader
+    change_log_paths: list[Path]
+    changes: list[Change]
+    max_fps: float
+    stopped_at_s: float | None
+    reason: str
+
+
+@dataclass(frozen=True, kw_only=True)
+class RestoreResult:
+    charged_duration_s: float
+    device_count: int
+    max_feature_charge: int
+    max_training_charge: int
+    feature_exhausted_count: int
+    training_exhausted_count: int
+    repeated_action_count: int
+    first_version: int
+    first_round_number: int
+
+
+def plan_restore(
+    runtime: Runtime, path: Path, *, max_fps: float, stopped_at_s: float | None, reason: str
+) -> RestorePlan:
+    header = verify_backup(path)
+    if header.accountant_key != runtime.credentials.trust.public_keys[Role.ACCOUNTANT]:
+        raise InvalidInputError(f"{path}: the backup is of another deployment than {runtime.credentials.directory}")
+    now_s = runtime.get_wall_time_s()
+    if now_s < header.started_at_s:
+        raise InvalidInputError(
+            f"{path}: started_at_s = {header.started_at_s:.0f} is after this machine's time, {now_s:.0f}"
+        )
+    if stopped_at_s is not None and not header.started_at_s <= stopped_at_s <= now_s:
+        raise InvalidInputError(
+            f"--stopped-at must lie between {header.started_at_s:.0f} (the backup) and now, got {stopped_at_s:.0f}"
+        )
+    if not (max_fps >= runtime.configuration.fleet.fps and math.isfinite(max_fps)):
+        raise InvalidInputError(
+            f"--max-fps must be at least fleet.fps = {runtime.configuration.fleet.fps:g}, got {max_fps:g}"
+        )
+    check_reason(reason)
+    log_paths = list_change_logs(runtime.configuration)
+    first_time_s = header.started_at_s - CLOCK_MARGIN_S
+    changes = [change for log_path in log_paths for change in read_changes(log_path) if change.time_s >= first_time_s]
+    return RestorePlan(
+        path=path,
+        header=header,
+        change_log_paths=log_paths,
+        changes=sorted(changes, key=lambda change: change.time_s),
+        max_fps=max_fps,
+        stopped_at_s=stopped_at_s,
+        reason=reason,
+    )
+
+
+@contextlib.asynccontextmanager
+async def provide_store(configuration: Configuration, configuration_path: Path) -> AsyncIterator[list[Path]]:
+    """If the store is on this machine and stopped, reset it and run it in the block. Yield the old data's paths."""
+    members = configuration.store.members
+    if any(member.host != LOOPBACK_HOST or is_member_running(member) for member in members):
+        yield []
+        return
+    for member in members:
+        Credentials(configuration.get_credentials_directory(Role.STORE, member.name))  # fails before any reset
+    kept_paths = [path for member in members if (path := reset_store(configuration, member.name))]
+    log_directory = (configuration_path if configuration_path.is_dir() else configuration_path.parent) / "logs"
+    async with Launcher(ServerProgram, [str(configuration_path.resolve())], log_directory) as launcher:
+        await wait_until_all_ready([await launcher.start_process(Role.STORE, member.name) for member in members])
+        yield kept_paths
+
+
+async def restore_backup(runtime: Runtime, plan: RestorePlan) -> RestoreResult:
+    """An interrupted restore leaves the store closed to the other roles, and starts over when it is repeated."""
+    store = connect_store(runtime)
+    try:
+        if await retry_unavailable(lambda: store.get_entry(COMPLETE_KEY)):
+            raise ConflictError(
+                "the store is in service, and a restore never overwrites one: stop the servers first, and on several "
+                "machines run `dpsplit reset-store` for each member and start it again"
+            )
+        return await _load_backup(runtime, store, plan)
+    finally:
+        await store.close()
+        await runtime.client.close()
+
+
+async def _load_backup(runtime: Runtime, store: StoreClient, plan: RestorePlan) -> RestoreResult:
+    async for entries in store.iterate_pages(""):
+        await _write_values(store, dict.fromkeys(entries))
+    values: dict[str, bytes] = {}
+    for page in read_pages(plan.path, plan.header):
+        values |= {
+            key: page.pop(key) for key in list(page) if key.startswith(_OPERATOR_PREFIXES) or key == COMPLETE_KEY
+        }
+        await _write_values(store, page)
+    completion = {COMPLETE_KEY: values.pop(COMPLETE_KEY)}
+    missing_keys = {key for change in plan.changes for key in change.puts if key not in values}
+    action_ids = {key.split("/")[1] for key in missing_keys if key.startswith(records.ACTION_PREFIX)}
+    values = merge_changes(values, plan.changes)
+    runtime.report_event("backup_loaded")
+
+    configuration, now_s = runtime.configuration, runtime.get_wall_time_s()
+    interval_s = configuration.rounds.interval_s
+    elapsed_s = now_s - plan.header.started_at_s + CLOCK_MARGIN_S
+    active_s = elapsed_s - (now_s - plan.stopped_at_s if plan.stopped_at_s else 0)
+    has_rounds = configuration.rounds.enabled or await store.get_entry(ROUND_KEY) is not None
+    marker = await skip_lost_numbers(store, elapsed_s=elapsed_s)
+    period = LostPeriod(
+        elapsed_s=elapsed_s,
+        active_s=active_s,
+        max_fps=plan.max_fps,
+        round_count=count_rounds(active_s, interval_s) if has_rounds else 0,
+        last_round_number=marker.min_round_number - 1,
+    )
+    account_keys = [key for key in values if key.startswith(records.ACCOUNT_PREFIX)]
+    earlier_accounts = [records.decode_record(key, values[key], Account) for key in account_keys]
+    accounts = restore_accounts(earlier_accounts, period, configuration.privacy)
+    await _write_values(store, values | dict(zip(account_keys, map(encode_message, accounts), strict=True)))
+
+    pairs = list(zip(accounts, earlier_accounts, strict=True))
+    result = RestoreResult(
+        charged_duration_s=active_s,
+        device_count=len(accounts),
+        max_feature_charge=max((new.feature_spend - old.feature_spend for new, old in pairs), default=0),
+        max_training_charge=max((new.training_spend - old.training_spend for new, old in pairs), default=0),
+        feature_exhausted_count=sum(not account.unreserved_budget for account in accounts),
+        training_exhausted_count=sum(not account.remaining_training_budget for account in accounts),
+        repeated_action_count=len(action_ids),
+        first_version=marker.min_version,
+        first_round_number=marker.min_round_number,
+    )
+    action = OperatorClient(runtime, store).build_action("restore", plan.reason)
+    action.changes["store"] = {
+        "backup_sha256": plan.header.sha256,
+        "charged_duration_s": round(active_s),
+        "first_version": marker.min_version,
+    }
+    transaction = Transaction({}, completion | build_log_put(action))
+    await retry_unavailable(lambda: store.commit_transaction(transaction))
+    return result
+
+
+async def _write_values(store: StoreClient, values: Mapping[str, bytes | None]) -> None:
+    """Write the keys in no particular order, and delete those whose value is None."""
+    transactions = [
+        Transaction({}, deletes=[key]) if value is None else Transaction({}, {key: value})
+        for key, value in values.items()
+    ]
+    for start in range(0, len(transactions), _CONCURRENT_KEY_COUNT):
+        await asyncio.gather(*map(store.commit_transaction, transactions[start : start + _CONCURRENT_KEY_COUNT]))

@@ -1,0 +1,272 @@
+"""A restore gives back no spent budget, reuses no number and undoes no operator action."""
+
+import asyncio
+import contextlib
+import json
+import time
+import zipfile
+
+import pytest
+import tomli_w
+from msgspec.structs import replace
+
+from dpsplit.accountant.client import Enrollment, open_operator_client
+from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, create_account
+from dpsplit.accountant.records import read_revoked_key_digests
+from dpsplit.accountant.restoration import MAX_GRANT_S, LostPeriod, restore_accounts
+from dpsplit.accountant.server import run_accountant
+from dpsplit.cluster.authority import Authority
+from dpsplit.cluster.backup_file import read_pages, verify_backup, write_backup
+from dpsplit.cluster.backup_restore import plan_restore, restore_backup
+from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
+from dpsplit.cluster.local_configuration import build_local_table
+from dpsplit.device.budget import FIRST_BLOCK_S, MAX_BLOCK_S
+from dpsplit.federation.aggregation_helper import run_aggregation_helper
+from dpsplit.federation.coordinator import run_coordinator
+from dpsplit.federation.registry_client import RegistryClient
+from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
+from dpsplit.protocol.configuration import PrivacySettings, load_configuration
+from dpsplit.protocol.errors import (
+    ConflictError,
+    FencedError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.round_messages import GET_MASK_SUM, HeaderList
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
+from dpsplit.store.server import reset_store, run_store
+from tests.cli.test_operator import run_command
+from tests.support.accountant import DeviceRun, enroll_devices, open_operator
+from tests.support.deployment import Deployment, run_role
+from tests.support.rounds import UploadFactory, list_device_ids
+from tests.support.store import open_store, serve_store
+
+CAP = get_profile("balanced").cap
+
+
+@pytest.fixture
+async def deployment(tmp_path):
+    deployment = Deployment(tmp_path, overrides={"rounds": {"enabled": False}})
+    yield deployment
+    await deployment.close()
+
+
+@contextlib.asynccontextmanager
+async def serve_roles(deployment):
+    run_functions = {
+        Role.ACCOUNTANT: run_accountant,
+        Role.COORDINATOR: run_coordinator,
+        Role.AGGREGATION_HELPER: run_aggregation_helper,
+    }
+    async with serve_store(deployment), contextlib.AsyncExitStack() as stack:
+        for role, run_function in run_functions.items():
+            await stack.enter_async_context(run_role(run_function, deployment.build_runtime(role)))
+        yield
+
+
+async def create_backup(deployment, path):
+    async with open_store(deployment) as store:
+        await write_backup(deployment.build_runtime(Role.OPERATOR), store, path)
+    return path
+
+
+async def restore(deployment, path, *, delay_s=0, stopped_at_s=None, **runtime_options):
+    runtime = deployment.build_runtime(Role.OPERATOR, get_wall_time_s=lambda: time.time() + delay_s, **runtime_options)
+    return await restore_backup(runtime, plan_restore(runtime, path, max_fps=60, stopped_at_s=stopped_at_s, reason=""))
+
+
+async def replace_store(deployment, path, **options):
+    reset_store(deployment.configuration, "store-0")
+    async with serve_store(deployment):
+        return await restore(deployment, path, **options)
+
+
+@pytest.fixture
+async def backup_path(deployment, tmp_path):
+    async with serve_roles(deployment):
+        await enroll_devices(deployment, ["a", "b"])
+        return await create_backup(deployment, tmp_path / "backup")
+
+
+async def test_backup_under_load_is_one_snapshot(deployment, tmp_path):
+    async with serve_roles(deployment), open_store(deployment) as store:
+
+        async def write_pairs():
+            for index in range(10**9):
+                await store.commit_transaction(Transaction({}, dict.fromkeys(["a", "z"], b"%d" % index)))
+
+        task = asyncio.create_task(write_pairs())
+        await asyncio.gather(*(store.commit_transaction(Transaction({}, {f"m{i}": bytes(2**18)})) for i in range(20)))
+        path = await create_backup(deployment, tmp_path / "backup")
+        task.cancel()
+    first_page, *_, last_page = read_pages(path, verify_backup(path))
+    assert first_page["a"] == last_page["z"]
+
+
+async def test_restore_covers_the_spend_and_numbers_of_the_lost_period(deployment, backup_path):
+    factory, hour_total = UploadFactory(deployment), 3600 * 60 * CAP
+    lost_round = factory.build_round(700)
+    async with serve_roles(deployment):
+        for _ in range(3):
+            lost_run = DeviceRun(deployment.build_runtime(Role.DEVICE, "a"))
+            await lost_run.open_incarnation()
+        await lost_run.reserve_budget(hour_total)
+    result = await replace_store(deployment, backup_path, delay_s=3600)
+    async with serve_roles(deployment), open_operator(deployment) as operator:
+        assert hour_total <= (await operator.read_accounts())["a"].feature_spend < 1.1 * hour_total
+        with pytest.raises(FencedError):
+            await lost_run.reserve_budget(hour_total + 1)
+        run = DeviceRun(lost_run.runtime)
+        response = await run.open_incarnation()
+        assert response.incarnation > lost_run.incarnation + 3600
+        assert response.latest_version == result.first_version > 3600 / 5
+        (first, _), (restored, _) = await RegistryClient(operator.runtime).list_versions()
+        assert (restored.version, restored.digest, restored.origin) == (result.first_version, first.digest, "rollback")
+        with pytest.raises(ConflictError):
+            await run.charge_update(lost_round.signed_parameters, bytes(32))
+        await run.charge_update(factory.build_round(result.first_round_number).signed_parameters, bytes(32))
+        headers = [factory.build_upload(lost_round, device_id).header for device_id in list_device_ids(200)]
+        with pytest.raises(ConflictError, match="has been answered"):
+            await deployment.build_runtime(Role.COORDINATOR).client.call_method(
+                deployment.configuration.aggregation_helper,
+                GET_MASK_SUM,
+                HeaderList(lost_round.signed_parameters, headers),
+                timeout_s=60,
+            )
+        assert (await operator.read_actions())[-1].action == "restore"
+    second_result = await replace_store(deployment, backup_path, delay_s=7200)
+    assert second_result.first_version > result.first_version + 3600 / 5
+    assert second_result.first_round_number > result.first_round_number + 3600 / 5
+
+
+async def test_restore_repeats_later_operator_actions(deployment, backup_path):
+    raised_plan = BudgetPlan(feature_budget=10**16, training_budget=0, planned_frame_count=10**10)
+    async with serve_roles(deployment), open_operator(deployment) as operator:
+        await operator.revoke_devices(["a"])
+        with (operator.runtime.data_directory / "changes.jsonl").open("ab") as file:
+            file.write(b'\n{"format_version":1,"ti')
+        await operator.raise_budgets({"b": raised_plan})
+        await enroll_devices(deployment, ["c"])
+        await operator.set_offloading_stopped(True)
+    assert (await replace_store(deployment, backup_path)).repeated_action_count == 4
+    async with serve_roles(deployment), open_operator(deployment) as operator:
+        await enroll_devices(deployment, ["c"])
+        accounts = await operator.read_accounts()
+        assert accounts["b"].feature_budget == raised_plan.feature_budget
+        assert accounts["c"].feature_spend > 0 and accounts["c"].incarnation > 0
+        assert await read_revoked_key_digests(operator.store) == {accounts["a"].key_digest}
+        assert (await operator.read_switches()).is_offloading_stopped
+        with pytest.raises(PermissionDeniedError, match="revoked"):
+            await DeviceRun(deployment.build_runtime(Role.DEVICE, "a")).open_incarnation()
+
+
+async def test_time_after_the_store_stopped_is_not_charged_but_its_numbers_are_skipped(deployment, backup_path):
+    stopped_at_s = verify_backup(backup_path).started_at_s + 100
+    result = await replace_store(deployment, backup_path, delay_s=86_400, stopped_at_s=stopped_at_s)
+    assert result.charged_duration_s == pytest.approx(160)
+    assert result.first_version > 86_400
+
+
+@pytest.mark.parametrize("store_kind", ["sqlite", "etcd"])
+async def test_store_serves_only_operators_until_a_restore_completes(deployment, backup_path, store_kind):
+    def interrupt_restore(name, /, **values):
+        raise InterruptedError
+
+    store_settings = Deployment(backup_path.with_name("other"), store_kind=store_kind).configuration.store
+    deployment.configuration = deployment.configuration.model_copy(update={"store": store_settings})
+    for member in store_settings.members:
+        reset_store(deployment.configuration, member.name)
+    async with serve_store(deployment), open_store(deployment, Role.ACCOUNTANT) as store:
+        with pytest.raises(InterruptedError):
+            await restore(deployment, backup_path, report_event=interrupt_restore)
+        with pytest.raises(UnavailableError, match="dpsplit restore"):
+            await store.get_entry(LATEST_VERSION_KEY)
+        await restore(deployment, backup_path)
+        assert list(await store.scan_prefix("accounts/")) == ["accounts/a", "accounts/b"]
+        with pytest.raises(ConflictError, match="in service"):
+            await restore(deployment, backup_path)
+        with pytest.raises(ConflictError, match="is running"):
+            reset_store(deployment.configuration, "store-0")
+
+
+async def test_invalid_backup_is_refused(deployment, backup_path, tmp_path):
+    content, path = backup_path.read_bytes(), tmp_path / "invalid"
+    middle = len(content) // 2
+    for damaged in b"", content[:middle], content[:middle] + bytes([content[middle] ^ 1]) + content[middle + 1 :]:
+        path.write_bytes(damaged)
+        with pytest.raises(InvalidInputError, match="not a readable backup"):
+            verify_backup(path)
+    for fields, message in [
+        ({"format_version": 2}, "format_version must be 1, got 2"),
+        ({"page_count": 0}, "have the digest"),
+        ({"accountant_key": ""}, "another deployment"),
+        ({"started_at_s": time.time() + 3600}, "after this machine's time"),
+    ]:
+        with zipfile.ZipFile(backup_path) as source, zipfile.ZipFile(path, "w") as archive:
+            for name in source.namelist():
+                member = source.read(name)
+                archive.writestr(name, json.dumps(json.loads(member) | fields) if name == "header.json" else member)
+        with pytest.raises(InvalidInputError, match=message):
+            await restore(deployment, path)
+
+
+def test_charge_follows_the_account_and_stops_at_its_budget():
+    def build_account(profile_name, frame_count=10**9):
+        budget = get_profile(profile_name).rate * frame_count
+        plan = BudgetPlan(
+            feature_budget=budget, training_budget=DEFAULT_TRAINING_BUDGET, planned_frame_count=frame_count
+        )
+        return create_account("a", b"", plan)
+
+    file_reader = replace(build_account("balanced"), frame_limits={b"source": 5})
+    period = LostPeriod(elapsed_s=600, active_s=600, max_fps=15, round_count=2, last_round_number=9)
+    balanced, accurate, small, file_reader = restore_accounts(
+        [build_account("balanced"), build_account("accurate"), build_account("balanced", 100), file_reader],
+        period,
+        PrivacySettings(),
+    )
+    frame_count = 15 * (600 + FIRST_BLOCK_S + MAX_BLOCK_S)
+    assert MAX_GRANT_S >= FIRST_BLOCK_S + MAX_BLOCK_S
+    assert balanced.feature_spend >= frame_count * CAP
+    assert CAP / 2 <= balanced.training_spend < DEFAULT_TRAINING_BUDGET
+    assert accurate.feature_spend >= frame_count * get_profile("accurate").cap
+    assert accurate.training_spend == DEFAULT_TRAINING_BUDGET
+    assert small.unreserved_budget == file_reader.unreserved_budget == 0
+    assert file_reader.frame_limits == {b"source": MAX_COUNT}
+
+
+async def test_commands_move_a_deployment_from_sqlite_to_etcd(tmp_path):
+    table = build_deployment_table(is_detection_only=True)
+    configuration = initialize_deployment(tmp_path, table)
+    operator_runtime = Runtime(configuration, Role.OPERATOR, "operator")
+    async with (
+        run_role(run_store, Runtime(configuration, Role.STORE, "store-0")),
+        run_role(run_coordinator, coordinator_runtime := Runtime(configuration, Role.COORDINATOR, "coordinator-0")),
+        open_operator_client(operator_runtime) as operator,
+    ):
+        plan = BudgetPlan(feature_budget=10**15, training_budget=1, planned_frame_count=10**10)
+        await operator.enroll_devices({"a": Enrollment(bytes(32), plan)})
+        assert (await run_command(tmp_path, "backup", "first.backup", "--json"))["key_count"] > 3
+        assert "exists" in await run_command(tmp_path, "backup", "first.backup", exit_code=2)
+    await coordinator_runtime.client.close()
+
+    (tmp_path / "dpsplit.toml").write_text(
+        tomli_w.dumps(table | {"store": build_local_table(store_kind="etcd")["store"]})
+    )
+    assert "store-1" in await run_command(tmp_path, "restore", "first.backup", exit_code=2)
+    for name in "store-1", "store-2":
+        Authority(tmp_path / "authority").issue_credentials(
+            configuration.get_credentials_directory(Role.STORE, name), Role.STORE, name, ["127.0.0.1"]
+        )
+    result = await run_command(tmp_path, "restore", "first.backup", "--json")
+    assert (result["device_count"], result["max_training_charge"]) == (1, 0)
+    assert list(tmp_path.glob("data/store/store-0.replaced-*/store.sqlite"))
+
+    deployment = Deployment(tmp_path / "other")
+    deployment.configuration = load_configuration(tmp_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_accounts())["a"].feature_spend == result["max_feature_charge"] > 0
+    await deployment.close()
