@@ -95,10 +95,10 @@ def test_interrupt_leaves_no_process(tmp_path):
 @pytest.mark.cluster
 def test_promises_hold_when_a_process_dies_at_each_protocol_event(tmp_path):
     faults = []
-    for role, event_names in TRIGGER_EVENTS.items():
+    for role in (Role.ACCOUNTANT, Role.COORDINATOR, Role.AGGREGATION_HELPER, Role.DEVICE):
         target = {"district": 0, "fraction": 0.02} if role is Role.DEVICE else {"index": 0}
         fault = {"at_s": 0, "action": "kill", "role": role.value, "duration_s": 0.2} | target
-        faults += [fault | {"on_event": name} for name in event_names]
+        faults += [fault | {"on_event": name} for name in TRIGGER_EVENTS[role]]
     table = {"seed": 2, "duration_s": 50, "cluster": {"round_interval_s": 5}, "faults": faults}
     path = write_scenario(tmp_path, table | {"fleet": {"device_count": 230, "fps": 1}})
     with start_simulation(path, tmp_path / "output") as process:

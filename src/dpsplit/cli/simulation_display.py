@@ -21,7 +21,7 @@ class ConsoleDisplay:
 
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
-        self._latest = self._logged = Progress(-1, 0, 0, 0)
+        self._latest = self._logged = Progress(-1, 0, 0, 0, 0)
         columns = (rich.progress.BarColumn(20), rich.progress.TextColumn("{task.description}", markup=False))
         self._bar = rich.progress.Progress(*columns, console=stderr_console, auto_refresh=False, transient=True)
         self._task_id = self._bar.add_task("")
@@ -55,9 +55,11 @@ class ConsoleDisplay:
 
 def _describe_rates(earlier: Progress, later: Progress) -> str:
     offloaded_count = max(0, later.offloaded_count - earlier.offloaded_count)
-    result_count = offloaded_count + max(0, later.local_count - earlier.local_count)
+    eligible_count = offloaded_count + max(0, later.local_count - earlier.local_count)
+    result_count = eligible_count + max(0, later.ineligible_count - earlier.ineligible_count)
     interval_s = max(later.time_s - max(earlier.time_s, 0), 1e-3)
-    return f"{result_count / interval_s:,.0f} frames/s, {offloaded_count / max(result_count, 1):.1%} offloaded"
+    fraction = offloaded_count / max(eligible_count, 1)
+    return f"{result_count / interval_s:,.0f} frames/s, {fraction:.1%} of eligible frames offloaded"
 
 
 def print_report(report: dict[str, Any], output_directory: Path, *, as_json: bool) -> None:

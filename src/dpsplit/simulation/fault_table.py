@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 NO_TRIGGER = -1
-_COLUMN_COUNT = 6
+_COLUMN_COUNT = 7
 _VALUE_BYTES = 8
 # The simulated wall time while time 0 is not yet chosen. It is negative, so the coordinator opens no round.
 _TIME_BEFORE_START_S = -0.25
@@ -20,7 +20,8 @@ class FaultTable:
             self._values: memoryview[float] = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
         columns = [self._values[1 + column :: _COLUMN_COUNT] for column in range(_COLUMN_COUNT)]
         self.partition_counts, self.drop_counts, self.clock_offsets_s, self.trigger_indexes = columns[:4]
-        self.offloaded_counts, self.local_counts = columns[4:]  # for live progress; the report counts the history
+        # For live progress only: the report counts the history.
+        self.offloaded_counts, self.local_counts, self.ineligible_counts = columns[4:]
 
     @classmethod
     def create(cls, path: Path, row_count: int) -> "FaultTable":

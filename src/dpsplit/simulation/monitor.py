@@ -30,6 +30,7 @@ class Progress(msgspec.Struct, frozen=True):
     online_device_count: int
     offloaded_count: int
     local_count: int
+    ineligible_count: int  # set aside for training, or without budget; not in `local_count`
 
 
 class Display(Protocol):
@@ -43,7 +44,8 @@ async def follow_progress(
 ) -> NoReturn:
     """The first host shows the totals of all hosts, and every other host its own."""
     while True:
-        counts = [count_online_devices(), int(sum(table.offloaded_counts)), int(sum(table.local_counts))]
+        columns = (table.offloaded_counts, table.local_counts, table.ineligible_counts)
+        counts = [count_online_devices(), *(int(sum(column)) for column in columns)]
         await hosts.publish_value("progress", encode_message(counts))
         if hosts.host_index == 0:
             values = (await hosts.rendezvous.get_values("progress", 0)).values()

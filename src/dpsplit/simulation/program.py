@@ -17,7 +17,7 @@ from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_model, load_packaged_model
 from dpsplit.device.device import Device
-from dpsplit.device.frames import Camera, DetectionResult
+from dpsplit.device.frames import Camera, DetectionResult, Reason
 from dpsplit.privacy.certificate import FACE_REGION
 from dpsplit.protocol.configuration import StoreEndpoint, load_configuration
 from dpsplit.protocol.identity import Role
@@ -34,6 +34,7 @@ from dpsplit.simulation.simulated_camera import SimulatedCamera
 
 FAULT_TRIGGERED = "fault_triggered"
 START_POLL_INTERVAL_S = 0.5
+_INELIGIBLE_REASONS = (Reason.TRAINING, Reason.BUDGET_EXHAUSTED)
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
     "leadership_acquired": (),
@@ -124,9 +125,14 @@ class SimulationProgram:
         runtime, recorder = self._build_runtime(Role.DEVICE, plan.device_id, row, notify)
         scene, fps = self._frame_bank.open_camera(self._clip_indexes[plan.index], plan.index), self._scenario.fleet.fps
 
+        counts = {None: self._table.offloaded_counts} | {
+            reason: self._table.ineligible_counts if reason in _INELIGIBLE_REASONS else self._table.local_counts
+            for reason in Reason
+        }
+
         def record_result(result: DetectionResult) -> None:
             recorder.record_result(result)
-            (self._table.local_counts if result.reason else self._table.offloaded_counts)[row] += 1
+            counts[result.reason][row] += 1
 
         device = Device(
             runtime,

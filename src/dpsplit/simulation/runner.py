@@ -10,7 +10,7 @@ import aiohttp
 
 from dpsplit.cluster.roles import run_until_terminated
 from dpsplit.protocol.errors import DpsplitError
-from dpsplit.simulation.checker import write_host_summary
+from dpsplit.simulation.checker.host import SUMMARY_FILE_PATTERN, write_host_summary
 from dpsplit.simulation.deployment import lock_directories, prepare_deployment
 from dpsplit.simulation.host import Host
 from dpsplit.simulation.layout import Layout
@@ -49,14 +49,15 @@ async def _run_host(scenario: Scenario, layout: Layout, display: Display, placem
     async with _join_hosts(scenario, placement, secret) as hosts:
         configuration = await prepare_deployment(scenario, layout, placement, hosts)
         await Host(scenario, configuration, layout, placement, hosts, display).run_scenario()
-        if len(placement.addresses) > 1:
+        summary = b""  # The first host's own history is checked with the report.
+        if hosts.host_index:
             display.print_message("checking this host's history")
-            path = await asyncio.to_thread(write_host_summary, layout.history_directory)
-            await hosts.publish_value("summary", path.read_bytes())
-            if hosts.host_index == 0:
-                for host_index, content in (await hosts.wait_for_all_values("summary", _SUMMARY_TIMEOUT_S)).items():
-                    if host_index:
-                        path.with_name(f"summary-{host_index}.msgpack").write_bytes(content)
+            summary = (await asyncio.to_thread(write_host_summary, layout.history_directory)).read_bytes()
+        await hosts.publish_value("summary", summary)
+        if hosts.host_index == 0:
+            for host_index, summary in (await hosts.wait_for_all_values("summary", _SUMMARY_TIMEOUT_S)).items():
+                if host_index:
+                    (layout.history_directory / SUMMARY_FILE_PATTERN.replace("*", str(host_index))).write_bytes(summary)
     return True
 
 

@@ -12,7 +12,7 @@ from dpsplit.cluster.roles import SERVER_ROLES
 from dpsplit.federation.round_state import CLOSE_EVENTS
 from dpsplit.privacy import profiles
 from dpsplit.protocol.configuration import RelativePath
-from dpsplit.protocol.files import Settings, load_settings
+from dpsplit.protocol.files import Keyword, Settings, fold_case, load_settings
 from dpsplit.protocol.identity import Role
 
 LEADER = "leader"
@@ -21,23 +21,23 @@ MAX_DEVICE_COUNT = 1_000_000
 # The events of each role at which a fault can start.
 TRIGGER_EVENTS: dict[Role, tuple[str, ...]] = {
     Role.ACCOUNTANT: ("charge_committed",),
+    Role.STORE: (
+        *("member_removed", "learner_added", "member_wiped", "learner_started", "learner_promoted"),
+        *("member_stopped", "voter_started"),
+    ),
     Role.DEVICE: ("release_created", "upload_created", "upload_stored", "upload_sent", "model_file_written"),
     **{role: tuple(name for name in CLOSE_EVENTS if CLOSE_EVENTS[name] is role) for role in CLOSE_EVENTS.values()},
 }
 
 
-def _fold_case(value: Any) -> Any:
-    return value.strip().lower() if isinstance(value, str) else value
-
-
 def _check_index(value: Any) -> Any:
-    if (value := _fold_case(value)) != LEADER and not (type(value) is int and value >= 0):
+    if (value := fold_case(value)) != LEADER and not (type(value) is int and value >= 0):
         raise ValueError(f'must be an integer of at least 0, or "{LEADER}"')
     return value
 
 
 def _check_role(value: Any) -> Any:
-    if (value := _fold_case(value)) not in SIMULATED_ROLES:
+    if (value := fold_case(value)) not in SIMULATED_ROLES:
         raise ValueError(f"must be one of {', '.join(SIMULATED_ROLES)}")
     return value
 
@@ -48,7 +48,6 @@ def _reject_boolean(value: Any) -> Any:
     return value
 
 
-Keyword = BeforeValidator(_fold_case)
 Integer = Annotated[int, BeforeValidator(_reject_boolean)]
 Number = Annotated[float, BeforeValidator(_reject_boolean)]
 Condition = Annotated[Literal["day", "night", "rain", "fog"], Keyword]
@@ -98,6 +97,10 @@ class Fault(Settings):
         if self.on_event is not None:
             if self.action not in SIGNAL_ACTIONS:
                 raise ValueError(f"on_event = {self.on_event!r} needs an action among {', '.join(SIGNAL_ACTIONS)}")
+            if self.is_store_disk_fault:
+                raise ValueError(
+                    f"on_event = {self.on_event!r}: a store member can only be killed or paused at an event"
+                )
             if self.on_event not in (event_names := TRIGGER_EVENTS.get(self.role, ())):
                 raise ValueError(f"on_event = {self.on_event!r}: the events of {self.role} are {list(event_names)}")
         return self
@@ -205,6 +208,8 @@ class Scenario(Settings):
             return f"index = {fault.index}: must be below {server_count}, the number of {fault.role} servers"
         if fault.index == LEADER and server_count > 1 and fault.role not in (Role.STORE, Role.COORDINATOR):
             return f"index = {LEADER!r}: the {server_count} {fault.role} servers have no leader; use an integer"
+        if fault.on_event and fault.role is Role.STORE and self.cluster.store == "sqlite":
+            return f"on_event = {fault.on_event!r}: only an etcd member has events"
         if fault.is_store_disk_fault and self.cluster.store == "sqlite":
             return f"action = {fault.action.value!r}: the SQLite store holds the only copy of every write"
         return None

@@ -80,7 +80,7 @@ class SimulatedCamera:
                 pixels, labels = self._scene.get_frame(scene_index), self._scene.get_labels(scene_index)
                 frame = Frame(self._frame_index, timestamp_s, captured_at_s, pixels, labels)
                 self._frame_index += 1
-                self._recorder.record_capture(frame)
+                self._recorder.record_capture(frame, self._scene.get_ignore_regions(scene_index))
                 self._submit_frame(frame)
         except Exception as error:
             self._finished.set_exception(error)
