@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from dpsplit.accountant import ledger, records
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.device import budget
 from dpsplit.device.edge_link import rank_edges
@@ -19,6 +20,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.configuration import EdgeEndpoint
 from dpsplit.protocol.errors import ConflictError, PermissionDeniedError
 from dpsplit.protocol.identity import Role
+from dpsplit.store.interface import Transaction
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
 
@@ -214,3 +216,24 @@ def test_failed_district_spreads_evenly_over_the_other_edges():
     rankings = [rank_edges(edges, device_id=f"camera-{index}", home_edge=edges[2]) for index in range(4000)]
     assert {ranking[0] for ranking in rankings} == {edges[2]}
     assert all(900 < sum(ranking[1] is edge for ranking in rankings) < 1100 for edge in edges if edge is not edges[2])
+
+
+@pytest.mark.parametrize("later_nonce", [b"", bytes(32)], ids=["by_an_operator", "by_a_later_run"])
+async def test_fenced_device_opens_a_new_incarnation_unless_a_later_run_exists(cluster, later_nonce):
+    async with cluster.run_device(fps=0.2) as running, cluster.open_operator() as operator:
+        await running.detect_until_offloaded()
+        key, revision = records.get_account_key("camera"), None
+        while revision is None:
+            entry = await operator.store.get_entry(key)
+            account = ledger.fence_incarnation(decode_message(entry.value, ledger.Account))
+            puts = {key: encode_message(msgspec.structs.replace(account, nonce=later_nonce))}
+            revision = await operator.store.commit_transaction(Transaction({key: entry.revision}, puts))
+        if later_nonce:
+            await running.detect_until(lambda _: running.device.failure is not None)
+        else:
+            transmissions = running.network.transmissions
+            await running.detect_until(
+                lambda _: (header := transmissions[-1][1]).sequence > 1 and header.cumulative_spend == header.cost
+            )
+            await running.detect_until_offloaded()
+    assert (await cluster.read_account()).incarnation == (2 if later_nonce else 3)

@@ -105,6 +105,8 @@ def open_incarnation(account: Account, request: OpenIncarnationRequest) -> Accou
     """Open the run of `request.nonce` if the expected incarnation is current. The result holds the open run's nonce."""
     if request.nonce == account.nonce or request.expected_incarnation != account.incarnation:
         return account
+    if request.is_reopening and account.nonce:
+        raise FencedError(f"a later run of device {account.device_id} holds incarnation {account.incarnation}")
     _check_source_capacity(account, request.source_id)
     return replace(fence_incarnation(account), nonce=request.nonce)
 

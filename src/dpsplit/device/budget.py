@@ -90,16 +90,20 @@ class Budget:
         return self.spent_total
 
     async def open_incarnation(self) -> int:
-        """Fence every earlier run, and return the latest committed version."""
-        nonce = secrets.token_bytes(32)
+        """Fence every earlier run, and return the latest committed version.
+
+        A second call forfeits the grant, and raises FencedError if another process has opened a run since the first.
+        """
+        nonce, is_reopening = secrets.token_bytes(32), self.incarnation > 0
+        self.grant, self.granted_total, self.spent_total, self._frame_count, self._frame_limit = None, 0, 0, 0, 0
         while True:
-            request = messages.OpenIncarnationRequest(self.incarnation, nonce, self._source_id)
+            request = messages.OpenIncarnationRequest(self.incarnation, nonce, self._source_id, is_reopening)
             response = await self._accountants.call_until_answered(
                 messages.OPEN_INCARNATION, request, timeout_s=_REQUEST_TIMEOUT_S
             )
             self.incarnation = response.incarnation
             if response.is_opened:
-                self.first_frame_index = response.frame_limit
+                self.first_frame_index = max(self.first_frame_index, response.frame_limit)
                 return response.latest_version
 
     async def keep_reserved(self) -> None:

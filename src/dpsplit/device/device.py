@@ -18,7 +18,7 @@ from dpsplit.device.trainer import Trainer
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.token_bucket import TokenBucket
 from dpsplit.protocol.datagrams import Kind, ReplyHeader, RequestHeader, Status
-from dpsplit.protocol.errors import ConflictError, DpsplitError
+from dpsplit.protocol.errors import ConflictError, DpsplitError, FencedError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ModelVersion
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
@@ -85,7 +85,7 @@ class Device:
         self._latest_reply: bytes | None = None
         self._latest_reply_sequence = 0
         self._waits_for_capacity = True
-        self._failure: DpsplitError | None = None
+        self.failure: DpsplitError | None = None
 
     @property
     def model(self) -> Model:
@@ -105,15 +105,18 @@ class Device:
             self._started_at_s = time.monotonic()
             self._runtime.report_event(READY_EVENT)
             try:
-                await self._run_incarnation()
-            finally:
-                self._queue.close()
+                while True:
+                    await self._run_incarnation()
+            except DpsplitError as error:
+                _logger.error("offloading has ended for this run, and all further results are local: %s", error)
+                self.failure = error
+                await asyncio.Event().wait()
 
     async def wait_until_online(self) -> None:
         """Wait for a grant, a session and the current model. Raise the accountant's error if it refuses this device."""
         while not (self._models.is_current and self._link.edge):
-            if self._failure is not None:
-                raise self._failure
+            if self.failure is not None:
+                raise self.failure
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def wait_for_capacity(self, frame_index: int) -> None:
@@ -170,7 +173,7 @@ class Device:
         reason = self._find_local_reason(frame.index)
         remaining_frame_count = self._budget.remaining_frame_count
         self._budget.count_frame()
-        if self._budget.is_frame_reserved(frame.index) and self._failure is None and self._trainer.offer_frame(frame):
+        if self._budget.is_frame_reserved(frame.index) and self.failure is None and self._trainer.offer_frame(frame):
             return 0, Reason.TRAINING
         if reason is not None:
             return 0, reason
@@ -186,7 +189,7 @@ class Device:
         return cost, None if cost else Reason.BUDGET_UNAVAILABLE
 
     def _find_local_reason(self, frame_index: int) -> Reason | None:
-        if self._failure is not None or self._link.is_stopped:
+        if self.failure is not None or self._link.is_stopped:
             return Reason.OFFLOADING_STOPPED
         if self._budget.is_exhausted:
             return Reason.BUDGET_EXHAUSTED
@@ -199,18 +202,20 @@ class Device:
         return None if self._link.edge else Reason.EDGE_UNREACHABLE
 
     async def _run_incarnation(self) -> None:
+        """Return when fenced. A restore from a backup fences every device, and each then opens a new incarnation."""
+        minimum_version = await self._budget.open_incarnation()
         try:
-            minimum_version = await self._budget.open_incarnation()
             await run_concurrently(
                 self._budget.keep_reserved(),
                 self._keep_connected(),
                 self._models.keep_current(minimum_version),
                 self._trainer.run(),
             )
-        except DpsplitError as error:
-            _logger.error("offloading has ended for this run, and all further results are local: %s", error)
-            self._failure = error
-            await asyncio.Event().wait()
+        except FencedError as error:
+            _logger.warning("%s", error)
+        finally:
+            self._has_grant.clear()
+            self._queue.flush()
 
     async def _keep_connected(self) -> None:
         await self._has_grant.wait()

@@ -79,6 +79,7 @@ class ModelUpdater:
 
     async def keep_current(self, minimum_version: int) -> None:
         """Reach `minimum_version`, the latest at this run's start, then follow the edge's versions until cancelled."""
+        self.is_current = False
         await self._download_version(lambda: max(minimum_version, 1))
         self.is_current = True
         spread_s = min(self._runtime.configuration.rounds.interval_s / 5, _MAX_DOWNLOAD_SPREAD_S)

@@ -105,8 +105,9 @@ class OffloadQueue:
             if pending.offload and pending.offload.transmission_count and not (pending.reason or pending.reply):
                 self._send_offload(pending.offload, pending.frame.captured_at_s + REPLY_TIMEOUT_S)
 
-    def close(self) -> None:
-        """Deliver local results for the frames that still wait."""
+    def flush(self) -> None:
+        """End an incarnation: deliver local results for the frames that still wait, and resend none of its releases."""
+        self._unanswered.clear()
         for pending in self._frames:
             if pending.reply is None:
                 pending.reason = pending.reason or Reason.OFFLOADING_STOPPED
