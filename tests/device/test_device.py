@@ -74,17 +74,21 @@ async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, fault
     async with DetectionCluster(tmp_path, edge_count=2).serve() as cluster, cluster.run_device() as running:
         transmissions = running.network.transmissions
         await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-0")
-        if fault == "stop":
-            await cluster.stop_server("edge-0")
-        else:
-            running.network.silent_edge_names.add("edge-0")
-        await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-1")
+        running.network.silent_edge_names.add("edge-0")
+        assert (await running.detect_until(lambda result: result.sequence)).source == "local"
+        await asyncio.gather(
+            running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-1"),
+            *([cluster.stop_server("edge-0")] if fault == "stop" else []),
+        )
         if fault == "stop":
             await cluster.start_server(Role.EDGE, "edge-0")
         running.network.silent_edge_names.clear()
         await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-0")
     assert all(len(payloads) == 1 for payloads in group_payloads(transmissions).values())
-    assert {result.reason for result in running.results} & {Reason.EDGE_UNREACHABLE, Reason.TIMEOUT}
+    first, second = (
+        {header.sequence for name, header, _ in transmissions if name == edge} for edge in ("edge-0", "edge-1")
+    )
+    assert first & second
 
 
 async def test_exhausted_device_releases_nothing_also_after_a_wiped_disk(cluster):
