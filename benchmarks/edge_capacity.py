@@ -1,0 +1,96 @@
+"""Measure an edge's on-time frames/s per core, beside mosec and the head's inference-only rate.
+
+The servers run on the first cores that this process may use, and the load generators on the next ones.
+"""
+
+import argparse
+import asyncio
+import dataclasses
+import json
+import os
+import statistics
+import tempfile
+from pathlib import Path
+
+from edge_load.dpsplit_edge import serve_edge
+from edge_load.mosec_server import serve_mosec
+from edge_load.search import Tester
+from edge_load.workload import Workload, build_workload, measure_inference_rate
+
+DISTRICT_FRAMES_PER_S = 71_000
+DISTRICT_DEVICE_COUNT = 4_700
+DISTRICT_CORE_COUNT = 8
+# (largest batch, longest wait in ms). The setting with the highest throughput is used.
+MOSEC_SETTINGS = ((32, 3), (128, 10), (256, 20))
+
+
+def measure_roofline(workload: Workload, core: int) -> float:
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {core})
+    try:
+        return measure_inference_rate(workload, duration_s=1)
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+async def tune_mosec(tester: Tester, core: int, roofline: float) -> tuple[int, int]:
+    capacities = {}
+    for setting in MOSEC_SETTINGS:
+        async with serve_mosec([core], *setting) as connect:
+            capacities[setting] = await tester.search_capacity(
+                f"mosec {setting}", connect, low=0, high=roofline, step_count=4
+            )
+    return max(capacities, key=capacities.__getitem__)
+
+
+async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[str, object]:
+    workload, (core, *other_cores) = build_workload(), sorted(os.sched_getaffinity(0))
+    tester = Tester(workload, other_cores[-4:], arguments.duration_s)
+    os.sched_setaffinity(0, other_cores)
+    runs: dict[str, list[float]] = {
+        "roofline_frames_per_core_s": [],
+        "frames_per_core_s": [],
+        "mosec_frames_per_core_s": [],
+    }
+    mosec_setting = await tune_mosec(tester, core, measure_roofline(workload, core))
+    overload_trials = []
+    for index in range(arguments.repeat_count):
+        runs["roofline_frames_per_core_s"].append(roofline := round(measure_roofline(workload, core)))
+        search_range = {"low": 0, "high": 1.1 * roofline, "step_count": arguments.step_count}
+        async with serve_edge(directory / f"edge-{index}", [core]) as connect:
+            runs["frames_per_core_s"].append(
+                capacity := await tester.search_capacity("dpsplit", connect, **search_range)
+            )
+            overload_trials.append(await tester.measure_rate("overload", connect, 2 * (capacity or roofline)))
+        async with serve_mosec([core], *mosec_setting) as connect:
+            runs["mosec_frames_per_core_s"].append(await tester.search_capacity("mosec", connect, **search_range))
+    result: dict[str, object] = {name: statistics.median(values) for name, values in runs.items()}
+    result |= {"runs": runs, "mosec_setting": mosec_setting, "overload": list(map(dataclasses.asdict, overload_trials))}
+    result["district"] = None
+    if len(other_cores) >= 2 * DISTRICT_CORE_COUNT - 1:
+        edge_cores, generator_cores = (
+            [core, *other_cores[: DISTRICT_CORE_COUNT - 1]],
+            other_cores[-DISTRICT_CORE_COUNT:],
+        )
+        async with serve_edge(directory / "district", edge_cores) as connect:
+            tester = Tester(workload, generator_cores, 4 * arguments.duration_s)
+            trial = await tester.measure_rate("district", connect, DISTRICT_FRAMES_PER_S, DISTRICT_DEVICE_COUNT)
+        result["district"] = dataclasses.asdict(trial)
+    return result
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--json", action="store_true", help="print one JSON object on stdout")
+    parser.add_argument("--duration-s", type=float, default=4, help="measured seconds per trial")
+    parser.add_argument("--step-count", type=int, default=6, help="bisection steps per search")
+    parser.add_argument("--repeat-count", type=int, default=3, help="alternating searches per server")
+    arguments = parser.parse_args()
+    if len(os.sched_getaffinity(0)) < 2:
+        parser.error("the benchmark needs at least 2 cores")
+    with tempfile.TemporaryDirectory() as directory:
+        print(json.dumps(asyncio.run(run_benchmark(arguments, Path(directory))), indent=None if arguments.json else 2))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,57 @@
+"""The product's edge under test, in a one-machine cluster, and devices' sessions with it."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from dpsplit.cluster.authority import Authority
+from dpsplit.cluster.initialization import AUTHORITY_DIRECTORY_NAME, initialize_deployment
+from dpsplit.cluster.launcher import run_servers
+from dpsplit.cluster.local_configuration import build_local_table
+from dpsplit.protocol import messages
+from dpsplit.protocol.configuration import Configuration
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.protocol.signatures import Signer
+from edge_load.generator import Send
+
+
+@dataclass(frozen=True)
+class EdgeConnector:
+    """Each device has its own certificate, TLS handshake, signed grant, session key and UDP socket."""
+
+    directory: Path
+    configuration: Configuration
+
+    def build_runtime(self, device_index: int) -> Runtime:
+        name = f"device-{device_index}"
+        credentials_directory = self.configuration.get_credentials_directory(Role.DEVICE, name)
+        if not credentials_directory.exists():
+            Authority(self.directory / AUTHORITY_DIRECTORY_NAME).issue_credentials(
+                credentials_directory, Role.DEVICE, name
+            )
+        return Runtime(self.configuration, Role.DEVICE, name)
+
+    async def __call__(self, device_index: int, is_fixed_camera: bool, on_reply: Callable[[bytes], None]) -> Send:
+        runtime, edge = self.build_runtime(device_index), self.configuration.edges[0]
+        accountant = Runtime(self.configuration, Role.ACCOUNTANT, self.configuration.accountants[0].name)
+        grant = Signer(accountant.credentials).sign_statement(messages.Grant(runtime.name, 1, 2**60))
+        request = messages.OpenSessionRequest(grant, is_fixed_camera, edge.name)
+        ticket = await runtime.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=60)
+        await runtime.client.close()
+        return runtime.network.open_channel(edge, ticket, on_reply, lambda: None).send_message
+
+
+@contextlib.asynccontextmanager
+async def serve_edge(directory: Path, cores: Sequence[int]) -> AsyncIterator[EdgeConnector]:
+    """Run one worker per core. The edge's control process shares those cores."""
+    table = build_local_table(worker_count=len(cores)) | {"rounds": {"enabled": False}}
+    configuration = await asyncio.to_thread(initialize_deployment, directory, table)
+    async with run_servers(directory, directory / "logs") as launcher:
+        for role, process in launcher.list_group_members():
+            if role is Role.EDGE:
+                os.sched_setaffinity(process.pid, cores)
+        yield EdgeConnector(directory, configuration)

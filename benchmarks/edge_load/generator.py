@@ -1,0 +1,153 @@
+"""Open-loop load: each release is due at a fixed time, and its latency counts from then, whenever it was sent."""
+
+import asyncio
+import functools
+import gc
+import multiprocessing
+import os
+import random
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+
+from dpsplit.cluster.roles import run_until_terminated
+from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.protocol import datagrams
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status
+from edge_load.workload import Workload, count_wrong_replies, is_fixed_camera
+
+MEAN_FPS = 15
+TIME_LIMIT_MS = round((REPLY_TIMEOUT_S - RELEASE_OFFSET_S) * 1000)
+WARMUP_S = 1.0
+_DRAIN_S = 0.5
+_CHECKED_DEVICE_COUNT = 4
+_TICK_S = 0.001
+
+Send = Callable[[bytes], None]
+# Opens one device's connection: (device index, is fixed camera, reply callback) gives the function that sends.
+Connect = Callable[[int, bool, Callable[[bytes], None]], Awaitable[Send]]
+
+
+@dataclass(frozen=True)
+class Trial:
+    offered_frames_per_s: float
+    on_time_frames_per_s: float
+    on_time_fraction: float
+    refused_fraction: float
+    unanswered_fraction: float
+    p50_ms: float
+    p99_ms: float
+    checked_reply_count: int
+    wrong_reply_count: int
+
+
+def get_relative_rate(device_index: int) -> float:
+    """One device in ten sends six times as often as the others."""
+    return 4.0 if device_index % 10 == 3 else 2 / 3
+
+
+def run_trial(
+    connect: Connect,
+    workload: Workload,
+    *,
+    frames_per_s: float,
+    duration_s: float,
+    cores: Sequence[int],
+    device_count: int | None = None,
+) -> Trial:
+    """Offer `frames_per_s` from one generator process per core, and measure `duration_s` after a warm-up."""
+    device_count = device_count or max(10, round(frames_per_s / MEAN_FPS))
+    fps = frames_per_s / sum(map(get_relative_rate, range(device_count)))
+    context = multiprocessing.get_context("spawn")
+    with context.Manager() as manager, ProcessPoolExecutor(len(cores), context) as executor:
+        run_share = functools.partial(_run_share, connect, workload, fps, duration_s, manager.Barrier(len(cores)))
+        device_indexes = random.sample(range(device_count), device_count)
+        shares = list(
+            executor.map(run_share, cores, [device_indexes[index :: len(cores)] for index in range(len(cores))])
+        )
+    latencies_ms, statuses = (np.concatenate([share[index] for share in shares]) for index in (0, 1))
+    answered_ms = latencies_ms[statuses == Status.OK]
+    on_time_count = int((answered_ms <= TIME_LIMIT_MS).sum())
+    p50_ms, p99_ms = np.percentile(answered_ms if len(answered_ms) else [0], [50, 99]).tolist()
+    return Trial(
+        offered_frames_per_s=round(len(statuses) / duration_s),
+        on_time_frames_per_s=round(on_time_count / duration_s),
+        on_time_fraction=round(on_time_count / len(statuses), 5),
+        refused_fraction=round(float((statuses > Status.OK).mean()), 5),
+        unanswered_fraction=round(float((statuses < 0).mean()), 5),
+        p50_ms=round(p50_ms, 1),
+        p99_ms=round(p99_ms, 1),
+        checked_reply_count=sum(share[2] for share in shares),
+        wrong_reply_count=sum(share[3] for share in shares),
+    )
+
+
+def _run_share(connect, workload, fps, duration_s, barrier, core, device_indexes):
+    os.sched_setaffinity(0, {core})
+    return run_until_terminated(_generate_load(connect, workload, fps, duration_s, barrier, device_indexes))
+
+
+def _build_schedule(device_indexes: list[int], fps: float, duration_s: float) -> list[tuple[float, int, int]]:
+    """Return (time, device index, sequence) of every release, in order of time."""
+    schedule = []
+    for device_index in device_indexes:
+        interval_s = 1 / (fps * get_relative_rate(device_index))
+        times_s = np.arange(random.uniform(0, interval_s), duration_s, interval_s).tolist()
+        schedule += [(time_s, device_index, sequence) for sequence, time_s in enumerate(times_s, 1)]
+    return sorted(schedule)
+
+
+async def _generate_load(connect, workload, fps, duration_s, barrier, device_indexes):
+    schedule = _build_schedule(device_indexes, fps, WARMUP_S + duration_s)
+    rows = {(device_index, sequence): row for row, (_, device_index, sequence) in enumerate(schedule)}
+    reply_times_s, statuses = [0.0] * len(schedule), [-1] * len(schedule)
+    answers = {device_index: [] for device_index in device_indexes[:_CHECKED_DEVICE_COUNT]}
+
+    def receive_reply(device_index: int, plaintext: bytes) -> None:
+        kind, sequence, status, *_ = REPLY_STRUCT.unpack_from(plaintext)
+        if kind == Kind.RELEASE:
+            row = rows[device_index, sequence]
+            reply_times_s[row], statuses[row] = time.monotonic(), status
+            if device_index in answers and status == Status.OK:
+                answers[device_index].append((sequence, int(schedule[row][0] * 1000), plaintext[REPLY_STRUCT.size :]))
+
+    senders: dict[int, Send] = {}
+    heartbeat_task = asyncio.create_task(_send_heartbeats(senders))
+    for index in device_indexes:
+        senders[index] = await connect(index, is_fixed_camera(index), functools.partial(receive_reply, index))
+    gc.disable()
+    await asyncio.to_thread(barrier.wait)
+    heartbeat_task.cancel()
+    digest_prefix, cost, start_s = datagrams.get_digest_prefix(workload.model.digest), workload.cost, time.monotonic()
+    for time_s, device_index, sequence in schedule:
+        while (lateness_s := time.monotonic() - start_s - time_s) < 0:  # noqa: ASYNC110
+            await asyncio.sleep(_TICK_S)
+        remaining_ms = max(0, int(TIME_LIMIT_MS - lateness_s * 1000))
+        header = REQUEST_STRUCT.pack(
+            Kind.RELEASE, sequence, digest_prefix, cost, cost * sequence, int(time_s * 1000), remaining_ms
+        )
+        senders[device_index](header + workload.get_payload(device_index, sequence))
+        if lateness_s > 0.005 and sequence % 16 == 0:
+            await asyncio.sleep(0)  # a generator that lags still reads its replies
+    await asyncio.sleep(_DRAIN_S)
+    times_s = np.array([time_s for time_s, _, _ in schedule])
+    is_measured = times_s >= WARMUP_S
+    # A lost reply hides whether the server ran the release, so only devices with every reply are checked.
+    unanswered_indexes = {schedule[row][1] for row, status in enumerate(statuses) if status < 0}
+    checked = {index: answer for index, answer in answers.items() if index not in unanswered_indexes}
+    return (
+        ((np.array(reply_times_s) - start_s - times_s) * 1000)[is_measured],
+        np.array(statuses)[is_measured],
+        sum(map(len, checked.values())),
+        sum(count_wrong_replies(workload, index, answer) for index, answer in checked.items()),
+    )
+
+
+async def _send_heartbeats(senders: dict[int, Send]) -> None:
+    while True:
+        for send in senders.values():
+            send(REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 0)))
+        await asyncio.sleep(1)
