@@ -16,7 +16,7 @@ pytestmark = [
     pytest.mark.skipif(not can_capture(), reason="needs tshark, etcd and unprivileged network namespaces"),
 ]
 
-LEAKING_DEVICE_ID = "device-00007"
+LEAKING_DEVICE_ID = "camera-00007"
 SCENARIO = """
 seed = 1
 duration_s = 20
@@ -86,7 +86,7 @@ def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path
     messages = [("tls", item, bytes(stream)) for item in connections for stream in item.streams.values()]
     links = {frozenset(item.names & ROLE_NAMES) for _, item, content in messages if content}
     assert links >= EXPECTED_LINKS
-    for marker in (b"POST /v1/send_upload", b"GET /raft/stream/msgapp", b"accounts/device-"):
+    for marker in (b"POST /v1/send_upload", b"GET /raft/stream/msgapp", b"accounts/camera-"):
         assert any(marker in content for _, _, content in messages), marker
     messages += [("datagram", item.connection, item.plaintext) for item in datagrams]
 

@@ -1,4 +1,4 @@
-"""Captures a simulation in a network namespace of its own, and decrypts the capture with tshark and the session keys."""
+"""Captures a simulation in its own network namespace, and decrypts the capture with tshark and the session keys."""
 
 import collections
 import os

@@ -7,6 +7,7 @@ import contextlib
 import functools
 import hashlib
 import os
+import types
 from unittest import mock
 
 import numpy as np
@@ -59,7 +60,7 @@ def build_version(number, **fields):
 
 class _UnconnectedNetwork(Network):
     def open_channel(self, endpoint, ticket, on_message, on_broken):
-        return mock.Mock(spec=["send_message", "close"])
+        return types.SimpleNamespace(send_message=len)
 
 
 class Script:
@@ -190,7 +191,7 @@ class ScriptedDevice(ScriptedProcess):
             "other model": header._replace(digest_prefix=7),
         }.get(defect, header)
         trailer = frame.pixels[0].tobytes() if defect == "appended pixels" else b""
-        for _ in range(9 if defect == "endless retries" else 1 + index % 2):
+        for _ in range({"endless retries": 9, "no retry": 1}.get(defect, 1 + index % 2)):
             self.channel.send_message(REQUEST_STRUCT.pack(*header) + payload + trailer)
         if defect == "fresh noise on retry":
             release = self.mechanism.create_release(CELLS, cost=header.cost)

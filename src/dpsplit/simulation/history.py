@@ -4,6 +4,7 @@
     final.msgpack                the FinalState, read after recovery
     ROLE/NAME/RUN.frames         one process run's fixed-size records (history_frames.py)
     ROLE/NAME/RUN.events         the same run's other records (history_events.py)
+    scanned/DIGEST               marks a model download that has been scanned for canaries
     summary-HOST.msgpack         the checker's summaries of other hosts
 
 Every `time_s` in a process's files is `time.monotonic()` of its host, which no injected fault moves.

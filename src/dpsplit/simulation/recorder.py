@@ -40,6 +40,7 @@ class Recorder:
         self._is_detailed = next(itertools.islice(role_directory.iterdir(), DETAILED_DEVICE_COUNT, None), None) is None
         (role_directory / name).mkdir(exist_ok=True)
         path = role_directory / name / f"{len(list_process_runs(role_directory / name)):06}.events"
+        self._scanned_directory = history_directory / "scanned"
         self._event_writer = EventWriter(path)
         self._frame_writer = FrameWriter(path.with_suffix(".frames")) if role == Role.DEVICE else None
         self._reason_indexes: dict[str, int] = {}
@@ -51,7 +52,7 @@ class Recorder:
 
     def wrap_network(self, network: Network) -> Network:
         """Return the network to give to the role. Injected delays and losses belong in `network`."""
-        self._network = RecordingNetwork(network, self._append_event, self._frame_writer)
+        self._network = RecordingNetwork(network, self._append_event, self._frame_writer, self._scanned_directory)
         return self._network
 
     def report_event(self, name: str, /, **values: Any) -> None:

@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import time
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 from dpsplit.audit.canary import find_canary
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -34,7 +35,10 @@ def get_high_bytes(masked_values: bytes) -> bytes:
 class RecordingNetwork(Network):
     """Records a request before it passes to `network`, and a response before it returns to the caller."""
 
-    def __init__(self, network: Network, append_event: AppendEvent, frame_writer: FrameWriter | None) -> None:
+    def __init__(
+        self, network: Network, append_event: AppendEvent, frame_writer: FrameWriter | None, scanned_directory: Path
+    ) -> None:
+        self._scanned_directory = scanned_directory
         self._network = network
         self._append_event = append_event
         self._frame_writer = frame_writer
@@ -59,12 +63,11 @@ class RecordingNetwork(Network):
             self._scan_message(str(error).encode(), method_name)
             self._record_call("call_failed", call_id, str(error).encode(), code=error.code)
             raise
-        self._scan_message(response, method_name)
         if method_name == GET_MODEL.name:
-            model = decode_message(response, GetModelResponse)
-            content_digest = hashlib.sha256(model.content).digest() if model.content else None
-            self._append_event("model_downloaded", statement=model.version.body, content_digest=content_digest)
-        elif method_name == SUM_UPLOADS.name:
+            self._record_download(response)
+        else:
+            self._scan_message(response, method_name)
+        if method_name == SUM_UPLOADS.name:
             self._append_event(
                 "district_sum_received",
                 round_number=decode_message(request, SumUploadsRequest).round_number,
@@ -97,6 +100,17 @@ class RecordingNetwork(Network):
         if (encoding := find_canary(message)) is not None:
             self._append_event("canary_found", link=link_name, encoding=encoding)
 
+    def _record_download(self, response: bytes) -> None:
+        """Every device receives the same bytes, and scanning them takes 15 ms, so one device per host does it."""
+        marker_path = self._scanned_directory / hashlib.sha256(response).hexdigest()
+        if not marker_path.exists():
+            self._scan_message(response, GET_MODEL.name)
+            self._scanned_directory.mkdir(exist_ok=True)
+            marker_path.touch()
+        model = decode_message(response, GetModelResponse)
+        content_digest = hashlib.sha256(model.content).digest() if model.content else None
+        self._append_event("model_downloaded", statement=model.version.body, content_digest=content_digest)
+
     def _record_upload(self, request: bytes) -> None:
         upload = decode_message(request, Upload)
         self._append_event(
@@ -109,9 +123,8 @@ class RecordingNetwork(Network):
 
     def _record_call(self, name: str, call_id: int, body: bytes, **values: str) -> None:
         if self._frame_writer is not None:
-            digest = hashlib.sha256(body).digest()
             recorded_body = body if len(body) <= MAX_RECORDED_BODY_BYTES else None
-            self._append_event(name, call=call_id, body=recorded_body, digest=digest, size=len(body), **values)
+            self._append_event(name, call=call_id, body=recorded_body, size=len(body), **values)
 
 
 class _RecordingChannel:

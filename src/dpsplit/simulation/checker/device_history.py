@@ -21,7 +21,6 @@ class Call:
     method_name: str
     started_at_s: float
     request: bytes | None
-    request_digest: bytes
     answered_at_s: float | None = None
     response: bytes | None = None
     error_code: str | None = None
@@ -74,7 +73,7 @@ class ProcessRun:
 
     def _pair_calls(self) -> list[Call]:
         calls = {
-            values["call"]: Call(values["method"], time_s, values["body"], values["digest"])
+            values["call"]: Call(values["method"], time_s, values["body"])
             for time_s, _, values in self.events["call_started"]
         }
         for time_s, _, values in self.events["call_answered"]:

@@ -125,7 +125,8 @@ def _add_samples(history: DeviceHistory, summary: Summary) -> None:
     scenes: list[dict[str, Any]] = []
     for time_s, _, sample in history.list_events("release_sampled"):
         if "pixels" in sample:
-            summary.add_sample("projections", -time_s, {key: sample[key] for key in ("weights", "stride")})
+            name = "fixed_projection" if history.device.is_fixed_camera else "moving_projection"
+            summary.add_sample(name, -time_s, {key: sample[key] for key in ("weights", "stride")})
             if results.get(sample["frame_index"], {}).get("reply"):
                 scene = {key: sample[key] for key in ("pixels", "payload", "cost", "stride")}
                 camera = {"condition": history.device.condition, "is_fixed_camera": history.device.is_fixed_camera}

@@ -16,7 +16,8 @@ SAMPLE_LIMITS = {
     "scenes": 3,
     "spend_curves": 16,
     "exhausted_curves": 6,
-    "projections": 1,
+    "fixed_projection": 1,
+    "moving_projection": 1,
 }
 
 

@@ -4,7 +4,6 @@ import json
 from pathlib import Path
 from typing import Any
 
-from dpsplit.protocol.files import write_file_atomically
 from dpsplit.simulation.checker import check_history
 from dpsplit.simulation.report.conditions import build_promise_table
 from dpsplit.simulation.report.content import build_report
@@ -20,6 +19,6 @@ def write_report(output_directory: Path) -> dict[str, Any]:
 
     checked_run = check_history(output_directory / HISTORY_DIRECTORY_NAME)
     report = build_report(checked_run)
-    write_file_atomically(output_directory / "report.json", json.dumps(report, indent=1, allow_nan=False).encode())
-    write_file_atomically(output_directory / "report.html", render_page(report, checked_run).encode())
+    (output_directory / "report.json").write_text(json.dumps(report, indent=1, allow_nan=False), "utf-8")
+    (output_directory / "report.html").write_text(render_page(report, checked_run), "utf-8")
     return report

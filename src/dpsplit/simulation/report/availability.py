@@ -108,7 +108,7 @@ def build_figures(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, 
         return [item[key] for item in report[list_name] if item.get(key) is not None]
 
     if values := collect_values("districts", "fault_free_offloaded_fraction"):
-        add_figure("D5", min(values), min(values) >= MIN_OFFLOADED_FRACTION, f"{min(values):.2%} in the worst district")
+        add_figure("D5", min(values), min(values) >= MIN_OFFLOADED_FRACTION, f"{min(values):.2%} worst district")
     if values := collect_values("faults", "recovery_s"):
         add_figure("L1", max(values), max(values) <= RECOVERY_LIMIT_S, f"{max(values):.1f} s at most")
     if outcomes := checked_run.final_state.outcomes:
@@ -117,8 +117,7 @@ def build_figures(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, 
             outcome.state == "aborted" and not (outcome.reason and checked_run.run_record.faults)
             for outcome in outcomes
         )
-        counts = f"{len(report['versions'])} committed, {report['aborted_round_count']} aborted"
-        add_figure("L2", value, is_met, f"{counts}; loaded within {value:.1f} s")
+        add_figure("L2", value, is_met, f"{len(report['versions'])} committed, {report['aborted_round_count']} aborted")
     if values := collect_values("faults", "other_districts_rate"):
         add_figure("L3", min(values), min(values) >= MIN_RATE_FRACTION, f"{min(values):.1%} of their rate")
     return figures

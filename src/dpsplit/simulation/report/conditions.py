@@ -2,19 +2,19 @@
 
 from typing import Any, Literal, NamedTuple
 
-from rich.table import Table
+from rich.table import Column, Table
 from rich.text import Text
 
 CONDITION_TITLES = {
     "P1": "No message holds canary pixels",
     "P2": "Nothing sent equals a clean value",
-    "P3": "Noise has the declared distribution and scale",
+    "P3": "Noise has the declared distribution",
     "P4": "Noise is independent",
     "P5": "Sending does not depend on the frame",
     "P6": "Faces and plates cannot be recovered",
     "B1": "Acknowledged charges are durable",
     "B2": "Spend stays within every limit",
-    "B3": "Every release is charged before it leaves",
+    "B3": "A release is charged before it leaves",
     "B4": "A retry resends the same payload",
     "B5": "A repeated request charges nothing",
     "B6": "Forfeited budget is bounded",
@@ -28,28 +28,28 @@ CONDITION_TITLES = {
     "M5": "A device's versions never decrease",
     "M6": "One sum per round is unmasked",
     "M7": "The sum carries the declared noise",
-    "M8": "A repeated aggregation gives the same bytes",
-    "M9": "Features meet their own version's head",
+    "M8": "A repeated aggregation is identical",
+    "M9": "Features meet their version's head",
     "D1": "Every frame has one result",
     "D2": "No late reply is delivered as offloaded",
     "D3": "An edge answers or refuses",
     "D4": "Results are labelled truthfully",
-    "D5": "99% are offloaded on time without faults",
-    "L1": "Offloading recovers within 10 s of a fault",
+    "D5": "99% of frames are offloaded on time",
+    "L1": "Offloading recovers within 10 s",
     "L2": "Rounds commit, or abort explicitly",
-    "L3": "A failed edge leaves other districts at 95%",
-    "L4": "Retries, queues, memory and store are bounded",
+    "L3": "Other districts keep 95% of their rate",
+    "L4": "Retries, queues and storage are bounded",
 }
 FIGURE_CONDITIONS = ("D5", "L1", "L2", "L3")
 SAFETY_CONDITIONS = tuple(key for key in CONDITION_TITLES if key not in (*FIGURE_CONDITIONS, "P6"))
 
-Status = Literal["held", "violated", "met", "missed", "not checked"]
+Status = Literal["held", "violated", "met", "missed", "n/a"]
 _STYLES: dict[Status, str] = {
     "held": "green",
     "met": "green",
     "violated": "bold red",
     "missed": "yellow",
-    "not checked": "dim",
+    "n/a": "dim",
 }
 
 
@@ -64,8 +64,8 @@ def list_outcomes(report: dict[str, Any]) -> list[Outcome]:
     """A safety condition is held or violated. A figure, which depends on free CPU, is met or missed."""
     outcomes = []
     for condition, title in CONDITION_TITLES.items():
-        status: Status = "not checked"
-        evidence = "see dpsplit audit" if condition == "P6" else "nothing to measure in this run"
+        status: Status = "n/a"
+        evidence = "see dpsplit audit" if condition == "P6" else "nothing to measure"
         if violation_count := report["violation_counts"].get(condition):
             status, evidence = "violated", f"{violation_count:,} violations"
         elif figure := report["figures"].get(condition):
@@ -73,13 +73,14 @@ def list_outcomes(report: dict[str, Any]) -> list[Outcome]:
         elif condition in report["conditions_checked"]:
             status, evidence = "held", f"{report['evidence_counts'][condition]:,} checks"
             if condition == "D2":
-                evidence += f", {report['frames']['late']:,} late results"
+                evidence = f"{report['frames']['late']:,} late results"
         outcomes.append(Outcome(condition, title, status, evidence))
     return outcomes
 
 
 def build_promise_table(report: dict[str, Any]) -> Table:
-    table = Table("", "Promise", "Result", "Evidence", box=None, pad_edge=False)
+    columns = (Column(title, no_wrap=title != "Evidence") for title in ("", "Promise", "Result", "Evidence"))
+    table = Table(*columns, box=None, pad_edge=False)
     for outcome in list_outcomes(report):
         status = Text(outcome.status, _STYLES[outcome.status])
         table.add_row(outcome.condition, outcome.title, status, Text(outcome.evidence, "dim"))

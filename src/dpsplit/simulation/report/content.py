@@ -11,7 +11,7 @@ from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.replies import decode_reply
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_rho
 from dpsplit.privacy.feature_mechanism import FeatureMechanism
-from dpsplit.privacy.guarantees import compute_guarantees
+from dpsplit.privacy.guarantees import Guarantee, compute_guarantees
 from dpsplit.simulation.checker import CheckedRun
 from dpsplit.simulation.checker.figures import LATENCY_BIN_COUNT, LATENCY_BIN_MS
 from dpsplit.simulation.checker.summary import Summary
@@ -144,16 +144,18 @@ def _measure_accuracy(samples: list[dict[str, Any]]) -> dict[str, Any]:
 
 
 def _describe_privacy(checked_run: CheckedRun) -> dict[str, Any]:
+    """Each guarantee is the weaker of the two camera types', for the latest weights that were sampled."""
     summary, run_record = checked_run.summary, checked_run.run_record
-    guarantees = {}
-    for projection in summary.get_samples("projections"):
-        guarantees = compute_guarantees(
+    guarantees: dict[str, Guarantee] = {}
+    for projection in summary.get_samples("fixed_projection") + summary.get_samples("moving_projection"):
+        candidates = compute_guarantees(
             run_record.profile,
             FeatureMechanism(projection["weights"], stride=projection["stride"]),
             fps=run_record.fps,
             feature_budget=int(summary.maxima["feature_budget"]),
             training_budget=int(summary.maxima["training_budget"]),
         )
+        guarantees = {name: max(item, guarantees.get(name, item)) for name, item in candidates.items()}
     return {
         "delta": DEFAULT_DELTA,
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},
