@@ -4,7 +4,7 @@ import asyncio
 import collections
 import contextlib
 import itertools
-import threading
+import time
 
 import numpy as np
 import pytest
@@ -98,7 +98,7 @@ class Fixture(Network):
 
 @pytest.fixture
 async def fixture(tmp_path, monkeypatch):
-    monkeypatch.setattr(trainer_module, "draw_schedule", lambda *_, **__: Schedule(0, 0.2, 0))
+    monkeypatch.setattr(trainer_module, "draw_schedule", lambda *_, **__: Schedule(0, 0.1, 0.2))
     deployment = Deployment(tmp_path, overrides={"rounds": {"interval_s": 5}}, edge_count=2)
     fixture = Fixture(deployment)
     async with serve_store(deployment), contextlib.AsyncExitStack() as stack:
@@ -174,22 +174,17 @@ async def test_noise_multiplier_that_would_exceed_the_frame_cap_is_refused(fixtu
 
 @pytest.mark.parametrize("failure", ["error", "late", "nan"])
 async def test_failed_gradient_sends_a_noised_zero_update(fixture, monkeypatch, failure):
-    has_test_ended = threading.Event()
-
     def compute_gradient(*arguments):
         if failure == "error":
             raise RuntimeError("the graph failed")
         if failure == "late":
-            has_test_ended.wait()
+            time.sleep(600)
             return np.ones(len(MODEL.get_trainable_vector()))
         return np.full(len(MODEL.get_trainable_vector()), np.nan)
 
     monkeypatch.setattr(training_data, "compute_gradient", compute_gradient)
-    try:
-        async with fixture.run_trainer():
-            await wait_until(lambda: fixture.sent_uploads)
-    finally:
-        has_test_ended.set()
+    async with fixture.run_trainer():
+        await wait_until(lambda: fixture.sent_uploads)
     [event] = fixture.events["upload_created"]
     assert not event["clipped_update"].any()
     assert event["noised_update"].std() == pytest.approx(8192 / 200**0.5, rel=0.05)

@@ -17,8 +17,9 @@ from numpy.typing import NDArray
 from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
+from dpsplit.device.child_process import compute_in_child
 from dpsplit.device.frames import Frame
-from dpsplit.device.training_data import UpdateSource, get_training_executor
+from dpsplit.device.training_data import UpdateSource
 from dpsplit.federation.masking import VerifiedRound
 from dpsplit.privacy.accounting import compute_training_frame_cost
 from dpsplit.privacy.profiles import Profile
@@ -211,15 +212,15 @@ class Trainer:
         await asyncio.sleep(schedule.delay_s)
         update = np.zeros(verified_round.value_count, np.int64)
         if frames := await self._collect_frames(schedule.capture_s):
-            future = get_training_executor().submit(
-                self._source.compute_update, model, frames, verified_round.mechanism
-            )
-            del frames
             try:
-                update = await asyncio.wait_for(asyncio.wrap_future(future), ends_at_s - time.monotonic())
-            except Exception as error:  # whether a device sends must not depend on its frames or labels
-                cause = str(error) if isinstance(error, InvalidInputError) else type(error).__name__
-                _logger.warning("the update of round %d is zero: %s", verified_round.round_number, cause)
+                output = await compute_in_child(
+                    lambda: self._source.compute_update(model, frames, verified_round.mechanism).tobytes(),
+                    timeout_s=ends_at_s - time.monotonic(),
+                )
+                update = np.frombuffer(output, np.int64)
+            except (DpsplitError, OSError) as error:  # whether a device sends must not depend on its frames or labels
+                _logger.warning("the update of round %d is zero: %r", verified_round.round_number, error)
+            frames.clear()
         await asyncio.sleep(ends_at_s - time.monotonic())
         return update
 

@@ -1,8 +1,5 @@
 """The frames that a device sets aside for one round, their labels, and the update computed from them."""
 
-import functools
-import os
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,19 +13,6 @@ from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.device.frames import Frame
 from dpsplit.privacy.update_mechanism import UpdateMechanism
-
-_NICENESS_INCREMENT = 10
-
-
-@functools.cache
-def _create_executor(process_id: int) -> ThreadPoolExecutor:
-    """On Linux, `nice` changes only the calling thread."""
-    return ThreadPoolExecutor(1, "trainer", os.nice, (_NICENESS_INCREMENT,))
-
-
-def get_training_executor() -> ThreadPoolExecutor:
-    """Return this process's one low-priority thread, which all of its devices share."""
-    return _create_executor(os.getpid())
 
 
 @dataclass(frozen=True, kw_only=True)
