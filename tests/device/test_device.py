@@ -241,3 +241,21 @@ async def test_fenced_device_opens_a_new_incarnation_unless_a_later_run_exists(c
             )
             await running.detect_until_offloaded()
     assert (await cluster.read_account()).incarnation == (2 if later_nonce else 3)
+
+
+async def test_frames_of_an_earlier_run_of_a_recording_add_no_tokens(cluster):
+    """The earlier run may have ended with its whole burst, so the next must begin with an empty bucket."""
+    plan = BudgetPlan(feature_budget=10**15, training_budget=0, planned_frame_count=1)  # spends all that the bucket has
+    first_frame_index = 0
+    for _ in range(2):
+        async with cluster.run_device(
+            await cluster.enroll_device(plan=plan), source_digest=bytes(32), fps=1
+        ) as running:
+            await running.device.wait_until_online()
+            for _ in range(first_frame_index):
+                await running.detect()
+            await running.device.wait_for_capacity(first_frame_index)
+            frame_index = (await running.detect_until(lambda result: result.sequence)).frame_index
+        assert running.network.transmissions[0][1].cost <= (frame_index - first_frame_index + 1) * PROFILE.rate
+        (first_frame_index,) = (await cluster.read_account()).frame_limits.values()
+        assert first_frame_index > 0

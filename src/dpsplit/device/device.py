@@ -169,11 +169,13 @@ class Device:
         if frame.index <= self._last_frame_index or is_from_earlier_run:
             return 0, Reason.REPEATED_FRAME
         self._last_frame_index = frame.index
-        max_bucket_cost = self._bucket.add_frame()
         reason = self._find_local_reason(frame.index)
+        if not self._budget.is_frame_reserved(frame.index):
+            return 0, reason  # An earlier run may have spent this frame's tokens.
+        max_bucket_cost = self._bucket.add_frame()
         remaining_frame_count = self._budget.remaining_frame_count
         self._budget.count_frame()
-        if self._budget.is_frame_reserved(frame.index) and self.failure is None and self._trainer.offer_frame(frame):
+        if self.failure is None and self._trainer.offer_frame(frame):
             return 0, Reason.TRAINING
         if reason is not None:
             return 0, reason
