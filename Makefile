@@ -8,7 +8,7 @@ EXTRAS_runtime :=
 EXTRAS_test := [train,dev]
 EXTRAS_all := [train,dev,benchmark]
 
-.PHONY: install demo test lint examples
+.PHONY: install demo test lint examples test-package
 
 install: .venv/installed-all
 
@@ -27,6 +27,13 @@ lint: .venv/installed-test
 
 examples: .venv/installed-test
 	set -e; for example in examples/*.py; do echo "$$example"; $(BIN)/python "$$example"; done
+
+# The last commit, installed as a user installs it: from a git URL, without PyTorch, and run outside the checkout.
+test-package:
+	set -e; directory=$$(mktemp -d); trap 'rm -rf "$$directory"' EXIT; cd "$$directory"; \
+	$(PYTHON) -m venv venv; venv/bin/pip install --quiet "git+file://$(CURDIR)"; \
+	venv/bin/python -c 'import importlib.util, sys; sys.exit(importlib.util.find_spec("torch") is not None)'; \
+	venv/bin/dpsplit demo
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

@@ -1,6 +1,7 @@
 import json
 import os
 import subprocess
+import threading
 
 import numpy as np
 import psutil
@@ -10,7 +11,7 @@ from PIL import Image
 from dpsplit.data.calibration import load_calibration
 from dpsplit.data.scenes import SceneSettings, render_clip
 from dpsplit.data.sprites import CLASS_NAMES
-from dpsplit.data.video import parse_source, probe_source
+from dpsplit.data.video import parse_source, probe_source, read_frames
 from dpsplit.detector.metrics import compute_accuracy
 from tests.support.video import (
     RTSP_PASSWORD,
@@ -78,7 +79,8 @@ def test_resolution_change_ends_detection_before_a_larger_frame_is_used(tmp_path
     video_path.write_bytes(b"".join(part.read_bytes() for part in parts))
     result = run_command("detect", video_path, "--face-size", 9, "--output", output_path, expected_status=2)
     assert "the source has 320 x 180" in result.stderr
-    assert len(read_results(output_path)) == 15
+    widths = [frame.image.shape[1] for frame in read_frames(parse_source(str(video_path)), None, threading.Event())]
+    assert len(read_results(output_path)) == widths.index(320) > 0
 
 
 def test_calibration_is_saved_only_after_confirmation(tmp_path):

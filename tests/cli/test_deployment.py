@@ -90,7 +90,6 @@ def test_detection_only_deployment_releases_a_recording_once(tmp_path):
     assert not any(server.is_running() for server in servers)
 
 
-@pytest.mark.cluster
 def test_documented_multi_host_deployment_serves_a_device(tmp_path):
     """Each server has a directory of its own, with only the files that docs/deployment.md copies to its host."""
     fleet_directory, helper_directory, device_directory = (tmp_path / name for name in ("fleet", "helper", "device"))

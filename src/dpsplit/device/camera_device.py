@@ -2,9 +2,9 @@
 
 import asyncio
 import collections
+import dataclasses
 import time
 from collections.abc import Coroutine
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -12,6 +12,7 @@ from dpsplit.data.calibration import Calibration
 from dpsplit.data.frames import Pixels
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.errors import InvalidInputError, UnavailableError
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.tasks import run_concurrently
@@ -30,7 +31,7 @@ class Box(NamedTuple):
     y1: float
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclasses.dataclass(frozen=True, kw_only=True)
 class FrameResult:
     """One frame's result. `boxes` derive from the clean frame, so they must stay on the device."""
 
@@ -44,7 +45,7 @@ class FrameResult:
     boxes: tuple[Box, ...]
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclasses.dataclass(frozen=True, kw_only=True)
 class CameraOptions:
     calibration: Calibration
     fps: float
@@ -54,9 +55,18 @@ class CameraOptions:
     label_directory: Path | None = None
 
 
+def scale_privacy_rate(configuration: Configuration, fps: float) -> Configuration:
+    """The token bucket counts frames. A recording above `fleet.fps` gets less per frame, and the same per second."""
+    rate_fraction = configuration.privacy.rate_fraction * min(1, configuration.fleet.fps / fps)
+    privacy = configuration.privacy.model_copy(update={"rate_fraction": rate_fraction})
+    return configuration.model_copy(update={"privacy": privacy})
+
+
 class CameraDevice:
     def __init__(self, runtime: Runtime, options: CameraOptions) -> None:
-        self._runtime = runtime
+        self._runtime = runtime = dataclasses.replace(
+            runtime, configuration=scale_privacy_rate(runtime.configuration, options.fps)
+        )
         self._options = options
         self._results: collections.deque[asyncio.Future[FrameResult]] = collections.deque()
         edge_names = [edge.name for edge in runtime.configuration.edges]
@@ -69,6 +79,7 @@ class CameraDevice:
             mask=options.calibration.compute_cell_mask(),
             source_digest=options.source_digest,
             label_directory=options.label_directory,
+            letterbox=options.calibration.letterbox,
         )
         home_edge = options.edge_name or edge_names[0]
         self._device = Device(runtime, camera=camera, on_result=self._deliver_result, home_edge=home_edge)
