@@ -8,14 +8,14 @@ from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, PROFILE_EPSILONS, 
 from dpsplit.protocol.configuration import RoundSettings
 from tests.support.rounds import list_device_ids
 
-FRAME_CAP = get_profile("balanced").cap
+MAX_FRAME_COST = get_profile("balanced").rate
 
 
 def run_plans(budgets, settings, max_round_count):
     """Charge every invited device, and return the plans up to the first round that cannot open."""
     plans = []
     while len(plans) < max_round_count and (
-        plan := plan_round(budgets, settings=settings, finished_round_count=len(plans), frame_cap=FRAME_CAP)
+        plan := plan_round(budgets, settings=settings, finished_round_count=len(plans), max_frame_cost=MAX_FRAME_COST)
     ):
         cost = compute_update_cost(noise_multiplier=plan.noise_multiplier)
         for device_id in plan.invited_ids:
@@ -36,15 +36,17 @@ def test_round_opens_exactly_when_200_devices_can_pay(
 ):
     budgets = {f"{group}-{index}": budget for group, (count, budget) in enumerate(groups) for index in range(count)}
     settings = RoundSettings(planned_round_count=planned_round_count, max_invited_count=max_invited_count)
-    frame_cap = get_profile(profile_name).cap
-    plan = plan_round(budgets, settings=settings, finished_round_count=finished_round_count, frame_cap=frame_cap)
+    max_frame_cost = get_profile(profile_name).rate
+    plan = plan_round(
+        budgets, settings=settings, finished_round_count=finished_round_count, max_frame_cost=max_frame_cost
+    )
     assert (plan is not None) == (sum(budget >= MIN_UPDATE_COST for budget in budgets.values()) >= 200)
     if plan:
         invited_budgets = [budgets.pop(device_id) for device_id in plan.invited_ids]
         assert 200 <= len(invited_budgets) <= max_invited_count
         assert min(invited_budgets) >= max(budgets.values(), default=0)
         assert min(invited_budgets) >= compute_update_cost(noise_multiplier=plan.noise_multiplier)
-        assert compute_training_frame_cost(noise_multiplier=plan.noise_multiplier) <= frame_cap
+        assert compute_training_frame_cost(noise_multiplier=plan.noise_multiplier) <= max_frame_cost
 
 
 def test_planned_rounds_spend_the_budget_evenly():

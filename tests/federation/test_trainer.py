@@ -71,8 +71,8 @@ class Fixture(Network):
         async def offer_frames():
             for index in itertools.count():
                 frame = Frame(index, 0, 0, CLIP.frames[index % 4], CLIP.labels[index % 4])
-                if trainer.offer_frame(frame):
-                    self.events["frame_set_aside"].append(index)
+                if cost := trainer.offer_frame(frame, 4 * UPDATE_COST - index % 2):
+                    self.events["frame_set_aside"].append((index % 2, cost))
                 await asyncio.sleep(0.002)
 
         trainer = Trainer(
@@ -127,7 +127,8 @@ async def test_failover_and_restart_resend_identical_bytes_for_one_charge(fixtur
     assert (edge_names, len(set(requests))) == (("edge-0", "edge-1", "edge-1"), 1)
     assert all(fixture.events["charge_update"])  # the upload was on the disk before each charge
     assert len(fixture.events["upload_created"]) == 1
-    assert len(fixture.events["frame_set_aside"]) <= 4
+    # Only even frames were offered with enough tokens.
+    assert fixture.events["frame_set_aside"] in ([(0, 4 * UPDATE_COST)] * count for count in range(5))
     assert await fixture.read_spend() == UPDATE_COST
 
 
@@ -197,7 +198,12 @@ def test_schedules_spread_over_the_round_and_end_before_its_close():
 
 
 def build_source(**options):
-    defaults = {"label_directory": None, "use_teacher_labels": False, "letterbox": training_data.Letterbox(512, 192)}
+    defaults = {
+        "label_directory": None,
+        "mask": None,
+        "use_teacher_labels": False,
+        "letterbox": training_data.Letterbox(512, 192),
+    }
     return training_data.UpdateSource(
         graphs=load_graphs(None), reference=CLIP.reference, cost=10**6, **defaults | options
     )
@@ -228,3 +234,24 @@ def test_labels_come_from_the_frame_or_the_directory_or_the_teacher(deployment, 
     assert used_labels[0][0] is own_labels
     assert used_labels[1][0].tolist() == [[1, 64, 48, 192, 144]]
     assert used_labels[2] is used_labels[3] is teacher_labels
+
+
+def test_masked_cells_do_not_reach_the_gradient_or_the_teacher(deployment, monkeypatch):
+    inputs, mask = [], np.zeros((48, 64), np.bool_)
+    mask[2:4, 5] = True
+    monkeypatch.setattr(training_data, "label_frames", lambda *args: inputs.append(args[2]) or [])
+    monkeypatch.setattr(training_data, "compute_gradient", lambda *args: inputs.append(args[2]) or np.zeros(1))
+    frame = Frame(0, 0, 0, np.full((192, 256, 3), 9, np.uint8))
+    build_source(mask=mask).compute_update(MODEL, [frame], UploadFactory(deployment).build_round().mechanism)
+    expected_pixels = frame.pixels.copy()
+    expected_pixels[8:16, 20:24] = 0
+    assert np.array_equal(inputs, [[expected_pixels]] * 2)
+
+
+async def test_invitation_without_signed_parameters_does_not_block_later_rounds(fixture):
+    async with fixture.run_trainer() as trainer:
+        trainer.observe_invitation(2**32 - 1)
+        await wait_until(lambda: fixture.events["get_round"])
+        trainer.observe_invitation(1)
+        await wait_until(lambda: fixture.sent_uploads)
+    assert await fixture.read_spend() == UPDATE_COST

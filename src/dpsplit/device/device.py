@@ -72,6 +72,7 @@ class Device:
             graphs=graphs,
             profile=profile,
             reference=camera.reference,
+            mask=camera.mask,
             label_directory=camera.label_directory,
             letterbox=camera.letterbox,
             get_model=self._get_current_model,
@@ -175,7 +176,8 @@ class Device:
         max_bucket_cost = self._bucket.add_frame()
         remaining_frame_count = self._budget.remaining_frame_count
         self._budget.count_frame()
-        if self.failure is None and self._trainer.offer_frame(frame):
+        if self.failure is None and (training_cost := self._trainer.offer_frame(frame, max_bucket_cost)):
+            self._bucket.spend_tokens(training_cost)
             return 0, Reason.TRAINING
         if reason is not None:
             return 0, reason

@@ -34,7 +34,6 @@ from dpsplit.protocol.errors import (
 )
 from dpsplit.protocol.files import write_file_atomically
 from dpsplit.protocol.messages import CHARGE_UPDATE, ChargeUpdateRequest, ModelVersion
-from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD, Upload, UploadHeader, compute_upload_digest
 from dpsplit.protocol.rpc_client import ReplicaClient, generate_backoff_delays
 from dpsplit.protocol.runtime import Runtime
@@ -44,7 +43,7 @@ UPLOAD_FILE_NAME = "upload.msgpack"
 _POLL_INTERVAL_S = 0.1
 _MAX_COMPUTE_TIME_S = 60
 _MIN_RESEND_TIME_S = 60
-_MAX_RESEND_SPREAD_S = 10
+_MAX_SPREAD_S = 10
 _EDGE_TIMEOUT_S = 10
 
 _logger = logging.getLogger(__name__)
@@ -84,13 +83,17 @@ class Trainer:
         get_model: Callable[[], tuple[ModelVersion, Model] | None],
         get_edge: Callable[[], Endpoint | None],
         letterbox: Letterbox | None = None,
+        mask: NDArray[np.bool_] | None = None,
     ) -> None:
         self._runtime = runtime
         self._settings = runtime.configuration.rounds
         self._frame_cap = profile.cap
+        self._frame_cost = 0
+        self._spread_s = min(self._settings.interval_s / 20, _MAX_SPREAD_S)
         self._source = UpdateSource(
             graphs=graphs,
             reference=reference,
+            mask=mask,
             label_directory=label_directory,
             letterbox=letterbox or Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
             use_teacher_labels=self._settings.use_teacher_labels,
@@ -114,40 +117,51 @@ class Trainer:
     def observe_edge_change(self) -> None:
         self._has_edge_changed.set()
 
-    def offer_frame(self, frame: Frame) -> bool:
-        """Return whether the frame is set aside for training, and so must not be released."""
-        if self._frames is None or self._has_all_frames.is_set():
-            return False
+    def offer_frame(self, frame: Frame, max_cost: int) -> int:
+        """Set the frame aside and return its cost, at most `max_cost`, or return 0 if the frame may be released."""
+        if self._frames is None or self._has_all_frames.is_set() or self._frame_cost > max_cost:
+            return 0
         self._frames.append(frame._replace(pixels=frame.pixels.copy()))
         if len(self._frames) == self._settings.training_frame_count:
             self._has_all_frames.set()
-        return True
+        return self._frame_cost
 
     async def run(self) -> None:
         """Join each round once. A failure costs that round only."""
-        round_number = 0
+        round_number, task = 0, None
+        async with asyncio.TaskGroup() as task_group:
+            while True:
+                verified_round, remaining_s = await self._fetch_round(round_number + 1)
+                round_number = verified_round.round_number
+                if task:
+                    task.cancel()
+                task = task_group.create_task(self._join_round(verified_round, time.monotonic() + remaining_s))
+
+    async def _fetch_round(self, min_round_number: int) -> tuple[VerifiedRound, float]:
+        """Wait for an invitation that signed parameters confirm. Return them, and the seconds until the close."""
         while True:
-            await self._wait_for_invitation(round_number + 1)
-            round_number = self._invited_round
-            async with asyncio.TaskGroup() as task_group:
-                task = task_group.create_task(self._join_round(round_number))
-                await self._wait_for_invitation(round_number + 1)
-                task.cancel()
+            while self._invited_round < min_round_number or not self._settings.enabled:
+                self._has_invitation_changed.clear()
+                await self._has_invitation_changed.wait()
+            await asyncio.sleep(random.uniform(0, self._spread_s))
+            if edge := self._get_edge():
+                with contextlib.suppress(DpsplitError):
+                    announcement = await self._runtime.client.call_method(
+                        edge, GET_ROUND, self._invited_round, timeout_s=_EDGE_TIMEOUT_S
+                    )
+                    verified_round = VerifiedRound(announcement.parameters, self._runtime.credentials.trust)
+                    if verified_round.round_number >= min_round_number:
+                        return verified_round, announcement.remaining_s
 
-    async def _wait_for_invitation(self, min_round_number: int) -> None:
-        while self._invited_round < min_round_number or not self._settings.enabled:
-            self._has_invitation_changed.clear()
-            await self._has_invitation_changed.wait()
-
-    async def _join_round(self, round_number: int) -> None:
+    async def _join_round(self, verified_round: VerifiedRound, closes_at_s: float) -> None:
+        round_number, noise_multiplier = verified_round.round_number, verified_round.parameters.noise_multiplier
         try:
-            await asyncio.sleep(random.uniform(0, min(self._settings.interval_s / 20, _MAX_RESEND_SPREAD_S)))
-            announcement = await self._call_edge(GET_ROUND, round_number)
-            closes_at_s = time.monotonic() + announcement.remaining_s
-            verified_round = self._verify_round(announcement.parameters, round_number)
-            stored = self._read_upload(announcement.parameters)
+            self._frame_cost = compute_training_frame_cost(noise_multiplier=noise_multiplier)
+            if self._frame_cost > self._frame_cap:
+                raise PermissionDeniedError(f"at noise_multiplier {noise_multiplier}, a frame costs more than the cap")
+            stored = self._read_upload(verified_round.signed_parameters)
             if stored is None:
-                async with asyncio.timeout(announcement.remaining_s):
+                async with asyncio.timeout(closes_at_s - time.monotonic()):
                     stored = await self._create_upload(verified_round, closes_at_s)
             async with asyncio.timeout(closes_at_s - time.monotonic()):
                 upload = await self._charge_upload(stored, round_number)
@@ -160,17 +174,6 @@ class Trainer:
             _logger.warning("this device leaves round %d: %s", round_number, error)
         with contextlib.suppress(OSError):
             self._path.unlink()
-
-    def _verify_round(self, parameters: Signed, round_number: int) -> VerifiedRound:
-        verified_round = VerifiedRound(parameters, self._runtime.credentials.trust)
-        if verified_round.round_number != round_number:
-            raise InvalidInputError(
-                f"expected the parameters of round {round_number}, got {verified_round.round_number}"
-            )
-        noise_multiplier = verified_round.parameters.noise_multiplier
-        if compute_training_frame_cost(noise_multiplier=noise_multiplier) > self._frame_cap:
-            raise PermissionDeniedError(f"at noise_multiplier {noise_multiplier}, a frame would cost more than the cap")
-        return verified_round
 
     def _read_upload(self, parameters: Signed) -> StoredUpload | None:
         """If the file is lost, the accountant's receipt still keeps a second upload from being sent."""
@@ -246,19 +249,14 @@ class Trainer:
         return Upload(round_number, header, stored.values)
 
     async def _send_upload(self, upload: Upload) -> None:
-        """Send once in each session, until an edge answers that the round has ended."""
+        """Send once in each session, to whichever edge is current, until one answers that the round has ended."""
+        delays_s = generate_backoff_delays(max_delay_s=self._spread_s)
         while True:
             self._has_edge_changed.clear()
-            await self._call_edge(SEND_UPLOAD, upload)
-            self._runtime.report_event("upload_sent", round_number=upload.round_number)
-            await self._has_edge_changed.wait()
-            await asyncio.sleep(random.uniform(0, min(self._settings.interval_s / 20, _MAX_RESEND_SPREAD_S)))
-
-    async def _call_edge(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT:
-        """Repeat the call, on whichever edge is current, until one answers."""
-        delays_s = generate_backoff_delays(max_delay_s=min(self._settings.interval_s / 20, _MAX_RESEND_SPREAD_S))
-        while True:
             if edge := self._get_edge():
                 with contextlib.suppress(UnavailableError):
-                    return await self._runtime.client.call_method(edge, method, request, timeout_s=_EDGE_TIMEOUT_S)
+                    await self._runtime.client.call_method(edge, SEND_UPLOAD, upload, timeout_s=_EDGE_TIMEOUT_S)
+                    self._runtime.report_event("upload_sent", round_number=upload.round_number, edge_name=edge.name)
+                    await self._has_edge_changed.wait()
+                    await asyncio.sleep(random.uniform(0, self._spread_s))
             await asyncio.sleep(next(delays_s))

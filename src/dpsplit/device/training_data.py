@@ -7,11 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.data.datasets import read_input_labels
-from dpsplit.data.frames import Boxes, Letterbox
+from dpsplit.data.frames import Boxes, Letterbox, Pixels
 from dpsplit.detector.gradients import compute_gradient, label_frames
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.device.frames import Frame
+from dpsplit.privacy.projection import CELL_SIZE_PIXELS
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 
 
@@ -21,6 +22,7 @@ class UpdateSource:
 
     graphs: Graphs
     reference: NDArray[np.uint8] | None
+    mask: NDArray[np.bool_] | None  # the cells that no update may depend on
     label_directory: Path | None
     letterbox: Letterbox
     use_teacher_labels: bool
@@ -28,12 +30,18 @@ class UpdateSource:
 
     def compute_update(self, model: Model, frames: list[Frame], mechanism: UpdateMechanism) -> NDArray[np.int64]:
         """Return the clipped gradient of `frames`. Unless every frame has labels, the noise-free model labels them."""
-        pixels = np.stack([frame.pixels for frame in frames])
+        pixels = self._apply_mask(np.stack([frame.pixels for frame in frames]))
+        reference = None if self.reference is None else self._apply_mask(self.reference)
         candidates = [] if self.use_teacher_labels else [self._find_labels(frame, model) for frame in frames]
         labels = [boxes for boxes in candidates if boxes is not None]
         if len(labels) < len(frames):
-            labels = label_frames(self.graphs, model, pixels, self.reference)
-        return mechanism.clip_update(compute_gradient(self.graphs, model, pixels, self.reference, labels, self.cost))
+            labels = label_frames(self.graphs, model, pixels, reference)
+        return mechanism.clip_update(compute_gradient(self.graphs, model, pixels, reference, labels, self.cost))
+
+    def _apply_mask(self, pixels: Pixels) -> Pixels:
+        if self.mask is None:
+            return pixels
+        return pixels * ~self.mask.repeat(CELL_SIZE_PIXELS, 0).repeat(CELL_SIZE_PIXELS, 1)[..., None]
 
     def _find_labels(self, frame: Frame, model: Model) -> Boxes | None:
         """A label file is in YOLO format, and is named for the frame's index. An empty one means no object."""

@@ -126,7 +126,7 @@ class Leader:
             {device_id: budgets.get(device_id, 0) for device_id in self._districts.get_online_ids()},
             settings=self._settings,
             finished_round_count=finished_round_count,
-            frame_cap=self._runtime.configuration.privacy.build_profile().cap,
+            max_frame_cost=self._runtime.configuration.privacy.build_profile().rate,
         )
         if plan is None:
             return f"fewer than {MIN_CONTRIBUTOR_COUNT} of the online devices have training budget left"

@@ -69,12 +69,13 @@ def convert_cost_to_noise_multiplier(cost: int) -> float:
 
 
 def plan_round(
-    budgets: Mapping[str, int], *, settings: RoundSettings, finished_round_count: int, frame_cap: int
+    budgets: Mapping[str, int], *, settings: RoundSettings, finished_round_count: int, max_frame_cost: int
 ) -> RoundPlan | None:
     """Plan a round from the online devices' remaining training `budgets`. Return None if too few can pay any charge.
 
     For a fixed total charge, the noise in the mean update falls with the square root of the device count. So a round
-    invites as many devices as the settings allow, and the median budget among them sets the charge.
+    invites as many devices as the settings allow, and the median budget among them sets the charge. At a
+    `max_frame_cost` of the token bucket's rate, even an empty bucket covers consecutive training frames.
     """
     ranked_ids = rank_devices(budgets, MIN_UPDATE_COST)
     if len(ranked_ids) < MIN_CONTRIBUTOR_COUNT:
@@ -83,7 +84,7 @@ def plan_round(
     upload_count = estimate_remaining_uploads(settings, finished_round_count, len(candidate_ids) / len(ranked_ids))
     target_cost = int(budgets[candidate_ids[len(candidate_ids) // 2]] / upload_count)
     affordable_cost = budgets[candidate_ids[min(len(candidate_ids), _SAFE_INVITED_COUNT) - 1]]
-    cost = min(max(target_cost, MIN_UPDATE_COST), affordable_cost, frame_cap // 4)
+    cost = min(max(target_cost, MIN_UPDATE_COST), affordable_cost, max_frame_cost // 4)
     invited_ids = [device_id for device_id in candidate_ids if budgets[device_id] >= cost]
     return RoundPlan(convert_cost_to_noise_multiplier(cost), invited_ids)
 
