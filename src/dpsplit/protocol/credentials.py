@@ -54,7 +54,10 @@ class Credentials:
 
     @functools.cached_property
     def client_context(self) -> ssl.SSLContext:
-        return self.build_context(ssl.PROTOCOL_TLS_CLIENT, self.authority_path)
+        context = self.build_context(ssl.PROTOCOL_TLS_CLIENT, self.authority_path)
+        # A host's OpenSSL settings may prefer P-384, with which a handshake takes five times the CPU on each side.
+        context.set_ecdh_curve("X25519")
+        return context
 
     @functools.cached_property
     def server_context(self) -> ssl.SSLContext:
