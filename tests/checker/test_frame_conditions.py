@@ -165,6 +165,12 @@ def test_noise_stream_shared_by_forked_devices_is_a_violation(script, assert_vio
     assert_violation("P4", "is correlated")
 
 
+def test_constant_noise_gives_equal_payloads(script, assert_violation, monkeypatch):
+    replace_noise(monkeypatch, np.zeros_like)
+    record_frames(script, frame_count=3)
+    assert_violation("P4", "2 payloads equal")
+
+
 def test_noise_repeated_within_a_payload_is_a_violation(script, assert_violation, monkeypatch):
     replace_noise(monkeypatch, lambda noise: np.tile(noise[: len(noise) // 2], 2))
     record_frames(script, frame_count=1)

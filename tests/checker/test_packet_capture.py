@@ -27,6 +27,13 @@ round_interval_s = 20
 device_count = 220
 devices_per_process = 55
 fps = 1
+# etcd logs no TLS keys. With this fault, its peer traffic passes through relays that end TLS and do log them.
+[[faults]]
+at_s = 1
+action = "partition"
+role = "store"
+index = 2
+duration_s = 0.1
 """
 FRAGMENT_BYTES = 32
 EXPECTED_LINKS = {

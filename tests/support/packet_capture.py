@@ -9,11 +9,13 @@ import sys
 from pathlib import Path
 from typing import NamedTuple
 
+from cryptography import x509
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.datagrams import ENVELOPE_STRUCT
+from dpsplit.protocol.identity import read_identity
 from dpsplit.protocol.messages import OPEN_SESSION, SessionTicket
 
 # The namespace has only a loopback interface, so the capture holds all of the cluster's packets and no others.
@@ -25,11 +27,11 @@ trap 'sleep 1; kill -INT $!; wait' EXIT
 until grep -q File: dumpcap.log; do kill -0 $!; sleep 0.1; done
 PYTHONPATH="$1:$PYTHONPATH" "$2" -m dpsplit simulate scenario.toml --output-dir output
 """
-_FIELD_NAMES = ("tcp.stream", "tcp.srcport", "tcp.dstport", "tls.app_data", "data.data", "x509sat.uTF8String")
+_FIELD_NAMES = ("tcp.stream", "tcp.srcport", "tls.app_data", "data.data", "tls.handshake.certificate")
 
 
 class Connection(NamedTuple):
-    """`names` are the strings in both certificates. `streams` is the plaintext by source port."""
+    """`names` are the roles and names in both certificates. `streams` is the plaintext by source port."""
 
     names: set[str]
     streams: dict[int, bytearray]
@@ -68,9 +70,13 @@ def decrypt_connections(directory):
     options = ["-d", "tcp.port==1-65535,tls", "-d", "tls.port==1-65535,data", "-o", "tcp.reassemble_out_of_order:TRUE"]
     options += ["-o", f"tls.keylog_file:{directory / 'keys.log'}", "--disable-protocol", "http"]
     connections = collections.defaultdict(lambda: Connection(set(), collections.defaultdict(bytearray)))
-    for stream, port, _, records, plaintexts, names in _read_fields(directory, "tcp.len > 0", _FIELD_NAMES, *options):
+    for stream, port, records, plaintexts, certificates in _read_fields(
+        directory, "tcp.len > 0", _FIELD_NAMES, *options
+    ):
         assert (bool(records), records.count(",")) == (bool(plaintexts), plaintexts.count(",")), f"stream {stream}"
-        connections[stream].names.update(names.split(","))
+        if certificates:
+            identity = read_identity(x509.load_der_x509_certificate(bytes.fromhex(certificates.split(",")[0])))
+            connections[stream].names.update((identity.role.value, identity.name))
         connections[stream].streams[int(port)] += bytes.fromhex(plaintexts.replace(",", ""))
     return list(connections.values())
 

@@ -29,7 +29,10 @@ def check_results(history: DeviceHistory, summary: Summary) -> None:
 
 def _check_completeness(history: DeviceHistory, run: ProcessRun, summary: Summary) -> None:
     captured, delivered = run.captures["frame_index"], run.results["frame_index"]
-    was_killed = not run.is_closed and any(fault.action not in _SURVIVED_ACTIONS for fault in history.own_faults)
+    was_killed = not run.is_closed and any(
+        fault.action not in _SURVIVED_ACTIONS or (fault.action == "pause" and fault.end_s is None)
+        for fault in history.own_faults
+    )
     due = captured[: len(delivered)] if was_killed else captured
     summary.require_all("D1", look_up(delivered, due)[1], f"{run.label}: frame {{}} has no result", due)
     count = min(len(captured), len(delivered))
