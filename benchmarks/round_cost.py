@@ -1,8 +1,9 @@
 """The server CPU time of one round against Flower's SecAgg+, and the time to commit a round of 40,000 uploads.
 
-`server_cpu_s` is everything that the edges, the accountant, the aggregation helper, the coordinator and the store
-spend from a round's opening to its commit: TLS handshakes, charges, polling and validation included. Flower's figure is
-its server workflow alone, without transport. Flower needs no second, non-colluding party; dpsplit does.
+`server_cpu_s` and `flower_server_cpu_s` have the same scope: the servers' aggregation work, without transport.
+`cluster_cpu_s` is everything that the running edges, accountant, aggregation helper, coordinator and store spend from a
+round's opening to its commit, with TLS handshakes, durable charges, polling and the validation of the new model.
+Flower needs no second, non-colluding party; dpsplit does.
 
 Flower pins other library versions. Install the `benchmark` extra, or name another interpreter with --flower-python.
 """
@@ -16,9 +17,11 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import round_load
+from round_aggregation import measure_aggregation
 
 from dpsplit.cluster.authority import Authority
 from dpsplit.cluster.enrollment import build_default_plan, enroll_local_devices
@@ -36,6 +39,11 @@ INVITED_COUNT, UPLOAD_COUNT = 300, 210
 # Each secret needs a majority of its shares. With 21 shares, a round at 30% dropout almost never completes.
 FLOWER_SHARE_COUNT, FLOWER_THRESHOLD = 51, 26
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
+
+
+def check_sum(contributor_count, upload_count, noise_ratio):
+    if contributor_count != upload_count or not 0.95 < noise_ratio < 1.05:
+        raise SystemExit(f"wrong sum: {contributor_count} of {upload_count} uploads, noise ratio {noise_ratio}")
 
 
 async def measure_round(*, invited_count, upload_count, edge_count, accountant_count, interval_s, store_kind):
@@ -75,12 +83,11 @@ async def measure_round(*, invited_count, upload_count, edge_count, accountant_c
         steps["version_committed"]["contributor_count"],
         steps["sum_unmasked"]["noise_ratio"],
     )
-    if contributor_count != upload_count or not 0.95 < noise_ratio < 1.05:
-        raise SystemExit(f"wrong sum: {contributor_count} of {upload_count} uploads, noise ratio {noise_ratio}")
+    check_sum(contributor_count, upload_count, noise_ratio)
     result = {
         "upload_count": contributor_count,
         "noise_ratio": round(noise_ratio, 4),
-        "server_cpu_s": round(sum(cpu_s.values()), 3),
+        "cluster_cpu_s": round(sum(cpu_s.values()), 3),
         "cpu_s_by_role": cpu_s,
         "commit_after_close_s": round(steps["version_committed"]["time_s"] - interval_s, 3),
         "step_times_s": {kind: round(step["time_s"], 3) for kind, step in steps.items() if step.get("time_s", -1) >= 0},
@@ -116,16 +123,25 @@ def main():
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [str(BENCHMARK_DIRECTORY), os.environ.get("PYTHONPATH")]))
     raise_open_file_limit()
     report = {"value_count": len(load_packaged_model("balanced").get_trainable_vector())}
-    runs, flower_runs = [], []
+    runs, cluster_runs, flower_runs = [], [], []
     for _ in range(options.repeat_count):
+        with ProcessPoolExecutor(1) as executor:  # a new process has no cached sampler tables
+            runs.append(
+                executor.submit(measure_aggregation, INVITED_COUNT, UPLOAD_COUNT, report["value_count"]).result()
+            )
+        check_sum(UPLOAD_COUNT, UPLOAD_COUNT, runs[-1]["noise_ratio"])
         counts = {"invited_count": INVITED_COUNT, "upload_count": UPLOAD_COUNT, "edge_count": 2, "accountant_count": 1}
-        runs.append(asyncio.run(measure_round(**counts, interval_s=10, store_kind=options.store)))
+        cluster_runs.append(asyncio.run(measure_round(**counts, interval_s=10, store_kind=options.store)))
         flower_runs += measure_flower_round(options.flower_python, report["value_count"])
     if runs:
-        server_cpu_s = statistics.median(run["server_cpu_s"] for run in runs)
-        flower_cpu_s = statistics.median(run["server_cpu_s"] for run in flower_runs if run["is_correct"])
-        report |= {"server_cpu_s": server_cpu_s, "flower_server_cpu_s": round(flower_cpu_s, 2)}
-        report |= {"flower_cpu_ratio": round(flower_cpu_s / server_cpu_s, 1), "runs": runs, "flower_runs": flower_runs}
+        report |= {
+            "server_cpu_s": statistics.median(run["server_cpu_s"] for run in runs),
+            "flower_server_cpu_s": statistics.median(run["server_cpu_s"] for run in flower_runs if run["is_correct"]),
+            "cluster_cpu_s": statistics.median(run["cluster_cpu_s"] for run in cluster_runs),
+            "runs": runs,
+            "flower_runs": flower_runs,
+            "cluster_runs": cluster_runs,
+        }
     if count := options.large_upload_count:
         counts = {"invited_count": count, "upload_count": count, "edge_count": 24, "accountant_count": 3}
         large_round = asyncio.run(
