@@ -2,7 +2,6 @@
 
 import asyncio
 import concurrent.futures
-import contextlib
 import math
 import os
 import threading
@@ -18,7 +17,7 @@ from dpsplit.data.frames import Letterbox, Pixels
 from dpsplit.device.camera_device import Box, CameraDevice, CameraOptions, FrameResult
 from dpsplit.device.frames import Reason
 from dpsplit.privacy.profiles import ProfileName
-from dpsplit.protocol.errors import DpsplitError, InvalidInputError, UnavailableError
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 
 __all__ = [
     "Box",
@@ -107,8 +106,7 @@ class Detector:
 
     async def _run_device(self) -> None:
         async def serve_calls() -> None:
-            with contextlib.suppress(UnavailableError):
-                await self._device.wait_until_online()
+            await self._device.wait_until_online()
             self._started.set_result(None)
             await asyncio.shield(asyncio.wrap_future(self._stopped))
 

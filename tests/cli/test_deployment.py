@@ -42,7 +42,7 @@ def test_configuration_reference_names_every_key():
     assert set(list_keys(Configuration)) - documented_keys == set()
 
 
-@pytest.mark.parametrize("options", [{}, {"edge_count": 3, "store_kind": "etcd"}, {"model_path": Path('a "b".bin')}])
+@pytest.mark.parametrize("options", [{}, {"edge_count": 3, "store_kind": "etcd"}, {"is_detection_only": True}])
 def test_commented_configuration_reads_back_as_its_table(options):
     table = build_deployment_table(**options)
     assert tomllib.loads(format_configuration(table)) == table

@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 SourceArgument = Annotated[
     str,
     typer.Argument(
+        metavar="SOURCE",
         envvar="DPSPLIT_SOURCE",
         help="A video file, an rtsp:// URL or a V4L2 device. Put a URL with a password in the environment variable.",
     ),

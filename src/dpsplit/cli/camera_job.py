@@ -75,7 +75,7 @@ class CameraJob:
         max_frame_count: int | None = None,
         is_service: bool,
     ) -> None:
-        """A service appends to its output, and gives local results until it is online. Any other job waits for that."""
+        """A service appends to its output, and does not wait until it is online."""
         async with runtime_context as runtime:
             configure_logging(runtime.name)
             logging.getLogger().setLevel(logging.INFO if is_service else logging.WARNING)

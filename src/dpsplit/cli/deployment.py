@@ -44,10 +44,6 @@ def create_deployment(
     from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
     from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, load_configuration
 
-    if model_path is not None:
-        from dpsplit.detector.model import load_model
-
-        load_model(model_path)
     file_content = None
     if template_path is None:
         table = build_deployment_table(

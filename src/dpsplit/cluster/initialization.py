@@ -9,6 +9,7 @@ import tomli_w
 from dpsplit.cluster.authority import Authority
 from dpsplit.cluster.helper_keys import parse_public_keys
 from dpsplit.cluster.local_configuration import build_local_table, parse_table
+from dpsplit.detector.model import load_model
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
 from dpsplit.protocol.configuration import (
     CONFIGURATION_FILE_NAME,
@@ -57,6 +58,7 @@ def build_deployment_table(
         "rounds": {"enabled": not is_detection_only, "interval_s": RoundSettings().interval_s},
     }
     if model_path is not None:
+        load_model(model_path)
         table["model"] = {"path": str(model_path.resolve())}
     accountant_count = 2 if store_kind == "etcd" else 1
     table |= build_local_table(

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import dataclasses
+import logging
 import time
 from collections.abc import Coroutine
 from pathlib import Path
@@ -13,11 +14,13 @@ from dpsplit.data.frames import Pixels
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.protocol.configuration import Configuration
-from dpsplit.protocol.errors import InvalidInputError, UnavailableError
+from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.tasks import run_concurrently
 
 _ONLINE_TIMEOUT_S = 20
+
+_logger = logging.getLogger(__name__)
 
 
 class Box(NamedTuple):
@@ -99,12 +102,11 @@ class CameraDevice:
             await self._runtime.client.close()
 
     async def wait_until_online(self) -> None:
+        """Return after a timeout too, because frames can get local results. Raise if the accountant refuses."""
         try:
             await asyncio.wait_for(self._device.wait_until_online(), _ONLINE_TIMEOUT_S)
         except TimeoutError:
-            raise UnavailableError(
-                f"{self._runtime.name} reached no accountant or no edge within {_ONLINE_TIMEOUT_S} s"
-            ) from None
+            _logger.warning("no accountant or no edge has answered in %d s; results are local", _ONLINE_TIMEOUT_S)
 
     async def submit_frame(
         self, frame_index: int, timestamp_s: float, pixels: Pixels, due_at_s: float | None
