@@ -44,6 +44,8 @@ async def kill_members(members):
 async def test_stale_and_lagging_members_form_no_quorum(members, store, tmp_path, disk, stale_index):
     stale, lagging, current = members[stale_index:] + members[:stale_index]
     copies = {"empty": None, "initialised": await stale.copy_disk(tmp_path / "initialised")}
+    for member in members:
+        member.snapshot_count = 50 if disk == "old" else None
     await start_members(members)
     async with CounterLoad([store]) as load:
         await load.wait_for_progress()

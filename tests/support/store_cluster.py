@@ -25,12 +25,12 @@ _CONTEXT = multiprocessing.get_context("forkserver")
 _CONTEXT.set_forkserver_preload([__name__])
 
 
-def _run_member(configuration, name, connection, signals_by_event, max_file_bytes):
+def _run_member(configuration, name, connection, signals_by_event, max_file_bytes, snapshot_count):
     os.setpgid(0, 0)
-    if configuration.store.kind == "etcd":
+    if snapshot_count:
         from dpsplit.store.etcd import process
 
-        process._FIXED_OPTIONS["snapshot-count"] = 50  # so that short tests restart from snapshots too
+        process._FIXED_OPTIONS["snapshot-count"] = snapshot_count
     if max_file_bytes:
         resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_bytes, resource.RLIM_INFINITY))
 
@@ -50,11 +50,14 @@ def _run_member(configuration, name, connection, signals_by_event, max_file_byte
 
 
 class MemberProcess:
+    run_member = staticmethod(_run_member)
+
     def __init__(self, deployment, name):
         self.name = name
         self.directory = deployment.build_runtime(Role.STORE, name).data_directory
         self._configuration = deployment.configuration
         self.process = None
+        self.snapshot_count = None  # a small value lets a short test restart from etcd snapshots
         initialize_store(self._configuration, name)
 
     def start(self, signals_by_event=None, max_file_bytes=None):
@@ -62,7 +65,7 @@ class MemberProcess:
         self._connection, child_connection = _CONTEXT.Pipe()
         self._events = []
         arguments = self._configuration, self.name, child_connection, signals_by_event or {}, max_file_bytes
-        self.process = _CONTEXT.Process(target=_run_member, args=arguments)
+        self.process = _CONTEXT.Process(target=self.run_member, args=(*arguments, self.snapshot_count))
         self.process.start()
 
     def get_events(self):

@@ -33,13 +33,16 @@ class LocalMember:
         self._peer_urls = {member.name: messages.get_peer_url(member) for member in runtime.configuration.store.members}
         self._transition_lock = asyncio.Lock()
         self._process: EtcdProcess | None = None
-        self._is_voter = False
+        self.learner_id: int | None = None  # of the running member, until it is known to be promoted
         self._has_served = False
+        self._exit_message = ""
         self.run_id = secrets.randbits(63)
 
     def get_serving_process(self) -> EtcdProcess:
         if self._process is None or not self._has_served:
-            raise UnavailableError(f"the etcd member {self._runtime.name} has not caught up with a quorum")
+            raise UnavailableError(
+                f"the etcd member {self._runtime.name} has not caught up with a quorum{self._exit_message}"
+            )
         return self._process
 
     async def get_status(self, *_: object) -> MemberStatus:
@@ -55,14 +58,8 @@ class LocalMember:
         with contextlib.suppress(UnavailableError):
             members = await process.list_members()
         if has_quorum and run_id == self.run_id:
-            self._is_voter = self._has_served = True
-        return MemberStatus(run_id, True, self._is_voter, has_quorum, is_leader, members)
-
-    async def get_caught_up_learner_id(self) -> int:
-        """etcd serves its client API only after it has applied an entry that it proposed since its start."""
-        process = self._get_process(self.run_id)
-        status = await process.call_method(process.maintenance_stub.Status, rpc.StatusRequest(), _PROBE_TIMEOUT_S)
-        return status.header.member_id
+            self.learner_id, self._has_served, self._exit_message = None, True, ""
+        return MemberStatus(run_id, True, self.learner_id is None, has_quorum, is_leader, members)
 
     async def reap_exited_process(self) -> bool:
         """Return whether etcd had exited by itself."""
@@ -70,9 +67,10 @@ class LocalMember:
             if self._process is None or (exit_status := self._process.get_exit_status()) is None:
                 return False
             path = self._directory.path
-            _logger.error(
-                "etcd exited with status %d; %s has %d free bytes", exit_status, path, shutil.disk_usage(path).free
+            self._exit_message = (
+                f"; etcd exited with status {exit_status}, and {path} had {shutil.disk_usage(path).free} free bytes"
             )
+            _logger.error("the member stopped%s", self._exit_message)
             await self.stop_process()
             return True
 
@@ -96,7 +94,7 @@ class LocalMember:
                 await asyncio.to_thread(self._replace_log, request.cluster_id, request.member_id)
             else:
                 await asyncio.to_thread(self._directory.discard_etcd_data)
-            self._start_process(is_voter=True, bootstrap_token=request.cluster_id if request.mode == "bootstrap" else 0)
+            self._start_process(bootstrap_token=request.cluster_id if request.mode == "bootstrap" else 0)
             self._runtime.report_event("voter_started", mode=request.mode)
         return Empty()
 
@@ -106,7 +104,7 @@ class LocalMember:
             self._check_stopped(run_id)
             await asyncio.to_thread(self._replace_log, admission.cluster_id, admission.member_id)
             self._runtime.report_event("member_wiped")
-            self._start_process(is_voter=False)
+            self._start_process(learner_id=admission.member_id)
             self._runtime.report_event("learner_started")
 
     async def admit_learner(self, caller: Identity, request: messages.AdmitRequest) -> messages.AdmitResponse:
@@ -144,10 +142,10 @@ class LocalMember:
         self._directory.discard_etcd_data()
         raft_log.create_empty_log(self._directory.etcd_path, cluster_id=cluster_id, member_id=member_id)
 
-    def _start_process(self, *, is_voter: bool, bootstrap_token: int = 0) -> None:
+    def _start_process(self, *, learner_id: int | None = None, bootstrap_token: int = 0) -> None:
         self._process = EtcdProcess(self._runtime, self._directory, self._lock_descriptor, bootstrap_token)
         self.run_id = secrets.randbits(63)
-        self._is_voter, self._has_served = is_voter, False
+        self.learner_id, self._has_served = learner_id, False
 
     def _get_process(self, run_id: int) -> EtcdProcess:
         if self._process is None or run_id != self.run_id:

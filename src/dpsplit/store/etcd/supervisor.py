@@ -110,11 +110,8 @@ class _Supervisor:
         if sponsor is not None:
             if not own_status.is_running:
                 await self._rejoin_as_learner(own_status.run_id, sponsor, statuses[sponsor])
-            elif not own_status.is_voter:
-                request = messages.PromoteRequest(
-                    statuses[sponsor].run_id, await self._member.get_caught_up_learner_id()
-                )
-                await self._runtime.client.call_method(sponsor, messages.PROMOTE_LEARNER, request)
+            elif self._member.learner_id is not None:
+                await self._request_promotion(self._member.learner_id, sponsor, statuses[sponsor])
         elif absent_names := [endpoint.name for endpoint in self._others if endpoint not in statuses]:
             self._log_state(f"no member has a quorum; waiting for {' and '.join(absent_names)}")
         elif self._runtime.name == self._endpoints[0].name:
@@ -129,6 +126,14 @@ class _Supervisor:
             sponsor, messages.ADMIT_LEARNER, request, timeout_s=_MEMBERSHIP_TIMEOUT_S
         )
         await self._member.start_learner(run_id, admission)
+
+    async def _request_promotion(self, member_id: int, sponsor: StoreEndpoint, sponsor_status: MemberStatus) -> None:
+        """The leader refuses until the learner's log has nearly reached its own."""
+        if any(member.member_id == member_id and not member.is_learner for member in sponsor_status.members):
+            self._member.learner_id = None
+        else:
+            request = messages.PromoteRequest(sponsor_status.run_id, member_id)
+            await self._runtime.client.call_method(sponsor, messages.PROMOTE_LEARNER, request)
 
     async def _restart_cluster(self) -> None:
         """The members stop one after another, so that no quorum exists once the first log has been read."""
