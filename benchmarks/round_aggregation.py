@@ -60,12 +60,11 @@ def measure_aggregation(invited_count, upload_count, value_count):
     table.record_sum(device_ids)
     dropout_noise = mechanism.sample_dropout_noise(contributor_count=len(device_ids), value_count=value_count)
     headers = table.list_summed_headers()
-    manifest_digest = build_manifest(verified_round.signed_parameters, headers).digest
+    build_manifest(verified_round.signed_parameters, headers)
     answer = parse_residues(cache.compute_answer(headers), value_count)
     steps = unmask_sum(masked_sum + dropout_noise.astype(RESIDUE_TYPE), answer)
     return {
         "server_cpu_s": round(time.process_time() - start_s, 4),
         "client_cpu_s": round(client_cpu_s, 5),
         "noise_ratio": round(measure_noise_ratio(parameters, device_ids, steps), 4),
-        "manifest_digest": manifest_digest.hex()[:12],
     }

@@ -71,7 +71,7 @@ def test_larger_fleet_pays_less_per_device_for_the_same_rounds():
 
 
 @pytest.mark.parametrize(
-    ("wall_time_s", "expected_s"), [(-15, None), (0, 20), (11.9, 20), (12.1, None), (19.99, None), (20, 40)]
+    ("wall_time_s", "expected_s"), [(-15, 0), (0, 20), (11.9, 20), (12.1, None), (19.99, None), (20, 40)]
 )
 def test_round_closes_at_the_next_multiple_and_never_opens_too_late(wall_time_s, expected_s):
     assert compute_closing_time(wall_time_s, 20) == expected_s

@@ -10,12 +10,12 @@ from dpsplit.federation.round_state import CLOSE_EVENTS
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.errors import UnavailableError
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.network import Network
-from dpsplit.protocol.round_messages import GET_MASK_SUM, SUM_UPLOADS
+from dpsplit.protocol.round_messages import GET_MASK_SUM, GET_ROUND, SUM_UPLOADS
 from dpsplit.store.interface import Transaction
 from tests.support.deployment import wait_until
-from tests.support.round_cluster import Crash
+from tests.support.round_cluster import Crash, run_round_cluster
 
 
 class HookedNetwork(Network):
@@ -112,7 +112,7 @@ async def test_stale_coordinator_changes_nothing(cluster, monkeypatch, event_nam
         device_ids = await cluster.connect_devices(201)
         await cluster.fill_round(1, device_ids[:200])
     cluster.event_hooks[event_name] = is_running.clear
-    cluster.closed_round, cluster.wall_time_s = 1, -1.0
+    cluster.closed_round, cluster.wall_time_s = 1, 4.9
     await wait_until(lambda: not is_running.is_set())
     if event_name == "districts_summed":  # the successor fixes another manifest than the stale coordinator's
         await cluster.send_uploads([cluster.factory.build_upload(await cluster.wait_for_round(1), device_ids[200])])
@@ -188,3 +188,21 @@ async def test_restore_aborts_the_open_round_and_reuses_no_number(cluster):
         (5000, 1, "rollback"),
         (5001, 5000, "round"),
     ]
+
+
+async def test_clock_steps_neither_close_nor_prolong_a_round(tmp_path, monkeypatch):
+    async with run_round_cluster(tmp_path, monkeypatch, is_close_manual=False, interval_s=3600) as cluster:
+        await cluster.connect_devices(200)
+        await wait_until(lambda: cluster.edges[0].get_invited_round("device-00000"))
+        for step_s in (10**6, -(10**6)):
+            cluster.wall_time_s = step_s
+            if step_s < 0:
+                await cluster.stop_role(Role.COORDINATOR)
+                await cluster.start_role(Role.COORDINATOR)
+            await cluster.stop_role(Role.EDGE)
+            await cluster.start_role(Role.EDGE)
+            await wait_until(lambda: cluster.edges[0].get_invited_round("device-00000"))
+            announcement = await cluster.edges[0].handlers[GET_ROUND](Identity(Role.DEVICE, "device-00000", b""), 1)
+            assert 3000 < announcement.remaining_s <= 3600
+        await cluster.registry.commit_model(source_version=1)  # ends round 1
+        await cluster.wait_for_round(2)

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from dpsplit.detector.model import parse_model
 
+from dpsplit.detector.model import parse_model
 from dpsplit.federation import leader
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.identity import Role
@@ -74,7 +74,7 @@ async def test_no_round_opens_that_could_not_commit(cluster):
     await wait_for_idle_reason(cluster, "199 devices are online")
     await cluster.connect_devices(200, training_budget=10)
     await wait_for_idle_reason(cluster, "training budget left")
-    cluster.wall_time_s = -1.0
+    cluster.wall_time_s = -5.0
     await wait_for_idle_reason(cluster, "next multiple")
     await cluster.connect_devices(200)
     async with open_operator(cluster.deployment) as operator:

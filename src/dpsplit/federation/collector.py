@@ -64,16 +64,15 @@ class Collector:
         if self._fixed_sum:
             return self._fixed_sum
         table, round_number = self._table, self._round.round_number
-        expected_ids = set().union(table.summed_ids, *table.assign_uploads().values())
         await self._list_uploads()
         self._runtime.report_event("uploads_listed", round_number=round_number, upload_count=len(table.valid_headers))
-        deadline_s = time.monotonic() + compute_grace_period(self._interval_s)
+        grace_period_s, start_s = compute_grace_period(self._interval_s), time.monotonic()
         while True:
-            is_last_attempt = time.monotonic() >= deadline_s
-            assignments = table.assign_uploads()
-            expected_ids.update(*assignments.values())
-            await asyncio.gather(*(self._sum_district(*assignment) for assignment in assignments.items()))
-            if is_last_attempt or (len(table.summed_ids) >= MIN_CONTRIBUTOR_COUNT and expected_ids <= table.summed_ids):
+            attempt_s = time.monotonic()
+            await asyncio.gather(*(self._sum_district(*assignment) for assignment in table.assign_uploads().items()))
+            is_loss_recent = attempt_s < self.open_round.uploads_lost_at_s + grace_period_s
+            expected_count = max(MIN_CONTRIBUTOR_COUNT, len(table.valid_headers) if is_loss_recent else 0)
+            if len(table.summed_ids) >= expected_count or attempt_s >= start_s + grace_period_s:
                 break
             await asyncio.sleep(compute_poll_interval(self._interval_s))
             await self._list_uploads()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from dataclasses import dataclass, field
 
@@ -36,6 +37,7 @@ class OpenRound:
     invited_ids: list[str]
     table: UploadTable = field(default_factory=UploadTable)
     cursors: dict[str, _Cursor] = field(default_factory=dict)
+    uploads_lost_at_s: float = -math.inf
 
     @property
     def remaining_s(self) -> float:
@@ -43,7 +45,8 @@ class OpenRound:
 
     def remove_edge(self, edge_name: str) -> None:
         """Assume that the edge has lost its uploads. If it has not, it lists them all again."""
-        self.cursors.pop(edge_name, None)
+        if self.cursors.pop(edge_name, _Cursor()).header_count:
+            self.uploads_lost_at_s = time.monotonic()
         self.table.remove_edge(edge_name)
 
 

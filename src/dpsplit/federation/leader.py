@@ -114,7 +114,9 @@ class Leader:
         parent, _ = await self._prepare_models(latest_version)
         if len(online_ids) < MIN_CONTRIBUTOR_COUNT:
             return f"{len(online_ids)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
-        if (closes_at_s := compute_closing_time(self._runtime.get_wall_time_s(), interval_s)) is None:
+        wall_time_s = self._runtime.get_wall_time_s()
+        closes_at_s = compute_closing_time(wall_time_s, interval_s)
+        if closes_at_s is None or (previous is None and wall_time_s < 0):
             return "the next round opens at the next multiple of rounds.interval_s"
         if (await self._accountants.call_method(GET_FLEET_POLICY, Empty())).is_training_paused:
             return "an operator has paused the rounds"
@@ -129,6 +131,7 @@ class Leader:
             max_frame_cost=self._runtime.configuration.privacy.build_profile().rate,
         )
         if plan is None:
+            await asyncio.sleep(interval_s / 10)  # limits the scans of every account
             return f"fewer than {MIN_CONTRIBUTOR_COUNT} of the online devices have training budget left"
         if closes_at_s != compute_closing_time(self._runtime.get_wall_time_s(), interval_s):
             return "the round's time passed while it was planned"
@@ -171,7 +174,7 @@ class Leader:
             return
         try:
             fixed_sum = await collector.sum_districts()
-        except UnavailableError as error:
+        except DpsplitError as error:
             await self._handle_helper_failure(current, error)
             return
         if fixed_sum is None:
@@ -179,6 +182,7 @@ class Leader:
             reason = f"{upload_count} valid uploads arrived, and a round needs {MIN_CONTRIBUTOR_COUNT}"
             await self._abort_round(current, reason)
             return
+        self._helper_failed_at_s = None
         blob_digest = await self._log.write_blob(record.round_number, encode_message(fixed_sum))
         await self._log.commit_transition(current, round_state.fix_manifest(record, fixed_sum, blob_digest))
         device_ids = [header.device_id for header in fixed_sum.headers]
@@ -195,11 +199,11 @@ class Leader:
                 HeaderList(record.parameters, fixed_sum.headers),
                 timeout_s=_ANSWER_TIMEOUT_S + _ANSWER_TIMEOUT_PER_UPLOAD_S * len(device_ids),
             )
-        except UnavailableError as error:
-            await self._handle_helper_failure(current, error)
-            return
         except (ConflictError, PermissionDeniedError) as error:
             await self._abort_round(current, f"the aggregation helper refused the manifest: {error}")
+            return
+        except DpsplitError as error:
+            await self._handle_helper_failure(current, error)
             return
         steps = unmask_sum(*(parse_residues(data, parameters.value_count) for data in (fixed_sum.masked_sum, answer)))
         self._report_step(
@@ -252,7 +256,7 @@ class Leader:
             self._models = models
         return self._models[version], self._models[min(self._models)]
 
-    async def _handle_helper_failure(self, current: StoredRound, error: UnavailableError) -> None:
+    async def _handle_helper_failure(self, current: StoredRound, error: DpsplitError) -> None:
         """The devices have paid for their uploads, so the round waits for a while before it gives them up."""
         self._helper_failed_at_s = self._helper_failed_at_s or time.monotonic()
         if time.monotonic() - self._helper_failed_at_s < compute_max_helper_outage(self._settings.interval_s):

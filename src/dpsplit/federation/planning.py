@@ -28,7 +28,7 @@ def compute_closing_time(wall_time_s: float, interval_s: float) -> float | None:
     """Return the next multiple of `interval_s`, or None if a round that opened now would be too short to fill."""
     closes_at_s = (wall_time_s // interval_s + 1) * interval_s
     min_duration_s = min(_MIN_DURATION_FRACTION * interval_s, _SUFFICIENT_DURATION_S)
-    return closes_at_s if wall_time_s >= 0 and closes_at_s - wall_time_s >= min_duration_s else None
+    return closes_at_s if closes_at_s - wall_time_s >= min_duration_s else None
 
 
 def compute_poll_interval(interval_s: float) -> float:
