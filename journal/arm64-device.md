@@ -1,0 +1,25 @@
+# A device on ARM64
+
+## Does it install?
+
+`pip install --only-binary :all: --python-version 3.11` for the `manylinux` `aarch64` platforms resolves every dependency,
+415 MB installed.
+
+## Does it run?
+
+Debian 12's arm64 Python ran under `qemu-aarch64-static` 7.2 with `-cpu cortex-a72`, which has no dot-product instructions.
+It was an enrolled device in its own network namespace, against x86 servers with three etcd members.
+
+- Importing ONNX Runtime crashed at first, while it probed the processor: user-mode emulation shows the host's x86
+  `/proc/cpuinfo`. With an ARM `proc/cpuinfo` in the directory given to `-L`, it loads. A real board does not need this.
+- `dpsplit detect` gave all 100 frames of a 640 x 360 file a result. 54 were offloaded. The rest missed the deadline and
+  were labelled `local`: emulation on a loaded machine made the median latency 144 ms. This says nothing about a board's speed.
+- On ten frames, the encoder's cells differed from x86's by at most 7e-7. From equal cells, the integer values before noise
+  were identical, and the certified bound agreed to 15 digits.
+
+## Should a device's installation be lighter?
+
+A device never imports Matplotlib with fontTools (75 MB), gRPC (18 MB), Jinja or the MQTT and COCO packages, so they cost
+disk and no memory. An extra for them would save about a quarter of the 415 MB. The rest is what a device needs: FFmpeg's
+libraries (62 MB), ONNX Runtime (64 MB) and NumPy (71 MB). Extras can only add to a plain installation, and a plain
+installation has to run the demo, with its report. A quarter of the disk space does not justify a second distribution.
