@@ -21,6 +21,7 @@ SECRETS: tuple[Secret, ...] = get_args(Secret)
 APPEARANCE_FRAME_COUNT = APPEARANCE_DURATION_S * FRAME_RATE_HZ
 # The face identities of an audit are 0 to IDENTITY_COUNT - 1.
 IDENTITY_COUNT = 100
+_MIN_SUBJECT_SIZE = 4
 _NEUTRAL_LIGHTING = Lighting(np.ones(3, np.float32), np.zeros(3, np.float32), np.zeros(3, np.float32), has_rain=False)
 
 
@@ -91,7 +92,7 @@ class AppearanceSampler:
         """Unless `is_still`, both subjects cross as much of the view as their distance from each other allows."""
         person, vehicle = (self._sample_subject(generator, is_vehicle=secret == "plate") for secret in SECRETS)
         separation = (person.appearance.width + vehicle.appearance.width) / 2 + generator.uniform(0, 16)
-        start, end = SCORED_MARGIN, FRAME_WIDTH - SCORED_MARGIN - separation
+        start, end = float(SCORED_MARGIN), FRAME_WIDTH - SCORED_MARGIN - separation
         start, end = (generator.uniform(start, end),) * 2 if is_still else generator.sample((start, end), 2)
         speed = (end - start) / APPEARANCE_FRAME_COUNT
         offsets = generator.sample((0, separation), 2)
@@ -111,6 +112,6 @@ class AppearanceSampler:
         sampler = TrackSampler(generator, FRAME_HEIGHT * generator.uniform(0.3, 0.5), camera_speed=0)
         while ((track := sampler.sample_track()).appearance.class_index == VEHICLE) != is_vehicle:
             pass
-        scale, appearance = min(1, self.region_size / MAX_FACE_SIZE), track.appearance
-        width, height = (max(1, int(size * scale)) for size in (appearance.width, appearance.height))
+        scale, appearance = min(1, (self.region_size - 1) / (MAX_FACE_SIZE - 1)), track.appearance
+        width, height = (max(_MIN_SUBJECT_SIZE, int(size * scale)) for size in (appearance.width, appearance.height))
         return replace(track, appearance=replace(appearance, width=width, height=height))

@@ -15,7 +15,7 @@ from dpsplit.data.frames import Pixels
 _WIDTH = 256
 _BLOCK_COUNT = 3
 _BATCH_SIZE = 256
-_EPOCH_COUNT = 16
+_EPOCH_COUNT = 10
 _LEARNING_RATE = 3e-3
 _RECONSTRUCTION_WEIGHT = 4.0
 _PIXEL_MEAN, _PIXEL_DEVIATION = 110.0, 50.0
@@ -57,14 +57,15 @@ def run_attack(
     torch.set_num_threads(thread_count)
     torch.set_flush_denormal(True)
     torch.manual_seed(0)
-    names = (access, f"{access}_empty", "side_information")
+    names = (access, "empty_scene", "side_information")
     means = {name: torch.from_numpy(training[name].mean(0)) for name in names}
     deviations = {name: torch.from_numpy(training[name].std(0)).clamp(min=1e-3) for name in names}
     deviations[access] = (deviations[access] ** 2 + noise_sigma**2).sqrt()
-    deviations[f"{access}_empty"] *= 2
     symbol_count, patch_shape = training["classes"].shape[1], training["patch"].shape[1:]
     output_sizes = [symbol_count * class_count, math.prod(patch_shape)]
-    network = AttackNetwork(2 * len(means[access]), len(means["side_information"]), sum(output_sizes))
+    network = AttackNetwork(
+        len(means[access]) + len(means["empty_scene"]), len(means["side_information"]), sum(output_sizes)
+    )
 
     def predict(examples: Examples, rows: NDArray[np.int64], added_sigma: float) -> tuple[Tensor, Tensor]:
         inputs = {name: torch.from_numpy(examples[name][rows]) for name in names}

@@ -31,8 +31,7 @@ from dpsplit.detector.evaluation_pipeline import SplitDetector
 
 Access: TypeAlias = Literal["released", "noise_free", "no_access"]
 ACCESSES: tuple[Access, ...] = get_args(Access)
-# Arrays with one row per appearance. For each access: its name, and its name with "_empty".
-# Also "side_information", "classes", "patch", "is_still" and "is_fixed".
+# Arrays with one row per appearance, under the names in `ExampleBuilder._build_examples`.
 Examples: TypeAlias = dict[str, NDArray[Any]]
 
 APPEARANCES_PER_TRAINING_SCENE = 16
@@ -48,8 +47,10 @@ def build_shift_matrices(shifts: NDArray[np.floating]) -> NDArray[np.float32]:
     return (np.sinc(distances) / np.sinc(distances / _WINDOW_SIZE)).astype(np.float32)
 
 
-def align_windows(maps: NDArray[np.float32], centers: NDArray[np.floating]) -> NDArray[np.float32]:
-    """Return a flattened window of each map (frames, rows, columns, channels), centred on its (x, y) in pixels."""
+def average_windows(
+    maps: NDArray[np.float32], centers: NDArray[np.floating], weights: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Return the weighted mean of a window of each map (frames, rows, columns, channels), centred on (x, y) pixels."""
     positions = centers * maps.shape[1] / FRAME_HEIGHT - 0.5
     nearest = np.rint(positions).astype(int)
     columns, rows = nearest.T[:, :, None] + np.arange(_WINDOW_SIZE) - _WINDOW_SIZE // 2
@@ -59,7 +60,8 @@ def align_windows(maps: NDArray[np.float32], centers: NDArray[np.floating]) -> N
     windows *= ((rows == clipped_rows) & (columns == clipped_columns))[..., None]
     column_shifts, row_shifts = map(build_shift_matrices, (positions - nearest).T)
     windows = (column_shifts[:, None] @ windows).reshape(len(maps), _WINDOW_SIZE, -1)
-    return (row_shifts @ windows).reshape(len(maps), -1)
+    mean_window = weights @ (row_shifts @ windows).reshape(len(maps), -1) / weights.sum()
+    return mean_window.reshape(_WINDOW_SIZE, _WINDOW_SIZE, -1)
 
 
 def _compute_regions(track: Track, frame_count: int) -> NDArray[np.int64]:
@@ -142,48 +144,42 @@ class ExampleBuilder:
         scene = self.sampler.sample_appearance(generator, empty_scene, is_still=index % 4 < 2)
         return self._build_examples(empty_scene, [scene], is_released=True)
 
-    def _observe_frames(self, observer: Observer, frames: Pixels, is_released: bool) -> tuple[Any, Any]:
-        """Return the cells and the values."""
-        cells = observer.encode_frames(frames)
+    def _observe_frames(self, observer: Observer, frames: Pixels, is_released: bool) -> NDArray[np.float32]:
         if is_released:
-            return cells, observer.release_values(cells, self.costs)
-        return cells, observer.compute_clean_values(cells, self.costs[0])
+            return observer.release_values(frames, self.costs)
+        return observer.compute_clean_values(frames, self.costs[0])
 
     def _build_examples(self, empty_scene: Scene, scenes: list[Scene], is_released: bool) -> dict[Secret, Examples]:
         observer = create_observer(self.detector, empty_scene, self.replies)
         empty_frames = render_frames(empty_scene)
-        empty_cells, empty_values = self._observe_frames(observer, empty_frames, is_released=False)
+        empty_values = self._observe_frames(observer, empty_frames, is_released=False)
         parts = []
         for scene in scenes:
             frames, blank_frames = render_frames(scene), render_frames(replace_plate(replace_face(scene, None), None))
-            cells, values = self._observe_frames(observer, frames, is_released)
-            maps = {
-                "released": (values, empty_values),
-                "noise_free": (cells, empty_cells),
-                "no_access": (self._observe_frames(observer, blank_frames, is_released)[1], empty_values),
-            }
+            values = [self._observe_frames(observer, entry, is_released) for entry in (frames, blank_frames)]
+            value_maps = np.concatenate(
+                [*(entry - empty_values for entry in values), empty_values.repeat(len(frames), 0)], -1
+            )
+            first_layer = observer.compute_first_layer(frames)
             precisions = np.array(self.costs[: len(frames)], np.float32)
             part = {}
             for secret in SECRETS:
                 track = get_subject(scene, secret)
                 regions = _compute_regions(track, len(frames))
                 centers = (regions[:, :2] + regions[:, 2:]) / 2
+                released, no_access, empty = np.split(average_windows(value_maps, centers, precisions), 3, axis=-1)
                 backdrop = _crop_patch(empty_frames[0], regions[0], (2, 2))
-                example: dict[str, Any] = {
+                example = {
+                    "released": released.ravel(),
+                    "no_access": no_access.ravel(),
+                    "noise_free": average_windows(first_layer, centers, precisions).ravel(),
+                    "empty_scene": empty.ravel(),
                     "side_information": _describe_subject(scene, track, centers, backdrop),
                     "classes": _get_classes(track, secret),
                     "patch": _crop_patch(frames[0], regions[0], PATCH_SIZES[secret]),
                     "is_still": track.speed == 0,
                     "is_fixed": scene.reference is not None,
                 }
-                for access, (subject_maps, empty_maps) in maps.items():
-                    window, empty_window = (
-                        precisions
-                        @ align_windows(np.broadcast_to(source, subject_maps.shape), centers)
-                        / precisions.sum()
-                        for source in (subject_maps, empty_maps)
-                    )
-                    example |= {access: window - empty_window, f"{access}_empty": empty_window}
                 part[secret] = {name: np.array([value]) for name, value in example.items()}
             parts.append(part)
         return concatenate_examples(parts)

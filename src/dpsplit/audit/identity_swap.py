@@ -66,7 +66,7 @@ def summarize_swap_distances(distances: Sequence[Sequence[float]]) -> dict[str, 
 def compute_identification_rate(means: NDArray[np.floating], generator: np.random.Generator) -> float:
     """Estimate how often a row of `means` plus unit Gaussian noise is nearer to that row than to any other."""
     deviations = (means - means.mean(axis=0)).astype(np.float64)
-    points = np.linalg.qr(deviations.T, mode="r").T  # the same distances in at most len(means) dimensions
+    points = np.linalg.qr(deviations.T).R.T  # the same distances in at most len(means) dimensions
     samples = points + generator.standard_normal((_NOISE_DRAW_COUNT, *points.shape))
     scores = samples @ points.T - np.square(points).sum(axis=1) / 2
     return float(np.mean(scores.argmax(axis=-1) == np.arange(len(points))))
@@ -79,6 +79,6 @@ def measure_informed_identification(builder: ExampleBuilder, index: int) -> floa
     scene = subsample_frames(builder.sampler.sample_appearance(generator, empty_scene, is_still=True), 1)
     frames = np.concatenate([render_frames(replace_face(scene, identity)) for identity in range(IDENTITY_COUNT)])
     observer = create_observer(builder.detector, scene, builder.replies)
-    values = observer.compute_clean_values(observer.encode_frames(frames), builder.costs[0])
+    values = observer.compute_clean_values(frames, builder.costs[0])
     means = values.reshape(IDENTITY_COUNT, -1) * compute_max_mu(builder.costs)
     return compute_identification_rate(means, np.random.default_rng(index))

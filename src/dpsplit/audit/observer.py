@@ -1,6 +1,6 @@
 """What a hostile edge sees of one camera, and its choice of the replies that the camera's encoder reads."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +9,8 @@ from dpsplit.audit.appearances import AppearanceSampler, replace_face, subsample
 from dpsplit.data.frames import Pixels
 from dpsplit.data.scenes import Scene, render_frames
 from dpsplit.detector.evaluation_pipeline import CameraPipeline, SplitDetector
+from dpsplit.detector.geometry import split_into_cells
+from dpsplit.detector.model import get_camera_type
 from dpsplit.privacy.quantizer import compute_sensitivity_steps, decode_payloads
 
 _CANDIDATE_REPLY_COUNT = 32
@@ -27,19 +29,30 @@ class Observer:
         self._network, self._mechanism = pipeline.network, pipeline.mechanism
         self._value_shape = (-1, *self._mechanism.projection.output_shape)
         self.reply = reply
+        camera_type = get_camera_type(reference)
+        inputs = dict(detector.model.get_camera_weights(camera_type))
+        if reference is not None:
+            inputs["reference"] = split_into_cells(reference)
+        self._first_layer = detector.graphs.get_graph(camera_type, "prepare").compute_outputs(inputs)
 
-    def encode_frames(self, frames: Pixels) -> NDArray[np.float32]:
-        """Return the cells before clipping, projection and noise: what an ordinary split would send."""
-        return np.stack([self._network.encode(frame, self.reply).cells for frame in frames])
+    def compute_first_layer(self, frames: Pixels) -> NDArray[np.float32]:
+        """Return the activations of the encoder's first layer, without context: what an ordinary split would send."""
+        products = split_into_cells(frames).astype(np.float32) @ self._first_layer["pixel_weight"]
+        return np.maximum(products + self._first_layer["cell_biases"], 0)
 
-    def compute_clean_values(self, cells: NDArray[np.float32], cost: int) -> NDArray[np.float32]:
-        steps = np.stack([self._mechanism.compute_clean_values(frame_cells, cost=cost) for frame_cells in cells])
+    def _encode_frames(self, frames: Pixels) -> Iterator[NDArray[np.float32]]:
+        return (self._network.encode(frame, self.reply).cells for frame in frames)
+
+    def compute_clean_values(self, frames: Pixels, cost: int) -> NDArray[np.float32]:
+        steps = np.stack(
+            [self._mechanism.compute_clean_values(cells, cost=cost) for cells in self._encode_frames(frames)]
+        )
         return (steps / compute_sensitivity_steps(cost)).astype(np.float32).reshape(self._value_shape)
 
-    def release_values(self, cells: NDArray[np.float32], costs: Sequence[int]) -> NDArray[np.float32]:
+    def release_values(self, frames: Pixels, costs: Sequence[int]) -> NDArray[np.float32]:
         releases = (
-            self._mechanism.create_release(frame_cells, cost=cost)
-            for frame_cells, cost in zip(cells, costs, strict=True)
+            self._mechanism.create_release(cells, cost=cost)
+            for cells, cost in zip(self._encode_frames(frames), costs, strict=True)
         )
         payloads = np.stack([np.frombuffer(release.payload, np.uint8) for release in releases])
         return decode_payloads(payloads, np.array(costs)).reshape(self._value_shape)
@@ -71,6 +84,6 @@ def select_reply(detector: SplitDetector, sampler: AppearanceSampler, cost: int,
         observer = Observer(detector, scene.reference, None)
         for index, candidate in enumerate(candidates):
             observer.reply = candidate
-            original, swapped = observer.compute_clean_values(observer.encode_frames(frames), cost)
+            original, swapped = observer.compute_clean_values(frames, cost)
             distances[index] += np.linalg.norm(original - swapped)
     return candidates[int(distances.argmax())]

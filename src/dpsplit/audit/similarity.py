@@ -14,7 +14,7 @@ def _average_windows(images: NDArray[np.float64]) -> NDArray[np.float64]:
 
 
 def compute_ssim(originals: Pixels, reconstructions: Pixels) -> NDArray[np.float64]:
-    """Return one value per image (images, height, width, channels), averaged over channels and uniform 7 x 7 windows."""
+    """Return one value per image: the mean over its channels and its uniform 7 x 7 windows."""
     x, y = originals.astype(np.float64), reconstructions.astype(np.float64)
     mean_x, mean_y = _average_windows(x), _average_windows(y)
     variance_sum = _average_windows(x * x + y * y) - mean_x**2 - mean_y**2

@@ -39,7 +39,7 @@ def audit_model(
     split: evaluate.SplitOption = None,
     face_size: evaluate.FaceSizeOption = None,
     seed: evaluate.SeedOption = 0,
-    training_count: Annotated[int, typer.Option(min=1, help="Appearances on which each attack is trained.")] = 64_000,
+    training_count: Annotated[int, typer.Option(min=1, help="Appearances on which each attack is trained.")] = 48_000,
     trial_count: Annotated[int, typer.Option(min=1, help="Appearances on which each attack is scored.")] = 1024,
     picture: Annotated[Path | None, typer.Option(help="Write originals and reconstructions to this PNG file.")] = None,
     graphs: evaluate.GraphsOption = None,

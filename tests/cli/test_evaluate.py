@@ -1,0 +1,49 @@
+import json
+
+import pytest
+
+from dpsplit.detector.evaluation import RESULT_NAMES
+from dpsplit.detector.model import PACKAGED_DIRECTORY
+from tests.support.datasets import write_synthetic_yolo_dataset
+from tests.support.video import run_command
+
+MODEL_PATH = PACKAGED_DIRECTORY / "balanced.safetensors"
+
+
+def run_evaluation(*options):
+    return json.loads(run_command("evaluate", "--json", *options).stdout)
+
+
+def test_noise_reaches_the_edge_result_and_no_baseline():
+    report, noisy_report = (run_evaluation("--clip-count", 8, *options) for options in ((), ("--epsilon", 0.1)))
+    assert report["epsilon_per_frame"] == pytest.approx(8, abs=1e-3)
+    assert report["box_count"] >= report["image_count"] == 48
+    assert all(0 <= report[name]["map50"] <= 1 for name in RESULT_NAMES)
+    assert noisy_report["edge"]["map50"] < report["edge"]["map50"] / 2
+    for name in ("local", "best_local_only"):
+        assert noisy_report[name] == report[name]
+    assert noisy_report["noise_free"]["map50"] > 0.5
+
+
+def test_dataset_is_scored_by_class_name_with_the_face_size_in_source_pixels(tmp_path):
+    names = ("Pedestrian", "rider", "VEHICLE")
+    path = write_synthetic_yolo_dataset(tmp_path, clip_count=4, frame_count=8, class_names=names)
+    report = run_evaluation("--data", path, "--face-size", 30, "--model", MODEL_PATH)
+    assert (report["image_count"], report["region_size"], report["unscored_classes"]) == (32, 16, ["rider"])
+    assert report["local"]["map50"] > 0.5
+    assert report["edge"] == report["edge_fixed_camera"]
+    assert report["edge"]["cyclist_recall"] is None
+    assert report["edge_moving_camera"] == report["best_local_only"] == {"map50": None, "cyclist_recall": None}
+
+
+def test_dataset_without_a_class_of_the_model_is_invalid_input(tmp_path):
+    path = write_synthetic_yolo_dataset(tmp_path, clip_count=1, frame_count=1, class_names=("cat", "dog", "cow"))
+    assert "the model has only ['pedestrian'" in run_command("evaluate", "--data", path, expected_status=2).stderr
+
+
+def test_corrupt_image_is_invalid_input(tmp_path):
+    path = write_synthetic_yolo_dataset(tmp_path, clip_count=1, frame_count=2)
+    (tmp_path / "images/clip0_1.bmp").write_bytes(b"BM")
+    error_text = run_command("evaluate", "--data", path, expected_status=2).stderr
+    assert "clip0_1.bmp: cannot be read as an image" in error_text
+    assert "Traceback" not in error_text
