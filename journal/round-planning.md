@@ -1,0 +1,32 @@
+# Choosing N and z, and bounding the registry
+
+## Problem
+
+The coordinator must pick the device count and the noise from the remaining budgets, for deployments that run 12 rounds and for ones that run 260,000. Nothing tells it which, unless the operator does.
+
+## Device count
+
+For a fixed total charge per round, z grows with sqrt(N) and the noise in the mean falls with 1/sqrt(N). So more devices are always better for privacy and accuracy, and the only limit is their CPU and bandwidth: `max_invited_count`.
+
+The first plan set N to 70% of the invited, as slack for dropout. Without dropout the shares then add up to 1.43 times the needed variance, and the whole sum has 10% more noise than necessary. With N equal to the invited count, the coordinator's dropout noise makes the variance exact at any dropout. The slack is then only in inviting more than 200.
+
+## Charge per round
+
+Figures are for the default budget, rho 8, with every device in every round. The first three are calculated; the last was run through `plan_round`.
+
+| Schedule | z in round 1 | z in round 721 | Rounds until the budget ends |
+| --- | --- | --- | --- |
+| Constant, z = 2 | 2 | none left | 64 |
+| Constant, sized for 720 rounds | 6.7 | none left | 720 |
+| 1/64 of what remains | 2 | above the limit of 64 | about 500 |
+| 1/(64 + n) of what remains (chosen) | 2 | 24.7 | 3,989 |
+
+The chosen one spends most where the model has most to learn. `planned_round_count` gives the constant schedule when the end is known. In a fleet larger than a round, n counts a device's expected uploads, not rounds. An earlier draft divided the horizon by the invited fraction instead, which would have had a 40,000-device fleet spend most of its budget in its first days.
+
+## Registry size
+
+A model is 0.7 MB, so keeping every version costs 37 GB a year at ten-minute rounds. Keeping the last 32 leaves an operator five hours to notice a bad version. Storing only the trainable vector is 15 times smaller, and still linear. The registry keeps version v for 16 times the largest power of two that divides v: about 110 versions after a year, with a rollback target near any date. The rule needs no index, and a commit reads only log2(v) records to find what expires.
+
+Blobs lie under their version number and not under their digest alone. With shared content-addressed blobs, a stale coordinator's clean-up could delete weights that a rollback has just referenced again.
+
+A committed manifest drops the receipts' signatures, sealed seeds and value digests, which the helper has verified by then: 49 bytes per contributor in place of 196.
