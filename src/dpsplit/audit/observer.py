@@ -1,6 +1,7 @@
 """What a hostile edge sees of one camera, and its choice of the replies that the camera's encoder reads."""
 
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,7 +31,7 @@ class Observer:
         self._value_shape = (-1, *self._mechanism.projection.output_shape)
         self.reply = reply
         camera_type = get_camera_type(reference)
-        inputs = dict(detector.model.get_camera_weights(camera_type))
+        inputs: dict[str, NDArray[Any]] = dict(detector.model.get_camera_weights(camera_type))
         if reference is not None:
             inputs["reference"] = split_into_cells(reference)
         self._first_layer = detector.graphs.get_graph(camera_type, "prepare").compute_outputs(inputs)
