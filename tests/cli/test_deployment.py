@@ -11,10 +11,12 @@ from pathlib import Path
 import psutil
 import pydantic
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from dpsplit.cluster.initialization import build_deployment_table, format_configuration, initialize_deployment
 from dpsplit.cluster.local_configuration import generate_free_ports
 from dpsplit.protocol.configuration import Configuration, load_configuration
+from dpsplit.protocol.credentials import Credentials
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from tests.support.video import read_results, run_command, start_command, wait_for_text, write_test_pattern
@@ -104,6 +106,9 @@ def test_documented_multi_host_deployment_serves_a_device(tmp_path):
     helper_secrets = {content for path, content in read_files(helper_directory).items() if "credentials" in path.parts}
     assert len(helper_secrets) == 2
     assert not helper_secrets & set(read_files(fleet_directory).values())
+    trust = Credentials(fleet_directory / "credentials/operator/operator").trust
+    role_key = X25519PrivateKey.from_private_bytes(next(helper_directory.rglob("role.key")).read_bytes())
+    assert trust.public_keys[Role.AGGREGATION_HELPER] == role_key.public_key().public_bytes_raw()
     assert not (fleet_directory / "authority/aggregation_helper.key").exists()
     configuration, log_paths = load_configuration(fleet_directory), []
     with contextlib.ExitStack() as stack:

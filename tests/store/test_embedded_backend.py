@@ -1,11 +1,14 @@
 import contextlib
 
 from dpsplit.cluster.helper_keys import initialize_helper
+from dpsplit.federation.aggregation_helper import ANSWER_KEY
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.embedded_backend import connect_helper_store
 from dpsplit.store.interface import ABSENT_REVISION, Transaction
+from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
+from tests.support.round_cluster import run_round_cluster
 
 
 @contextlib.asynccontextmanager
@@ -27,3 +30,15 @@ async def test_helper_keeps_its_first_answer_across_a_restart_without_the_fleet_
         assert await store.commit_transaction(Transaction({"answers/1": ABSENT_REVISION}, {"answers/1": b""})) is None
         assert await get_blob(store, "answers/blobs/", (await store.get_entry("answers/1")).value) == answer
         assert sum(len(entry.value) for entry in (await store.scan_prefix("answers/")).values()) > len(answer)
+
+
+async def test_round_commits_with_a_helper_on_its_own_store(tmp_path, monkeypatch):
+    helper_directory = tmp_path / "data/aggregation_helper/helper-0"
+    helper_directory.mkdir(parents=True)
+    create_database(helper_directory / DATABASE_FILE_NAME)
+    async with run_round_cluster(tmp_path, monkeypatch) as cluster:
+        await cluster.fill_round(1, await cluster.connect_devices(200))
+        assert (await cluster.close_round(1)).state == "committed"
+        assert await cluster.store.scan_prefix("answers/") == {}
+    async with open_helper_store(cluster.deployment.configuration) as store:
+        assert await store.get_entry(ANSWER_KEY)

@@ -1,6 +1,5 @@
 """The store of an aggregation helper that another party operates: a SQLite file that only its own process opens."""
 
-
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.store.client import StoreClient, connect_store
