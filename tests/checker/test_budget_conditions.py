@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.device.frames import Reason
+from dpsplit.protocol.round_messages import GET_ROUND, RoundAnnouncement
 from dpsplit.simulation.checker import check_history
-from tests.support.scripted_history import FIRST_BLOCK, PLAN, PROFILE, ScriptedDevice, start_device
+from tests.support.scripted_history import FIRST_BLOCK, PLAN, PROFILE, ScriptedDevice, sign, start_device
+from tests.support.scripted_round import PARAMETERS
 
 
 @pytest.mark.parametrize(
@@ -70,6 +72,26 @@ def test_reused_incarnation_is_a_violation(script, assert_violation):
         start_device(script).change_account(incarnation=0)
         start_device(script)
     assert_violation("B8", "reuses an incarnation")
+
+
+def test_process_that_opens_a_second_incarnation_has_no_violation(script):
+    with script.record():
+        device = start_device(script)
+        device.process_frames(range(3))
+        device.open_incarnation()
+        device.reserve_budget()
+        device.process_frames(range(3, 6))
+    assert check_history(script.directory).violations == []
+
+
+def test_training_frames_count_towards_the_window_bound(script, assert_violation):
+    with script.record():
+        device = start_device(script)
+        parameters = sign(replace(PARAMETERS, noise_multiplier=1.4))
+        device.call(GET_ROUND, 1, RoundAnnouncement(parameters, 10))
+        for index in range(200):
+            device.deliver_result(device.capture_frame(index), reason=Reason.TRAINING)
+    assert_violation("B2", "token bucket's bound")
 
 
 def test_true_exhaustion_is_counted_and_is_no_violation(script):

@@ -10,7 +10,7 @@ from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.checker import check_history
 from dpsplit.simulation.history import FaultRecord, MemorySample, StoreSample
-from tests.support.scripted_history import CELLS, ScriptedProcess, get_clip, start_device
+from tests.support.scripted_history import CELLS, ScriptedProcess, get_clip, sign, start_device
 
 
 def record_frames(script, *, defect=None, frame_count=8, names=("camera",)):
@@ -120,7 +120,7 @@ def test_undeclared_field_in_a_request_is_a_violation(script, assert_violation):
     with script.record():
         device = start_device(script)
         request = encode_message({"minimum_version": 1, "held_digest": None, "debug": CELLS[0, 0].tobytes()})
-        device.call(messages.OPEN_SESSION, request, messages.Empty())
+        device.call(messages.GET_MODEL, request, messages.GetModelResponse(sign(device.version), b""))
     assert_violation("P2", "undeclared content")
 
 

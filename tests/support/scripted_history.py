@@ -121,9 +121,12 @@ class ScriptedDevice(ScriptedProcess):
         self.bucket, self.controller = TokenBucket(PROFILE), NoiseController(PROFILE)
         self.mechanism = feature_mechanism.FeatureMechanism(WEIGHTS, stride=4)
         self.connect_edge("edge-0")
-        account = script.accounts.get(name) or ledger.create_account(name, bytes(32), plan)
-        request = messages.OpenIncarnationRequest(account.incarnation, os.urandom(32))
-        self.account = ledger.open_incarnation(account, request)
+        self.account = script.accounts.get(name) or ledger.create_account(name, bytes(32), plan)
+        self.open_incarnation(version)
+
+    def open_incarnation(self, version=1):
+        request = messages.OpenIncarnationRequest(self.account.incarnation, os.urandom(32))
+        self.account, self.spend = ledger.open_incarnation(self.account, request), 0
         self.call(
             messages.OPEN_INCARNATION,
             request,

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -9,10 +10,10 @@ from dpsplit.accountant.ledger import Account
 from dpsplit.device.frames import Reason
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.errors import BudgetExhaustedError
-from dpsplit.simulation.checker.arithmetic import compute_upload_cost
-from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun
+from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, join_records
 from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.checker.training_budgets import check_training_spend
+from dpsplit.simulation.history_frames import Records
 
 # The declared bound on the unused part of one run's grant, in seconds of frames at the cap.
 FIRST_BLOCK_S = 10
@@ -26,6 +27,32 @@ class _Reservation:
     answered_at_s: float = math.inf
     granted_total: int = 0
     unreserved_budget: int = 0
+
+
+class _Incarnation(NamedTuple):
+    """A process has one, and another each time that an operator fences it."""
+
+    label: str
+    reservations: list[_Reservation]
+    releases: Records
+    transmissions: Records
+
+
+def _list_incarnations(run: ProcessRun) -> list[_Incarnation]:
+    reservations = _list_reservations(run)
+    sent_numbers = join_records(run.releases, "sequence", run.transmissions["sequence"])["value"]
+    numbers = {item.request.incarnation for item in reservations}.union(
+        np.unique(run.releases["value"]), np.unique(sent_numbers)
+    )
+    return [
+        _Incarnation(
+            run.label,
+            [item for item in reservations if item.request.incarnation == number],
+            run.releases[run.releases["value"] == number],
+            run.transmissions[sent_numbers == number],
+        )
+        for number in sorted(numbers)
+    ]
 
 
 def _list_reservations(run: ProcessRun) -> list[_Reservation]:
@@ -62,21 +89,24 @@ def check_budgets(history: DeviceHistory, account: Account | None, summary: Summ
     _check_incarnations(history, account, summary)
     _check_feature_spend(history, account, summary)
     _check_exhaustion(history, account, summary)
-    _check_training_spend(history, account, summary)
+    check_training_spend(history, account, summary)
 
 
 def _check_incarnations(history: DeviceHistory, account: Account, summary: Summary) -> None:
     latest_incarnation = 0
     for run in history.runs:
-        incarnations = {
-            response.incarnation
+        openings = {
+            (decode_message(call.request or b"", messages.OpenIncarnationRequest).nonce, response.incarnation)
             for call in run.get_calls(messages.OPEN_INCARNATION.name)
             if call.response and (response := decode_message(call.response, messages.OpenIncarnationResponse)).is_opened
         }
-        summary.require("B5", len(incarnations) <= 1, f"{run.label} opened the incarnations {sorted(incarnations)}")
+        incarnations = {incarnation for _, incarnation in openings}
+        summary.require("B5", len(dict(openings)) == len(openings), f"{run.label}: one nonce opened two incarnations")
         summary.require(
             "B8",
-            min(incarnations, default=math.inf) > latest_incarnation and set(run.releases["value"]) <= incarnations,
+            min(incarnations, default=math.inf) > latest_incarnation
+            and len(incarnations) == len(openings)
+            and set(np.unique(run.releases["value"])) <= incarnations,
             f"{run.label} reuses an incarnation: it opened {sorted(incarnations)} after {latest_incarnation}",
         )
         latest_incarnation = max([latest_incarnation, *incarnations])
@@ -93,8 +123,9 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
     first_block = max(2, math.ceil(FIRST_BLOCK_S * run_record.fps)) * run_record.profile.cap
     earlier_granted = earlier_requested = spent = max_forfeited = 0
     is_restored = history.has_operator_action("restore")
-    for run in history.runs:
-        reservations, granted, requested = _list_reservations(run), 0, 0
+    for incarnation in (incarnation for run in history.runs for incarnation in _list_incarnations(run)):
+        label, reservations, releases, _ = incarnation
+        granted = requested = 0
         for reservation in reservations:
             requested = max(requested, reservation.request.cumulative_total)
             if reservation.answered_at_s < math.inf:
@@ -103,14 +134,12 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
                     "B7" if earlier_granted else "B1",
                     reservation.granted_total == granted
                     and reservation.unreserved_budget <= account.feature_budget - earlier_granted - granted,
-                    f"{run.label}: after grants of {earlier_granted + granted} out of {account.feature_budget}, "
+                    f"{label}: after grants of {earlier_granted + granted} out of {account.feature_budget}, "
                     f"a reply grants {reservation.granted_total} and leaves {reservation.unreserved_budget}",
                 )
-                summary.require(
-                    "B5", granted <= requested, f"{run.label}: asked for {requested}, was granted {granted}"
-                )
-        _check_coverage(run, reservations, summary)
-        run_spend = int(run.releases["cost"].sum())
+                summary.require("B5", granted <= requested, f"{label}: asked for {requested}, was granted {granted}")
+        _check_coverage(incarnation, summary)
+        run_spend = int(releases["cost"].sum())
         earlier_granted, earlier_requested = earlier_granted + granted, earlier_requested + requested
         spent += run_spend
         if reservations:
@@ -141,9 +170,15 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
     summary.add_maximum("training_budget", account.training_budget)
 
 
-def _check_coverage(run: ProcessRun, reservations: list[_Reservation], summary: Summary) -> None:
+def _check_coverage(incarnation: _Incarnation, summary: Summary) -> None:
     """Each distinct payload is paid for by a grant that arrived before it left."""
-    sent = run.transmissions
+    label, reservations, releases, sent = incarnation
+    summary.require_all(
+        "B9",
+        np.cumsum(releases["cost"]) == releases["spend"],
+        f"{label}: the cumulative spend at sequence {{}} is not the sum of the releases' costs",
+        releases["sequence"],
+    )
     sent = sent[np.sort(np.unique(sent["body_digest"], return_index=True)[1])]
     grants = sorted((reservation.answered_at_s, reservation.granted_total) for reservation in reservations)
     times_s = np.array([time_s for time_s, _ in grants])
@@ -151,7 +186,7 @@ def _check_coverage(run: ProcessRun, reservations: list[_Reservation], summary: 
     summary.require_all(
         "B3",
         np.cumsum(sent["cost"]) <= totals[times_s.searchsorted(sent["time_s"], "right")],
-        f"{run.label}: sequence {{}} left before a grant covered it",
+        f"{label}: sequence {{}} left before a grant covered it",
         sent["sequence"],
     )
 
@@ -169,9 +204,11 @@ def _check_exhaustion(history: DeviceHistory, account: Account, summary: Summary
                 f"{run.label}: frame {{}} was released after exhaustion",
                 run.releases["frame_index"],
             )
-        if len(exhausted) and not history.has_operator_action("raise_budget"):
-            granted = max((reservation.granted_total for reservation in _list_reservations(run)), default=0)
-            spent = int(run.releases["cost"][run.releases["time_s"] < exhausted["time_s"][0]].sum())
+        if len(exhausted) and not history.run_record.operator_actions:
+            granted = spent = 0
+            for _, reservations, releases, _ in _list_incarnations(run)[-1:]:
+                granted = max((reservation.granted_total for reservation in reservations), default=0)
+                spent = int(releases["cost"][releases["time_s"] < exhausted["time_s"][0]].sum())
             remaining = granted - spent + account.feature_budget - account.feature_spend
             summary.require(
                 "B6",
@@ -179,52 +216,3 @@ def _check_exhaustion(history: DeviceHistory, account: Account, summary: Summary
                 f"{run.label}: reported exhaustion at frame {exhausted['frame_index'][0]} with {remaining} left",
             )
     summary.add_total("exhausted_device_count", int(exhausted_at_s < math.inf))
-
-
-def _check_training_spend(history: DeviceHistory, account: Account, summary: Summary) -> None:
-    device_id = history.device.device_id
-    requested_costs: dict[int, int] = {}
-    acknowledged_costs: dict[int, int] = {}
-    receipt_times_s: dict[tuple[int, bytes], float] = {}
-    for run in history.runs:
-        for call in run.get_calls(messages.CHARGE_UPDATE.name):
-            request = decode_message(call.request or b"", messages.ChargeUpdateRequest)
-            parameters = decode_message(request.round_parameters.body, messages.RoundParameters)
-            round_number, cost = parameters.round_number, compute_upload_cost(parameters.noise_multiplier)
-            requested_costs[round_number] = max(cost, requested_costs.get(round_number, 0))
-            if call.answered_at_s is not None:
-                acknowledged_costs[round_number] = cost
-                receipt_times_s.setdefault((round_number, request.upload_digest), call.answered_at_s)
-            elif call.error_code == BudgetExhaustedError.code and not history.has_operator_action("raise_budget"):
-                summary.require(
-                    "B6",
-                    account.training_spend + cost > account.training_budget,
-                    f"{run.label}: round {round_number} was refused as exhausted, but its cost {cost} fits",
-                )
-    summary.require(
-        "B4", len(receipt_times_s) == len(acknowledged_costs), f"{device_id}: holds two receipts for one round"
-    )
-    sent_rounds = set()
-    for time_s, _, upload in history.list_events("upload_transmitted"):
-        sent_rounds.add(upload["round_number"])
-        summary.require(
-            "B3",
-            receipt_times_s.get((upload["round_number"], upload["upload_digest"]), math.inf) <= time_s,
-            f"{device_id}: the upload of round {upload['round_number']} left before its receipt arrived",
-        )
-    summary.add_total("unsent_upload_count", len(acknowledged_costs.keys() - sent_rounds))
-    recorded, acknowledged = account.training_spend, sum(acknowledged_costs.values())
-    for condition in ("B1", "B9"):
-        summary.require(
-            condition,
-            recorded >= acknowledged,
-            f"{device_id}: its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored",
-        )
-    if not history.has_operator_action("restore"):
-        requested = sum(requested_costs.values())
-        for condition in ("B5", "B6"):
-            summary.require(
-                condition,
-                recorded <= requested,
-                f"{device_id}: one upload for each requested round costs {requested}, and {recorded} is stored",
-            )

@@ -1,6 +1,7 @@
 """What a device's datagrams may hold, and when: P2, P5, B4, B8, B9, and the per-frame limits of B2."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dpsplit.detector.replies import get_class_scores
 from dpsplit.device.frames import Reason
@@ -9,7 +10,8 @@ from dpsplit.privacy.controller import NoiseController
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import Kind
-from dpsplit.simulation.checker.arithmetic import compute_window_excesses
+from dpsplit.protocol.round_messages import GET_ROUND, RoundAnnouncement
+from dpsplit.simulation.checker.arithmetic import compute_upload_cost, compute_window_excesses
 from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
     ProcessRun,
@@ -85,12 +87,6 @@ def _check_datagrams(run: ProcessRun, summary: Summary) -> None:
         sequences,
     )
     summary.require_all(
-        "B9",
-        np.cumsum(run.releases["cost"]) == run.releases["spend"],
-        f"{run.label}: the cumulative spend at sequence {{}} is not the sum of the releases' costs",
-        run.releases["sequence"],
-    )
-    summary.require_all(
         "M9",
         created["model_prefix"] == sent["model_prefix"],
         f"{run.label}: sequence {{}} names another model than the one that produced it",
@@ -156,6 +152,24 @@ def _replay_controller(history: DeviceHistory, run: ProcessRun, summary: Summary
     )
 
 
+def _compute_frame_costs(run: ProcessRun) -> NDArray[np.int64]:
+    """Return each captured frame's cost: its release's, or 2 / z^2 if it was set aside for training."""
+    frame_indexes = run.captures["frame_index"]
+    costs = join_records(run.releases, "frame_index", frame_indexes)["cost"].astype(np.int64)
+    round_costs = []
+    for call in run.get_calls(GET_ROUND.name):
+        if call.response and call.answered_at_s:
+            signed_parameters = decode_message(call.response, RoundAnnouncement).parameters
+            parameters = decode_message(signed_parameters.body, messages.RoundParameters)
+            round_costs.append((call.answered_at_s, 4 * compute_upload_cost(parameters.noise_multiplier)))
+    for index in run.has_reason(join_records(run.results, "frame_index", frame_indexes), Reason.TRAINING).nonzero()[0]:
+        # A frame that is captured just as a round's parameters arrive can still belong to the round before.
+        costs[index] += min(
+            [cost for time_s, cost in round_costs if time_s < run.captures["time_s"][index]][-2:] or [0]
+        )
+    return costs
+
+
 def _check_frames_across_runs(history: DeviceHistory, summary: Summary) -> None:
     device_id, profile = history.device.device_id, history.run_record.profile
     releases = np.concatenate([run.releases for run in history.runs])
@@ -169,9 +183,7 @@ def _check_frames_across_runs(history: DeviceHistory, summary: Summary) -> None:
     repeat_count = len(releases) - len(np.unique(releases["body_digest"]))
     summary.require("P4", repeat_count < 2, f"{device_id}: {repeat_count} payloads equal those of earlier frames")
     frame_indexes = np.concatenate([run.captures["frame_index"] for run in history.runs])
-    costs = np.concatenate(
-        [join_records(run.releases, "frame_index", run.captures["frame_index"])["cost"] for run in history.runs]
-    ).astype(np.int64)
+    costs = np.concatenate([_compute_frame_costs(run) for run in history.runs])
     summary.require_all(
         "B2",
         (costs <= profile.cap) & (compute_window_excesses(costs, rate=profile.rate) <= profile.burst),

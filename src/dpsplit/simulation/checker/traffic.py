@@ -1,5 +1,6 @@
 """P1 on every process, P2 on a device's procedure calls, and the bounds of L4."""
 
+import msgspec
 import numpy as np
 
 from dpsplit.protocol import messages, round_messages
@@ -45,7 +46,7 @@ def check_device_traffic(history: DeviceHistory, summary: Summary) -> None:
         summary.add_evidence("P1", len(run.requests) + len(run.replies))
         for call in run.calls:
             summary.require(
-                "P2", _is_declared(call), f"{run.label}: a {call.method_name} request holds undeclared content"
+                "P2", _is_declared(call), f"{run.label}: a request of {call.method_name} holds undeclared content"
             )
         sequences, counts = np.unique(run.transmissions["sequence"], return_counts=True)
         summary.add_total("release_retransmission_count", int(counts.sum()) - len(counts))
@@ -78,7 +79,11 @@ def _is_declared(call: Call) -> bool:
         request = decode_message(call.request, _DEVICE_METHODS[call.method_name].request_type)
     except InvalidInputError:
         return False
-    return encode_message(request) == call.request
+    # A history of an earlier version lacks the fields that were added since.
+    canonical_request = encode_message(request)
+    fields, declared_fields = map(msgspec.msgpack.decode, (call.request, canonical_request))
+    is_subset = isinstance(fields, dict) and fields.items() <= declared_fields.items()
+    return canonical_request == call.request or (is_subset and len(call.request) < len(canonical_request))
 
 
 def check_resources(run_record: RunRecord, summary: Summary) -> None:

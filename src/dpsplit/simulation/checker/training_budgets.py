@@ -1,0 +1,60 @@
+"""B1, B3 to B6 and B9 for one device's training budget: its receipts, its uploads and its account."""
+
+import math
+
+from dpsplit.accountant.ledger import Account
+from dpsplit.protocol import messages
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.errors import BudgetExhaustedError
+from dpsplit.simulation.checker.arithmetic import compute_upload_cost
+from dpsplit.simulation.checker.device_history import DeviceHistory
+from dpsplit.simulation.checker.summary import Summary
+
+
+def check_training_spend(history: DeviceHistory, account: Account, summary: Summary) -> None:
+    device_id = history.device.device_id
+    requested_costs: dict[int, int] = {}
+    acknowledged_costs: dict[int, int] = {}
+    receipt_times_s: dict[tuple[int, bytes], float] = {}
+    for run in history.runs:
+        for call in run.get_calls(messages.CHARGE_UPDATE.name):
+            request = decode_message(call.request or b"", messages.ChargeUpdateRequest)
+            parameters = decode_message(request.round_parameters.body, messages.RoundParameters)
+            round_number, cost = parameters.round_number, compute_upload_cost(parameters.noise_multiplier)
+            requested_costs[round_number] = max(cost, requested_costs.get(round_number, 0))
+            if call.answered_at_s is not None:
+                acknowledged_costs[round_number] = cost
+                receipt_times_s.setdefault((round_number, request.upload_digest), call.answered_at_s)
+            elif call.error_code == BudgetExhaustedError.code and not history.has_operator_action("raise_budget"):
+                summary.require(
+                    "B6",
+                    account.training_spend + cost > account.training_budget,
+                    f"{run.label}: round {round_number} was refused as exhausted, but its cost {cost} fits",
+                )
+    summary.require(
+        "B4", len(receipt_times_s) == len(acknowledged_costs), f"{device_id}: holds two receipts for one round"
+    )
+    sent_rounds = set()
+    for time_s, _, upload in history.list_events("upload_transmitted"):
+        sent_rounds.add(upload["round_number"])
+        summary.require(
+            "B3",
+            receipt_times_s.get((upload["round_number"], upload["upload_digest"]), math.inf) <= time_s,
+            f"{device_id}: the upload of round {upload['round_number']} left before its receipt arrived",
+        )
+    summary.add_total("unsent_upload_count", len(acknowledged_costs.keys() - sent_rounds))
+    recorded, acknowledged = account.training_spend, sum(acknowledged_costs.values())
+    for condition in ("B1", "B9"):
+        summary.require(
+            condition,
+            recorded >= acknowledged,
+            f"{device_id}: its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored",
+        )
+    if not history.has_operator_action("restore"):
+        requested = sum(requested_costs.values())
+        for condition in ("B5", "B6"):
+            summary.require(
+                condition,
+                recorded <= requested,
+                f"{device_id}: one upload for each requested round costs {requested}, and {recorded} is stored",
+            )
