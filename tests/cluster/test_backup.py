@@ -15,7 +15,6 @@ from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, create_account
 from dpsplit.accountant.records import read_revoked_key_digests
 from dpsplit.accountant.restoration import MAX_GRANT_S, LostPeriod, restore_accounts
 from dpsplit.accountant.server import run_accountant
-from dpsplit.cluster.authority import Authority
 from dpsplit.cluster.backup_file import read_pages, verify_backup, write_backup
 from dpsplit.cluster.backup_restore import plan_restore, restore_backup
 from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
@@ -25,7 +24,7 @@ from dpsplit.federation.aggregation_helper import run_aggregation_helper
 from dpsplit.federation.coordinator import run_coordinator
 from dpsplit.federation.registry_client import RegistryClient
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
-from dpsplit.protocol.configuration import PrivacySettings, load_configuration
+from dpsplit.protocol.configuration import PrivacySettings, RoundSettings, load_configuration
 from dpsplit.protocol.errors import (
     ConflictError,
     FencedError,
@@ -41,6 +40,7 @@ from dpsplit.store.server import reset_store, run_store
 from tests.cli.test_operator import run_command
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
 from tests.support.deployment import Deployment, run_role
+from tests.support.detection import DetectionCluster
 from tests.support.rounds import UploadFactory, list_device_ids
 from tests.support.store import open_store, serve_store
 
@@ -249,24 +249,60 @@ async def test_commands_move_a_deployment_from_sqlite_to_etcd(tmp_path):
     ):
         plan = BudgetPlan(feature_budget=10**15, training_budget=1, planned_frame_count=10**10)
         await operator.enroll_devices({"a": Enrollment(bytes(32), plan)})
+        store_table = build_local_table(store_kind="etcd")["store"]
+        store_table["members"][0]["port"] = configuration.store.members[0].port
+        (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table | {"store": store_table}))
+        names = ["store-1", "store-2"]
+        await asyncio.gather(*(run_command(tmp_path, "enroll", "request", name, "--role", "store") for name in names))
+        await run_command(tmp_path, "enroll", "sign", "--role", "store", *(f"{name}.csr" for name in names))
         assert (await run_command(tmp_path, "backup", "first.backup", "--json"))["key_count"] > 3
         assert "exists" in await run_command(tmp_path, "backup", "first.backup", exit_code=2)
     await coordinator_runtime.client.close()
 
-    (tmp_path / "dpsplit.toml").write_text(
-        tomli_w.dumps(table | {"store": build_local_table(store_kind="etcd")["store"]})
-    )
     assert "store-1" in await run_command(tmp_path, "restore", "first.backup", exit_code=2)
-    for name in "store-1", "store-2":
-        Authority(tmp_path / "authority").issue_credentials(
-            configuration.get_credentials_directory(Role.STORE, name), Role.STORE, name, ["127.0.0.1"]
-        )
+    await asyncio.gather(*(run_command(tmp_path, "enroll", "install", f"{name}.bundle") for name in names))
     result = await run_command(tmp_path, "restore", "first.backup", "--json")
     assert (result["device_count"], result["max_training_charge"]) == (1, 0)
-    assert list(tmp_path.glob("data/store/store-0.replaced-*/store.sqlite"))
+    assert list(tmp_path.glob("data/store/store-0/replaced-*/store.sqlite"))
 
     deployment = Deployment(tmp_path / "other")
     deployment.configuration = load_configuration(tmp_path)
     async with serve_store(deployment), open_operator(deployment) as operator:
         assert (await operator.read_accounts())["a"].feature_spend == result["max_feature_charge"] > 0
     await deployment.close()
+
+
+async def test_running_device_and_edge_continue_after_a_restore(tmp_path):
+    cluster = DetectionCluster(tmp_path)
+    round_settings = RoundSettings(enabled=False, interval_s=5)  # devices spread their downloads over a fifth of it
+    cluster.deployment.configuration = cluster.configuration.model_copy(update={"rounds": round_settings})
+    deployment, plan = (
+        cluster.deployment,
+        BudgetPlan(feature_budget=10**16, training_budget=0, planned_frame_count=10**12),
+    )
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(deployment.close)
+        async with serve_roles(deployment):
+            await cluster.start_server(Role.EDGE, "edge-0")
+            stack.push_async_callback(cluster.stop_server, "edge-0")
+            device = await stack.enter_async_context(
+                cluster.run_device(await cluster.enroll_device(plan=plan), fps=0.5)
+            )
+            await device.detect_until_offloaded()
+            path = await create_backup(deployment, tmp_path / "backup")
+            async with cluster.open_operator() as operator:
+                await RegistryClient(operator.runtime).commit_model(source_version=1)
+            await device.detect_until(lambda result: result.model_version == 2)
+        result = await replace_store(deployment, path)
+        async with serve_store(deployment):
+            restored_account = await cluster.read_account()
+        async with serve_roles(deployment):
+            async with asyncio.timeout(120):
+                while (await cluster.read_account()).incarnation == restored_account.incarnation:
+                    await device.detect()
+            await device.detect_until(
+                lambda item: (item.source, item.model_version) == ("offloaded", result.first_version)
+            )
+            assert (await cluster.read_account()).incarnation == restored_account.incarnation + 1
+    versions = [item.model_version for item in device.results if item.model_version]
+    assert versions == sorted(versions)

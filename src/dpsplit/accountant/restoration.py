@@ -16,6 +16,13 @@ from dpsplit.protocol.configuration import PrivacySettings
 MAX_GRANT_S = 90
 # Several times the rate at which one account can commit.
 _INCARNATIONS_PER_S = 10_000
+_COUNTER_NAMES = (
+    *ledger.BudgetPlan.__struct_fields__,
+    "feature_spend",
+    "training_spend",
+    "incarnation",
+    "earlier_frame_count",
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -73,13 +80,5 @@ def _restore_account(account: Account, period: LostPeriod, frame_cap: int) -> Ac
 
 def _merge_accounts(earlier: Account, later: Account) -> Account:
     """The operator may have read `later` before the backup's snapshot, so each counter takes the larger value."""
-    names = (
-        "feature_budget",
-        "feature_spend",
-        "training_budget",
-        "training_spend",
-        "planned_frame_count",
-        "incarnation",
-    )
-    counters = {name: max(getattr(earlier, name), getattr(later, name)) for name in names}
+    counters = {name: max(getattr(earlier, name), getattr(later, name)) for name in _COUNTER_NAMES}
     return replace(later, frame_limits={**earlier.frame_limits, **later.frame_limits}, **counters)

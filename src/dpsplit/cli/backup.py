@@ -99,7 +99,7 @@ def restore_store(
             f"{name} budgets were charged up to rho {format_number(charge / COST_PER_RHO)} for "
             f"{result.charged_duration_s:,.0f} s; {exhausted_count:,} are exhausted."
         )
-    print(f"The backup's model becomes version {result.first_version}. Start the servers, then restart the devices.")
+    print(f"The backup's model becomes version {result.first_version}. Start the servers.")
 
 
 def reset_member(

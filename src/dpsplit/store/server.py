@@ -17,14 +17,16 @@ from dpsplit.store.service import build_handlers
 from dpsplit.store.sqlite_backend import SqliteBackend
 from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
 
+_KEPT_PREFIX = "replaced-"
+
 
 def initialize_store(configuration: Configuration, name: str, *, awaits_restore: bool = False) -> None:
     """Create the empty state of the member `name`. Existing state is never replaced."""
     configuration.get_endpoint(Role.STORE, name)
     directory = configuration.get_data_directory(Role.STORE, name)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if any(directory.iterdir()):
-        raise InvalidInputError(f"{directory}: a new store needs an empty directory")
+    if paths := _list_state_paths(directory):
+        raise InvalidInputError(f"{paths[0]} exists; a new store needs an empty directory")
     synchronize_directory(directory.parent)
     if configuration.store.kind == "etcd":
         MemberDirectory(directory).write_state(is_new=True, awaits_restore=awaits_restore)
@@ -37,11 +39,11 @@ def reset_store(configuration: Configuration, name: str) -> Path | None:
     if is_member_running(configuration.get_endpoint(Role.STORE, name)):
         raise ConflictError(f"the store member {name} is running; stop it first")
     directory, kept_path = configuration.get_data_directory(Role.STORE, name), None
-    if directory.exists() and any(directory.iterdir()):
-        kept_path = Path(
-            tempfile.mkdtemp(prefix=f"{name}.replaced-{time.strftime('%Y%m%d-%H%M%S')}-", dir=directory.parent)
-        )
-        directory.rename(kept_path)
+    if paths := _list_state_paths(directory):
+        # The directory may be a mount point, so its content moves, and stays on the same disk.
+        kept_path = Path(tempfile.mkdtemp(prefix=time.strftime(f"{_KEPT_PREFIX}%Y%m%d-%H%M%S-"), dir=directory))
+        for path in paths:
+            path.rename(kept_path / path.name)
     initialize_store(configuration, name, awaits_restore=True)
     return kept_path
 
@@ -66,6 +68,10 @@ async def run_store(runtime: Runtime) -> None:
         await run_supervisor(runtime)
     else:
         await _run_sqlite_server(runtime)
+
+
+def _list_state_paths(directory: Path) -> list[Path]:
+    return [path for path in directory.glob("*") if not path.name.startswith((_KEPT_PREFIX, "lost+found"))]
 
 
 async def _run_sqlite_server(runtime: Runtime) -> None:
