@@ -43,7 +43,9 @@ class Stopwatch:
         setattr(owner, name, run_method)
 
 
-def measure_history_cost(directory: Path, *, device_count: int, frame_count: int) -> dict[str, float]:
+def measure_history_cost(
+    directory: Path, *, device_count: int, frame_count: int, interval_s: float
+) -> dict[str, float]:
     for index in range(1, device_count):
         (directory / "device").mkdir(exist_ok=True)
         (directory / "device" / f"camera-{index}").symlink_to("camera-0")
@@ -54,6 +56,7 @@ def measure_history_cost(directory: Path, *, device_count: int, frame_count: int
             if device.granted_total - device.spend < FIRST_BLOCK:
                 device.reserve_budget(device.spend + 2 * FIRST_BLOCK)
             device.process_frame(index, "no retry")
+            time.sleep(interval_s)
     run_record, state = read_run_record(directory), load_final_state(directory)
     devices = [msgspec.structs.replace(run_record.devices[0], device_id=f"camera-{i}") for i in range(device_count)]
     accounts = {device.device_id: state.accounts["camera-0"] for device in devices}
@@ -75,8 +78,14 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--device-count", type=int, default=400)
     parser.add_argument("--frame-count", type=int, default=9900)
+    parser.add_argument("--interval-s", type=float, default=0, help="Sleep between frames, so that caches go cold.")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
-        figures = measure_history_cost(Path(name), device_count=options.device_count, frame_count=options.frame_count)
+        figures = measure_history_cost(
+            Path(name),
+            device_count=options.device_count,
+            frame_count=options.frame_count,
+            interval_s=options.interval_s,
+        )
     print(json.dumps(figures, indent=None if options.json else 1))

@@ -19,6 +19,8 @@ RECOVERY_BIN_COUNT = 600
 SPEND_POINT_COUNT = 120
 # A device that did not run for this long around a frame is exempt from the count of late results.
 _PAUSE_MARGIN_S = 0.5
+# A device with a fault of its own this close to an edge's fault is left out of that failover's figure.
+_OWN_FAULT_MARGIN_S = 10
 _INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.TRAINING)
 
 
@@ -42,7 +44,9 @@ def add_figures(history: DeviceHistory, summary: Summary) -> None:
         _add_frames(history, run, summary)
         _add_bandwidth(run, summary)
     for index, fault in enumerate(history.run_record.faults):
-        if fault.role == "edge" and not history.own_faults:
+        start_s = np.array([history.run_record.start_monotonic_s + fault.start_s])
+        has_own_fault = history.is_during(start_s, history.own_faults, margin_s=_OWN_FAULT_MARGIN_S).any()
+        if fault.role == "edge" and fault.action != "clock_skew" and not has_own_fault:
             _add_failover(history, index, fault, summary)
     if not history.own_faults:
         for time_s, _, values in history.list_events("model_activated"):
@@ -103,7 +107,8 @@ def _add_failover(history: DeviceHistory, fault_index: int, fault: FaultRecord, 
     for run in history.runs:
         channels = [event for event in run.events["channel_opened"] if event.time_s < start_s]
         is_exhausted = run.has_reason(run.results, Reason.BUDGET_EXHAUSTED)
-        if not channels or channels[-1].values["edge"] not in fault.names:
+        is_running = run.captures["time_s"].max(initial=0) > start_s
+        if not (is_running and channels and channels[-1].values["edge"] in fault.names):
             continue
         offloaded = run.results[(run.results["status"] == 1) & (run.results["time_s"] > start_s)]
         reply_channels = join_records(run.answers, "sequence", offloaded["sequence"])["channel"]

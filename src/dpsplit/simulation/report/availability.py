@@ -37,6 +37,8 @@ class Timeline:
         self.is_fault_free = np.ones(self._second_count, bool)
         for fault in self._faults:
             self.is_fault_free[self.get_seconds(fault, extra_s=RECOVERY_LIMIT_S)] = False
+        # A run that offloads nothing outside faults is compared with a share of 100%.
+        self._baselines = [self.compute_offloaded_fraction(district, self.is_fault_free) or 1 for district in districts]
 
     def get_counts(self, name: str) -> NDArray[np.int64]:
         return self._totals.get(name, np.zeros(self._second_count, np.int64))
@@ -67,10 +69,9 @@ class Timeline:
             description["failover_p95_s"] = round((bin_index + 1) * RECOVERY_BIN_S, 1) if is_measured else None
         if fault.district is not None:
             ratios = [
-                during / baseline
+                during / self._baselines[district]
                 for district in range(len(self.eligible))
                 if district != fault.district
-                and (baseline := self.compute_offloaded_fraction(district, self.is_fault_free))
                 and (during := self.compute_offloaded_fraction(district, self.get_seconds(fault))) is not None
             ]
             description["other_districts_rate"] = min(ratios, default=None)
@@ -83,8 +84,7 @@ class Timeline:
         """
         if fault.end_s is None:
             return None
-        baselines = [self.compute_offloaded_fraction(index, self.is_fault_free) for index in range(len(self.eligible))]
-        minimums = MIN_RATE_FRACTION * np.array([baseline or 0 for baseline in baselines])[:, None] * self.eligible
+        minimums = MIN_RATE_FRACTION * np.array(self._baselines)[:, None] * self.eligible
         is_recovered = (self.offloaded >= minimums).all(axis=0)
         is_faulty = np.zeros(self._second_count, bool)
         for other in self._faults:
