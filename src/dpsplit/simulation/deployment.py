@@ -12,6 +12,8 @@ from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.cluster.authority import write_private_file
 from dpsplit.cluster.enrollment import build_default_plan
 from dpsplit.cluster.initialization import format_configuration, initialize_deployment
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_model
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, Configuration, load_configuration
 from dpsplit.protocol.errors import ConflictError, InvalidInputError
@@ -62,6 +64,12 @@ async def prepare_deployment(
     if not (run_id_path.exists() and run_id_path.read_bytes() == run_id):
         if hosts.host_index in await hosts.rendezvous.get_values("enrolled", 0):
             raise InvalidInputError(f"{directory}: this host joined the run with a data directory that is now missing")
+        if model_path := scenario.model.path:
+            model = load_model(model_path)
+            try:
+                load_graphs().check_model(model)
+            except InvalidInputError as error:
+                raise InvalidInputError(f"{model_path}: {error}") from error
         await asyncio.to_thread(_remove_paths, _list_owned_paths(layout))
         table = build_cluster_table(scenario, placement)
 

@@ -10,12 +10,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from dpsplit.audit.canary import find_canary
 from dpsplit.cluster import roles
 from dpsplit.data.frame_bank import CameraKind, FrameBank, build_frame_bank
-from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import load_model, load_packaged_model
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Reason
 from dpsplit.privacy.certificate import FACE_REGION
@@ -31,6 +28,7 @@ from dpsplit.simulation.peer_relay import relay_peer_traffic
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.simulated_camera import SimulatedCamera
+from dpsplit.simulation.warm_up import warm_frame_path, warm_procedure_calls
 
 FAULT_TRIGGERED = "fault_triggered"
 START_POLL_INTERVAL_S = 0.5
@@ -64,7 +62,8 @@ class SimulationProgram:
             self._clip_indexes = build_frame_bank(bank_path, cameras, seed=self._scenario.seed)
             self._frame_bank = FrameBank(bank_path)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
-            self._warm_frame_path()
+            warm_frame_path(self._configuration, self._graphs, self._frame_bank.open_camera(0, 0).get_frame(0))
+            warm_procedure_calls(self._configuration)
 
     async def run_process(self, role: Role, name: str, notify: Callable[..., None]) -> None:
         row = self._rows[role, name]
@@ -73,23 +72,10 @@ class SimulationProgram:
             await self._run_server(runtime)
             recorder.close()
             return
+        os.environ["UV_THREADPOOL_SIZE"] = "1"  # libuv would start four threads for the first address look-up.
         plans = self._devices_by_process[name]
         online_barrier = asyncio.Barrier(len(plans))
         await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
-
-    def _warm_frame_path(self) -> None:
-        """Fill the caches of the frame path: inference sessions, the certificate and the sampler's table."""
-        path, privacy = self._configuration.model.path, self._configuration.privacy
-        self._model = load_model(path) if path else load_packaged_model(privacy.profile)
-        self._graphs.check_model(self._model)
-        pixels = self._frame_bank.open_camera(0, 0).get_frame(0)
-        for reference in (None, pixels):
-            network = DeviceNetwork(self._graphs, self._model, reference)
-            mechanism = network.build_mechanism(FACE_REGION, None)
-            for cost in privacy.build_profile().levels * 4:
-                encoding = network.encode(pixels, None)
-                find_canary(mechanism.create_release(encoding.cells, cost=cost).payload)
-                network.decode_result(network.run_local_head(encoding), None)
 
     def _build_runtime(self, role: Role, name: str, row: int, notify: Callable[..., None]) -> tuple[Runtime, Recorder]:
         recorder, trigger_indexes = Recorder(self._layout.history_directory, role, name), self._table.trigger_indexes

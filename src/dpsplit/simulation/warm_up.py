@@ -1,0 +1,54 @@
+"""Dry runs before the fork, so that devices share what a first use initialises. See journal/fork-server.md."""
+
+import asyncio
+
+from dpsplit.audit.canary import find_canary
+from dpsplit.cluster.initialization import OPERATOR_NAME
+from dpsplit.cluster.local_configuration import generate_free_ports
+from dpsplit.data.frames import Pixels
+from dpsplit.detector.device_network import DeviceNetwork
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import load_model, load_packaged_model
+from dpsplit.privacy.certificate import FACE_REGION
+from dpsplit.protocol.configuration import LOOPBACK_HOST, AccountantEndpoint, Configuration
+from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.messages import GET_FLEET_POLICY, Empty, FleetPolicy
+from dpsplit.protocol.rpc_server import serve_methods
+from dpsplit.protocol.runtime import Runtime
+
+# The interpreter rewrites a function's bytecode after its first few calls.
+_REPETITION_COUNT = 12
+
+
+def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels) -> None:
+    """Fill the caches of the inference sessions, the packaged model, the certificate and the sampler."""
+    path, privacy = configuration.model.path, configuration.privacy
+    model = load_model(path) if path else load_packaged_model(privacy.profile)
+    levels = privacy.build_profile().levels
+    for reference in (None, pixels):
+        network = DeviceNetwork(graphs, model, reference)
+        mechanism = network.build_mechanism(FACE_REGION, None)
+        for index in range(_REPETITION_COUNT):
+            encoding = network.encode(pixels, None)
+            find_canary(mechanism.create_release(encoding.cells, cost=levels[index % len(levels)]).payload)
+            network.decode_result(network.run_local_head(encoding), None)
+
+
+def warm_procedure_calls(configuration: Configuration) -> None:
+    """Initialise OpenSSL and the HTTP client, with calls to a listener in this process."""
+    endpoint = AccountantEndpoint(
+        name=configuration.accountants[0].name, host=LOOPBACK_HOST, port=next(generate_free_ports())
+    )
+    configuration = configuration.model_copy(update={"accountants": (endpoint,)})
+
+    async def get_policy(caller: Identity, request: Empty) -> FleetPolicy:
+        return FleetPolicy()
+
+    async def call_listener() -> None:
+        async with serve_methods(Runtime(configuration, endpoint.role, endpoint.name), {GET_FLEET_POLICY: get_policy}):
+            for _ in range(_REPETITION_COUNT):
+                client = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME).client
+                await client.call_method(endpoint, GET_FLEET_POLICY, Empty(), timeout_s=60)
+                await client.close()
+
+    asyncio.run(call_listener())
