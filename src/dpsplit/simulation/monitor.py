@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import os
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NoReturn, Protocol
@@ -71,10 +72,12 @@ async def sample_resources(
 
 
 def measure_max_pss_bytes(launcher: Launcher) -> dict[Role, int]:
-    """Return, by role, the largest proportional set size of one operating-system process."""
+    """Return, by role, the largest proportional set size of one process, without devices' brief training children."""
     members_by_role = collections.defaultdict(list)
     for role, member in launcher.list_group_members():
-        members_by_role[role].append(member)
+        with contextlib.suppress(ProcessLookupError):
+            if role is not Role.DEVICE or os.getpgid(member.pid) == member.pid:
+                members_by_role[role].append(member)
     sizes_bytes: dict[Role, int] = {}
     for role, members in members_by_role.items():
         for member in members[:: 1 + len(members) // _MAX_SAMPLED_PROCESS_COUNT]:

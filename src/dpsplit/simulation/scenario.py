@@ -31,9 +31,9 @@ TRIGGER_EVENTS: dict[Role, tuple[str, ...]] = {
 
 
 def _check_index(value: Any) -> Any:
-    if (value := fold_case(value)) != LEADER and not (type(value) is int and value >= 0):
+    if (text := fold_case(str(value))) != LEADER and not text.isdecimal():
         raise ValueError(f'must be an integer of at least 0, or "{LEADER}"')
-    return value
+    return text if text == LEADER else int(text)
 
 
 def _check_role(value: Any) -> Any:
