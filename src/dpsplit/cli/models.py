@@ -14,7 +14,6 @@ from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json
 from dpsplit.protocol.errors import InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
-    from dpsplit.accountant.client import OperatorClient
     from dpsplit.federation.registry_client import RegistryClient
     from dpsplit.protocol.messages import ModelVersion
 
@@ -29,14 +28,13 @@ ResultT = TypeVar("ResultT")
 def _run_with_registry(
     configuration_path: Path, operator: str, operation: Callable[[RegistryClient], Awaitable[ResultT]], reason: str = ""
 ) -> ResultT:
+    from dpsplit.accountant.client import check_reason
     from dpsplit.federation.registry_client import RegistryClient
 
-    async def run_operation(client: OperatorClient) -> ResultT:
-        client.build_action("models", reason)  # checks the reason before anything changes
-        return await operation(RegistryClient(client.runtime))
-
+    check_reason(reason)
+    runtime = build_operator_runtime(configuration_path, operator)
     try:
-        return run_with_client(build_operator_runtime(configuration_path, operator), run_operation)
+        return run_with_client(runtime, lambda _: operation(RegistryClient(runtime)))
     except NotFoundError as error:
         raise InvalidInputError(f"{error}; see `dpsplit models list`") from error
 
