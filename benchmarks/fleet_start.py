@@ -1,6 +1,6 @@
 """Measures how long a fleet that starts at one instant takes until every device holds a grant.
 
-Each device has its own certificate, TLS context and connection, and uses the production client with its timeouts and
+Each device has its own certificate, TLS context and connection, and uses the production timeouts, failover and
 backoff. Devices share a few load processes. Afterwards every grant is verified, and compared with the store.
 """
 
@@ -11,6 +11,7 @@ import gc
 import json
 import multiprocessing
 import os
+import re
 import secrets
 import sys
 import tempfile
@@ -29,6 +30,7 @@ from dpsplit.cluster.local_configuration import build_local_table
 from dpsplit.cluster.roles import ServerProgram, raise_open_file_limit
 from dpsplit.protocol import messages
 from dpsplit.protocol.configuration import load_configuration
+from dpsplit.protocol.errors import UnavailableError
 from dpsplit.protocol.identity import Role, read_identity
 from dpsplit.protocol.network import Network
 from dpsplit.protocol.rpc_client import ReplicaClient
@@ -36,19 +38,68 @@ from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.signatures import verify_statement
 
 TARGET_S = 30
-TIMEOUT_S = 150
+TIMEOUT_S = 90
 FIRST_BLOCK_FRAME_COUNT = 150
 START_DELAY_S = 1
+# The headers that the production client sends.
+REQUEST_HEAD = (
+    b"POST /v1/%b HTTP/1.1\r\nHost: 127.0.0.1:%d\r\nAccept: */*\r\nAccept-Encoding: gzip, deflate\r\n"
+    b"User-Agent: Python/3 aiohttp/3\r\nContent-Length: %d\r\nContent-Type: application/octet-stream\r\n\r\n"
+)
+CONTENT_LENGTH_PATTERN = re.compile(rb"Content-Length: (\d+)")
 
 _runtimes: list[Runtime] = []
 
 
-class CountingNetwork(Network):
-    call_count = 0
+class Connection(asyncio.Protocol):
+    """An HTTP/1.1 connection with one request at a time."""
+
+    def __init__(self):
+        self.buffer = b""
+        self.response = asyncio.get_running_loop().create_future()
+
+    def connection_made(self, transport):
+        self.transport = transport
+
+    def data_received(self, data):
+        self.buffer += data
+        head, separator, body = self.buffer.partition(b"\r\n\r\n")
+        if separator and len(body) == int(CONTENT_LENGTH_PATTERN.search(head)[1]) and not self.response.done():
+            self.buffer = b""
+            self.response.set_result((int(head.split()[1]), body))
+
+    def connection_lost(self, error):
+        if not self.response.done():
+            self.response.set_result((None, b""))
+
+
+class LightNetwork(Network):
+    """Replaces the HTTP client below the production retry logic. With aiohttp, retries saturate the load processes."""
+
+    def __init__(self):
+        self.context = None
+        self.call_count = 0
+        self.connections = {}
 
     async def exchange(self, endpoint, method_name, request, send):
         self.call_count += 1
-        return await send()
+        loop, connection = asyncio.get_running_loop(), self.connections.pop(endpoint.name, None)
+        if connection is None or connection.transport.is_closing():
+            _, connection = await loop.create_connection(
+                Connection, endpoint.host, endpoint.port, ssl=self.context, server_hostname=endpoint.role.server_name
+            )
+        try:
+            connection.response = loop.create_future()
+            connection.transport.write(REQUEST_HEAD % (method_name.encode(), endpoint.port, len(request)) + request)
+            status, body = await connection.response
+        except asyncio.CancelledError:
+            connection.transport.abort()
+            raise
+        self.connections[endpoint.name] = connection
+        if status in (None, UnavailableError.http_status):
+            raise UnavailableError(f"status {status}")
+        assert status == 200, body
+        return body
 
 
 def prepare_devices(directory: Path, device_ids: list[str]) -> dict[str, bytes]:
@@ -59,8 +110,8 @@ def prepare_devices(directory: Path, device_ids: list[str]) -> dict[str, bytes]:
     for device_id in device_ids:
         path = configuration.get_credentials_directory(Role.DEVICE, device_id)
         key_digests[device_id] = read_identity(authority.issue_credentials(path, Role.DEVICE, device_id)).key_digest
-        _runtimes.append(Runtime(configuration, Role.DEVICE, device_id, CountingNetwork()))
-        assert _runtimes[-1].credentials.client_context
+        _runtimes.append(Runtime(configuration, Role.DEVICE, device_id, LightNetwork()))
+        _runtimes[-1].network.context = _runtimes[-1].credentials.client_context
     gc.disable()  # a real device does not pause for the garbage of thousands of others
     return key_digests
 
@@ -86,7 +137,9 @@ def run_devices(start_s: float, total: int) -> tuple[list[float], int, float]:
         for task in tasks:
             task.cancel()
         cpu_s = time.process_time()
-        await asyncio.gather(*(runtime.client.close() for runtime in _runtimes))
+        for runtime in _runtimes:
+            for connection in runtime.network.connections.values():
+                connection.transport.abort()
         return results, cpu_s
 
     start_cpu_s = time.process_time()

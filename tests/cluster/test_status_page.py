@@ -55,6 +55,7 @@ def test_rates_cover_only_the_time_between_two_samples():
 async def test_status_names_every_server_that_does_not_answer(deployment):
     status = await StatusPoller(deployment.build_runtime(Role.MONITOR)).poll_servers()
     assert not status["is_healthy"] and status["budgets"] is status["rounds"] is None
+    assert status["certificate_days_left"] == pytest.approx(730, abs=1)
     assert len(status["servers"]) == 4 and all(server["name"] in server["error"] for server in status["servers"])
 
 

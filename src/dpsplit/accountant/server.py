@@ -57,9 +57,10 @@ class _Accountant:
     async def open_incarnation(
         self, caller: Identity, request: messages.OpenIncarnationRequest
     ) -> messages.OpenIncarnationResponse:
-        account = await self._update_account(caller, lambda account, _: ledger.open_incarnation(account, request))
-        # Read after the fence, so that the version is at least any that an earlier run used before it.
-        entry = await self._store.get_entry(LATEST_VERSION_KEY)
+        account, entry = await asyncio.gather(
+            self._update_account(caller, lambda account, _: ledger.open_incarnation(account, request)),
+            self._store.get_entry(LATEST_VERSION_KEY),
+        )
         latest = entry and decode_message(decode_message(entry.value, Signed).body, messages.ModelVersion)
         return messages.OpenIncarnationResponse(
             is_opened=account.nonce == request.nonce,

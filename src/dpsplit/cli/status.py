@@ -95,6 +95,7 @@ def _print_tables(status: dict[str, Any]) -> None:
         ([row["edge"], *(format_number(row[key]) for key in _DISTRICT_COLUMNS)] for row in status["districts"]),
     )
     print()
+    print(f"This monitor's certificate expires in {status['certificate_days_left']:.0f} days")
     if status["is_offloading_stopped"]:
         print("Offloading is stopped in the whole fleet")
     if budgets := status["budgets"]:

@@ -93,4 +93,6 @@ def _normalize_value(name: str, text: str, delimiter: str) -> str:
     separators = "," if delimiter == "," else ",."
     if re.fullmatch(rf"[1-9]\d{{0,2}}[{separators}]\d{{3}}", text):
         raise InvalidInputError(f"{name} = {text!r} is ambiguous; remove a thousands separator, or append a decimal 0")
-    return text.lower().replace(",", ".")
+    if re.fullmatch(r"\d+,\d+", text):
+        return text.replace(",", ".")
+    return text.lower() if name == "profile" else text

@@ -7,6 +7,7 @@ import time
 from typing import Any
 
 import msgspec
+from cryptography import x509
 
 from dpsplit.protocol.account_messages import GET_FLEET_SUMMARY
 from dpsplit.protocol.configuration import Endpoint
@@ -43,6 +44,9 @@ class StatusPoller:
         self._previous_statuses: dict[Endpoint, Any] = {}
         self._budgets: dict[str, Any] | None = None
         self._next_summary_s = 0.0
+        # The monitor's certificate is issued with the servers', so its expiry tells when a renewal is due.
+        certificate = x509.load_pem_x509_certificate(runtime.credentials.certificate_path.read_bytes())
+        self._expiry_s = certificate.not_valid_after_utc.timestamp()
 
     async def poll_servers(self) -> dict[str, Any]:
         results = await asyncio.gather(*map(self._call_server, self._endpoints))
@@ -56,13 +60,15 @@ class StatusPoller:
         ]
         self._previous_statuses = statuses
         policy = statuses[accountants[0]] if accountants else None
+        time_s = self._runtime.get_wall_time_s()
         return {
-            "time_s": self._runtime.get_wall_time_s(),
+            "time_s": time_s,
             "is_healthy": not errors,
             "servers": [
                 {"role": endpoint.role.value, "name": endpoint.name, "error": errors.get(endpoint)}
                 for endpoint in self._endpoints
             ],
+            "certificate_days_left": (self._expiry_s - time_s) / 86400,
             "districts": districts,
             "is_offloading_stopped": policy and policy.is_offloading_stopped,
             "is_training_paused": policy and policy.is_training_paused,

@@ -3,10 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import logging
-import socket
-import ssl
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Any
 
@@ -17,6 +13,7 @@ from cryptography import x509
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.identity import Identity, Role, read_identity
+from dpsplit.protocol.listener import accept_connections, open_listener
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.rpc_client import ERROR_CODE_HEADER, MAX_ERROR_BYTES
 from dpsplit.protocol.runtime import Runtime
@@ -24,14 +21,8 @@ from dpsplit.protocol.runtime import Runtime
 Handler = Callable[[Identity, Any], Awaitable[Any]]
 Handlers = Mapping[Method[Any, Any], Handler]
 
-_MAX_HANDSHAKES_PER_S = 3000
-_HANDSHAKE_BURST_S = 0.02
-_HANDSHAKE_TIMEOUT_S = 10
 _BODY_TIMEOUT_S = 60
 _KEEPALIVE_TIMEOUT_S = 30
-_BACKLOG_SIZE = 4096
-
-_logger = logging.getLogger(__name__)
 
 
 @contextlib.asynccontextmanager
@@ -55,7 +46,7 @@ async def serve_methods(
     )
     context = runtime.credentials.server_context
     with open_listener(runtime.endpoint.bind_host, port or runtime.endpoint.port) as listener:
-        accept_task = asyncio.create_task(_accept_connections(listener, server, context))
+        accept_task = asyncio.create_task(accept_connections(listener, server, context))
         try:
             yield
         finally:
@@ -63,44 +54,6 @@ async def serve_methods(
             await asyncio.wait([accept_task])
             server.pre_shutdown()
             await server.shutdown(0.1)
-
-
-def open_listener(host: str, port: int) -> socket.socket:
-    try:
-        family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        listener = socket.create_server(address, family=family, backlog=_BACKLOG_SIZE)
-    except OSError as error:
-        raise DpsplitError(f"cannot listen on {host}:{port}: {error}") from error
-    listener.setblocking(False)
-    return listener
-
-
-async def _accept_connections(listener: socket.socket, server: web.Server, context: ssl.SSLContext) -> None:
-    """Accept at a limited rate. The kernel's backlog holds the rest, so established connections keep being served."""
-    loop = asyncio.get_running_loop()
-    handshake_tasks: set[asyncio.Task[None]] = set()
-
-    async def run_handshake(connection: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            await loop.connect_accepted_socket(
-                server, connection, ssl=context, ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S
-            )
-
-    next_accept_s = 0.0
-    while True:
-        try:
-            connection, _ = await loop.sock_accept(listener)
-        except OSError as error:
-            _logger.warning("cannot accept a connection: %s", error)
-            await asyncio.sleep(0.1)
-            continue
-        task = asyncio.create_task(run_handshake(connection))
-        handshake_tasks.add(task)
-        task.add_done_callback(handshake_tasks.discard)
-        now_s = time.monotonic()
-        next_accept_s = max(next_accept_s, now_s - _HANDSHAKE_BURST_S) + 1 / _MAX_HANDSHAKES_PER_S
-        if next_accept_s > now_s:
-            await asyncio.sleep(_HANDSHAKE_BURST_S)
 
 
 @functools.lru_cache(maxsize=1024)

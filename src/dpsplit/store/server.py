@@ -10,7 +10,8 @@ from dpsplit.protocol.configuration import Configuration, Endpoint
 from dpsplit.protocol.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.protocol.files import synchronize_directory
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.rpc_server import open_listener, serve_methods
+from dpsplit.protocol.listener import open_listener
+from dpsplit.protocol.rpc_server import serve_methods
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.service import build_handlers

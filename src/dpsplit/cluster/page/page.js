@@ -2,11 +2,13 @@
 "use strict";
 
 const REFRESH_INTERVAL_MS = 2000;
+const RENEWAL_WARNING_DAYS = 90;
 const FRAME_SIZE = { width: 256, height: 192 };
 const CLASS_COLORS = ["#ffa94d", "#4dabf7", "#69db7c", "#e599f7", "#ffe066"];
 
 function createElement(tag, className, ...children) {
-  const element = Object.assign(document.createElement(tag), { className });
+  const element = document.createElement(tag);
+  if (className) element.className = className;
   element.append(...children);
   return element;
 }
@@ -24,6 +26,9 @@ function createTable(header, rows) {
 
 function renderAlerts(status) {
   const messages = status.servers.filter((server) => server.error).map((server) => `${server.name}: ${server.error}`);
+  if (status.certificate_days_left < RENEWAL_WARNING_DAYS) {
+    messages.push(`Renew the certificates: this monitor's expires in ${formatCount(status.certificate_days_left)} days.`);
+  }
   if (status.is_offloading_stopped) messages.push("Offloading is stopped in the whole fleet.");
   if (status.is_training_paused) messages.push("Training rounds are paused.");
   if (status.feed && !status.feed.is_connected) messages.push("There is no connection to the feed's broker.");

@@ -13,7 +13,7 @@ from aetcd import rpc
 from dpsplit.protocol.configuration import StoreEndpoint
 from dpsplit.protocol.errors import DpsplitError, UnavailableError
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.rpc_server import open_listener
+from dpsplit.protocol.listener import open_listener
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
 from dpsplit.store.etcd.directory import MemberDirectory
