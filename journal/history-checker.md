@@ -1,0 +1,68 @@
+# The history and its checker
+
+## Problem
+
+The promises must be checked from what clients really sent, on a fleet of up to 400 million frames on a hundred hosts
+whose clocks differ. The record must survive SIGKILL, cost little per frame, and raise no false alarm on a loaded machine.
+
+## Recording
+
+The frame path writes five 80-byte records per frame into a shared file mapping, with the record's kind as its last
+byte. A store to the mapping survives SIGKILL without a system call, and a torn record reads as the end of the file. A
+buffered file was ruled out without a trial, because a kill loses exactly the records around the fault. Everything else is
+rare, and goes to a second file as MessagePack, with one `write` per event.
+
+`benchmarks/history_cost.py`, on 4 shared cores at a load average of about 60, three runs:
+
+| Figure | Measured | Aim |
+| --- | --- | --- |
+| Recording, digests and scan per frame, in a tight loop | 72, 95, 97 us | 50 us |
+| The same at 15 frames/s, with cold caches (one run) | 389 us | |
+| Disk per frame | 523 to 528 bytes | 2,000 |
+| Checking one host's share of the full fleet, 3.96 million frames | 12.9, 13.3, 13.5 s | 60 s |
+| That host's summary | 0.5 MB | |
+
+The recording cost misses its aim. The best times of its parts add up to 25 us (two scans 15, two digests 3.5, five
+records 6), and the rest is interpreter overhead under contention. With cold caches the scan is 95 us of the total.
+Scanning in batches would save perhaps 65 us, but needs a second mapped buffer to survive a kill, and was not built. A
+simulated device's CPU time therefore includes up to 0.4 ms per frame that a real device does not spend. The benchmark
+checks one device's files under 400 names, so it reads from the page cache, and its summary holds no round.
+
+One cost was found only in a real run: every device scanned the same 0.7 MB model, which stalled its frame loop for
+14 ms at each version. A marker file per digest now lets one device per host do it.
+
+## Checking across hosts
+
+The first plan read the final state on one host and compared accounts at the merge. M2 and M7 would then need every
+upload's vector in the summaries, because only the manifest says which uploads count. Each host now reads the final state
+itself, adds up its listed uploads, and keeps only sums, maxima and samples of bounded size.
+
+## Noise tests
+
+The payload is quantised and saturates, so the variance of payload minus clean value depends on the scene. Each code is
+instead turned into a quantile of the declared distribution, drawn uniformly within the code's interval. Those are exactly
+uniform for any clean value, so Chernoff and Hoeffding bounds apply with no tuning. The intervals come from encoding and
+decoding a ramp, so the test follows a change of the wire format.
+
+For M7, the total variance is a weak statistic: omitting the dropout noise at 30% dropout lowers it by 15%, and the
+tolerance for 12,000 values is 12%. Subtracting the devices' recorded shares first leaves a drop of 23%.
+
+P3 does not repeat the mechanism's choice of divisor. It fits one gain between its own convolution and the clean values,
+and computes the cost of that gain under its own bound. On the packaged model this is 0.997 of the charge.
+
+## Conditions that a client cannot see directly
+
+- **D3.** A client cannot tell an ignored datagram from a lost one, and an edge's counter is not evidence. The kernel's
+  count of dropped UDP datagrams is independent of both, and bounds the unanswered releases.
+- **P5.** A correlation of cost with labels proves nothing, since the edge's replies correlate with labels too. Replaying
+  the controller from the recorded replies is exact. An upper bound on the time of sending would fail under load.
+- **M9.** Recomputing the edge's reply would not tell versions apart, since rounds do not train the head. It was not built.
+
+## Wrong guesses
+
+- One repeated 64-bit payload digest counted as repeated noise. Over 40,000 devices that has a chance of 1e-7 per run,
+  above the limit of 1e-9, so it now takes two.
+- Requests had to re-encode to identical bytes. A new optional field then made every older history violate P2.
+- A run without a fault-free second had a baseline of zero, and so met L1 whatever happened. Its baseline is now 100%.
+- The packet capture could not decrypt etcd's peer links, because etcd logs no TLS keys. The test now injects a short
+  store partition, which routes those links through relays that end TLS in Python.
