@@ -1,6 +1,7 @@
 """Publishes an edge's detections to the district feed."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
@@ -20,25 +21,28 @@ async def run_feed(
 ) -> None:
     """Publish each device's newest detections once per interval, until cancelled. Without a [feed] table, return.
 
-    Nothing is queued for a slow or absent broker: an interval is dropped while the previous one is unsent.
+    Nothing is queued for a slow or absent broker: an interval is dropped while the previous one is unsent. The feed
+    takes at most half of this process's time, so a large district gets longer intervals, and sessions still open.
     """
     settings = runtime.configuration.feed
     if settings is None:
         return
     topic = get_feed_topic(settings, runtime.name)
     with connect_broker(settings, runtime.credentials) as client:
+        collected_at_s = time.monotonic()
         while True:
-            await asyncio.sleep(settings.interval_s)
+            await asyncio.sleep(collected_at_s + settings.interval_s - time.monotonic())
+            collected_at_s = time.monotonic()
             replies = await collect_replies()
             if not client.is_connected() or client.want_write():
                 continue
             time_s, class_names = runtime.get_wall_time_s(), dict(enumerate(get_class_names()))
             # An edge without devices publishes an empty message, which tells it from an edge that is down.
             for start in range(0, len(replies) or 1, MAX_MESSAGE_FRAME_COUNT):
-                chunk = replies[start : start + MAX_MESSAGE_FRAME_COUNT]
+                chunk, start_cpu_s = replies[start : start + MAX_MESSAGE_FRAME_COUNT], time.thread_time()
                 frames = [_build_frame(reply, class_names, settings.min_score) for reply in chunk]
                 client.publish(topic, msgspec.json.encode(FeedMessage(1, runtime.name, time_s, frames)))
-                await asyncio.sleep(0)
+                await asyncio.sleep(time.thread_time() - start_cpu_s)
 
 
 def _build_frame(reply: DeviceReply, class_names: dict[int, str], min_score: float) -> FeedFrame:
