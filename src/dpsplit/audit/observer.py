@@ -10,8 +10,7 @@ from dpsplit.audit.appearances import AppearanceSampler, replace_face, subsample
 from dpsplit.data.frames import Pixels
 from dpsplit.data.scenes import Scene, render_frames
 from dpsplit.detector.evaluation_pipeline import CameraPipeline, SplitDetector
-from dpsplit.detector.geometry import split_into_cells
-from dpsplit.detector.model import get_camera_type
+from dpsplit.detector.geometry import arrange_on_grid, split_into_cells
 from dpsplit.privacy.quantizer import compute_sensitivity_steps, decode_payloads
 
 _CANDIDATE_REPLY_COUNT = 32
@@ -30,16 +29,17 @@ class Observer:
         self._network, self._mechanism = pipeline.network, pipeline.mechanism
         self._value_shape = (-1, *self._mechanism.projection.output_shape)
         self.reply = reply
-        camera_type = get_camera_type(reference)
+        camera_type = detector.model.get_camera_type(reference)
         inputs: dict[str, NDArray[Any]] = dict(detector.model.get_camera_weights(camera_type))
         if reference is not None:
             inputs["reference"] = split_into_cells(reference)
+        self._first_biases = inputs["encoder.frame_layer.bias"]
         self._first_layer = detector.graphs.get_graph(camera_type, "prepare").compute_outputs(inputs)
 
     def compute_first_layer(self, frames: Pixels) -> NDArray[np.float32]:
         """Return the activations of the encoder's first layer, without context: what an ordinary split would send."""
         products = split_into_cells(frames).astype(np.float32) @ self._first_layer["pixel_weight"]
-        return np.maximum(products + self._first_layer["cell_biases"], 0)
+        return arrange_on_grid(np.maximum(products + self._first_layer["cell_biases"] + self._first_biases, 0))
 
     def _encode_frames(self, frames: Pixels) -> Iterator[NDArray[np.float32]]:
         return (self._network.encode(frame, self.reply).cells for frame in frames)

@@ -4,10 +4,11 @@ import importlib.util
 import math
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from dpsplit.cli.evaluate import compute_region
 from dpsplit.cli.output import stderr_console
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 
@@ -36,11 +37,11 @@ def train_model(
     resume: Annotated[bool, typer.Option("--resume", help="Continue an interrupted run of the same command.")] = False,
     seed: Annotated[int, typer.Option(min=0, max=2**32 - 1)] = 0,
     face_size: Annotated[
-        int,
-        typer.Option(
-            min=1, max=_MAX_FACE_SIZE_PIXELS, help="The protected region's side, in pixels of the 256 x 192 input."
-        ),
-    ] = 13,
+        int | None, typer.Option(min=1, help="The largest face's side, in source pixels. By default 13 input pixels.")
+    ] = None,
+    camera: Annotated[
+        Literal["fixed", "moving"] | None, typer.Option(help="Train only this network; --init supplies the other.")
+    ] = None,
     steps: Annotated[int, typer.Option(min=1, help="The number of optimiser steps.")] = 3000,
     minutes: Annotated[
         float | None, typer.Option(help="Shorten the schedule so that the steps end within this time.")
@@ -55,16 +56,22 @@ def train_model(
         )
     if minutes is not None and not minutes > 0:
         raise InvalidInputError(f"--minutes must be positive, got {minutes}")
-    _require_train_extra()
+    _require_module("torch")
     from dpsplit.data.datasets import load_dataset
-    from dpsplit.detector.model import MAX_CLASS_COUNT
+    from dpsplit.detector.model import CAMERA_TYPES, MAX_CLASS_COUNT
     from dpsplit.pretraining.layers import MIN_CLASS_SLOT_COUNT
+    from dpsplit.pretraining.replicas import REPLICA_INDEX
     from dpsplit.pretraining.training import TrainingSettings, train_models
-    from dpsplit.privacy.certificate import Region
 
     jobs = [_build_job(name, output, init, resume=resume) for name in profile_names]
     dataset = load_dataset(data, "train") if data else None
-    settings = TrainingSettings(steps, 60 * (minutes or math.inf), seed, Region(face_size, face_size), dataset)
+    region = compute_region(face_size, dataset)
+    if region.width > _MAX_FACE_SIZE_PIXELS:
+        raise InvalidInputError(
+            f"--face-size {face_size} is {region.width} input pixels, and at most {_MAX_FACE_SIZE_PIXELS} can be trained"
+        )
+    camera_types = (camera,) if camera else CAMERA_TYPES
+    settings = TrainingSettings(steps, 60 * (minutes or math.inf), seed, region, dataset, camera_types)
     class_count = len(settings.class_names)
     if class_count > MAX_CLASS_COUNT:
         raise InvalidInputError(f"{data}: it has {class_count} classes, and a model has at most {MAX_CLASS_COUNT}")
@@ -73,7 +80,7 @@ def train_model(
             f"{data}: it has {class_count} classes, and the packaged graphs serve {MIN_CLASS_SLOT_COUNT}: "
             "pass --graphs DIRECTORY, and set model.graph_directory in the configuration"
         )
-    if graphs:
+    if graphs and not REPLICA_INDEX:
         export_model_graphs(graphs, class_count)
     start_time = report_time = time.monotonic()
 
@@ -87,7 +94,7 @@ def train_model(
             )
 
     train_models(jobs, settings, report_progress)
-    for job in jobs:
+    for job in jobs if not REPLICA_INDEX else ():
         stderr_console.print(f"wrote {job.output_path}", soft_wrap=True)
 
 
@@ -96,16 +103,16 @@ def export_model_graphs(
     class_count: Annotated[int, typer.Option(min=1, max=128, help="The most classes that a model may have.")] = 8,
 ) -> None:
     """Write the ONNX graphs of the network. They hold no weights."""
-    _require_train_extra()
+    _require_module("onnxscript")
     from dpsplit.pretraining.export import export_graphs
 
     export_graphs(directory, class_count=class_count)
     stderr_console.print(f"wrote the graphs to {directory}", soft_wrap=True)
 
 
-def _require_train_extra() -> None:
-    if not all(map(importlib.util.find_spec, ("torch", "onnxscript"))):
-        raise DpsplitError("training needs PyTorch and ONNX Script: pip install 'dpsplit[train]'")
+def _require_module(name: str) -> None:
+    if importlib.util.find_spec(name) is None:
+        raise DpsplitError(f"this command needs the package {name}: pip install 'dpsplit[train]'")
 
 
 def _build_job(profile_name: str, output: Path, init: Path | None, *, resume: bool) -> "Job":
@@ -131,7 +138,7 @@ def _build_job(profile_name: str, output: Path, init: Path | None, *, resume: bo
 
 
 def _parse_max_cost(profile_name: str) -> int:
-    from dpsplit.pretraining.training import NOISE_FREE_COST
+    from dpsplit.detector.model import NOISE_FREE_COST
     from dpsplit.privacy.accounting import compute_max_cost
     from dpsplit.privacy.profiles import PROFILE_EPSILONS
 

@@ -5,10 +5,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.geometry import FRAME_SHAPE, MIN_SCORE, PROJECTION_STRIDE, select_boxes, split_into_cells
+from dpsplit.detector.geometry import (
+    FRAME_SHAPE,
+    PROJECTION_STRIDE,
+    arrange_on_grid,
+    decode_predictions,
+    split_into_cells,
+)
 from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import Model, get_camera_type
-from dpsplit.detector.replies import REPLY_SIZE
+from dpsplit.detector.model import Model
+from dpsplit.detector.replies import CONTEXT_START, REPLY_SIZE, build_reply_map
 from dpsplit.privacy.certificate import Region
 from dpsplit.privacy.feature_mechanism import FeatureMechanism
 
@@ -28,8 +34,8 @@ class DeviceNetwork:
     """One model version for one camera: a fixed one if it has a `reference` image, otherwise a moving one."""
 
     def __init__(self, graphs: Graphs, model: Model, reference: NDArray[np.uint8] | None) -> None:
-        camera_type = get_camera_type(reference)
-        self._class_count = len(model.class_names)
+        camera_type = model.get_camera_type(reference)
+        self._class_count, self._class_slot_count = len(model.class_names), graphs.class_slot_count
         arrays = dict(model.get_camera_weights(camera_type))
         self._projection_weights = arrays["projection.weight"]
         reference_inputs = {} if reference is None else {"reference": _split_frame(reference)}
@@ -47,26 +53,23 @@ class DeviceNetwork:
 
         The work is the same for every frame. It includes the local head, whose input is then still in the cache.
         """
-        inputs = self._encoder_inputs | {"pixels": _split_frame(frame), "reply": _view_reply(previous_reply)}
+        context = np.frombuffer(previous_reply or _EMPTY_REPLY, np.int8, offset=CONTEXT_START)
+        inputs = self._encoder_inputs | {"pixels": _split_frame(frame), "context": context}
         cells, features = self._encoder.session.run(self._encoder.output_names, inputs)
-        return Encoding(cells, LocalOutput(features))
+        return Encoding(arrange_on_grid(cells), LocalOutput(features))
 
     def run_local_head(self, encoding: Encoding) -> LocalOutput:
         return encoding.local_output
 
     def decode_result(self, local_output: LocalOutput, reply: bytes | None) -> NDArray[np.float32]:
         """Return rows of (x0, y0, x1, y1, score, class index), fused with the edge's `reply` if there is one."""
-        inputs = self._fusion_inputs | {"features": local_output.features, "reply": _view_reply(reply)}
-        positions, offsets, scores, class_indexes = self._fusion.session.run(self._fusion.output_names, inputs)
-        indexes = np.flatnonzero((scores >= MIN_SCORE) & (class_indexes < self._class_count))
-        return select_boxes(positions[indexes], offsets[indexes], scores[indexes], class_indexes[indexes])
+        reply_map = build_reply_map(reply, self._class_slot_count)
+        inputs = self._fusion_inputs | {"features": local_output.features, "reply_map": reply_map}
+        offsets, logits = self._fusion.session.run(self._fusion.output_names, inputs)
+        return decode_predictions(offsets, logits[: self._class_count])
 
 
 def _split_frame(frame: NDArray[np.uint8]) -> NDArray[np.uint8]:
     if frame.shape != FRAME_SHAPE or frame.dtype != np.uint8:
         raise ValueError(f"a frame must be uint8 of shape {FRAME_SHAPE}, got {frame.dtype} {frame.shape}")
     return split_into_cells(frame)
-
-
-def _view_reply(reply: bytes | None) -> NDArray[np.int8]:
-    return np.frombuffer(reply or _EMPTY_REPLY, np.int8)

@@ -5,15 +5,15 @@ import hashlib
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.geometry import POSITION_COUNT
-from dpsplit.detector.graphs import Graphs, create_session, create_session_options, get_graph_path, onnxruntime
+from dpsplit.detector.geometry import OUTPUT_SHAPE, POSITION_COUNT
+from dpsplit.detector.graphs import HEAD_FILE_NAME, Graphs, create_session, create_session_options, onnxruntime
 from dpsplit.detector.model import CAMERA_TYPES, CameraType, Model
-from dpsplit.detector.replies import REPLY_SIZE
+from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT, CONTEXT_SIZE, REPLY_SIZE, ZERO_CODE, encode_replies
 from dpsplit.privacy.quantizer import decode_payloads, get_payload_size
 
 # The activations of this many releases fit in a core's L2 cache.
-_CHUNK_SIZE = 8
-_OUTPUT_NAMES = ["replies", "next_states"]
+_CHUNK_SIZE = 16
+_OUTPUT_NAMES = ["predictions", "next_states", "next_contexts"]
 
 
 def is_head_weight(name: str) -> bool:
@@ -22,7 +22,7 @@ def is_head_weight(name: str) -> bool:
 
 def get_head_digest(model: Model) -> bytes:
     """Equal digests mean that one `EdgeHead`, and the states that it has built, serve both models."""
-    digest = hashlib.sha256()
+    digest = hashlib.sha256(bytes([len(model.class_names)]))
     for camera_type in CAMERA_TYPES:
         for name, weight in sorted(model.get_camera_weights(camera_type).items()):
             if is_head_weight(name) or name == "projection.weight":
@@ -34,8 +34,10 @@ class EdgeHead:
     def __init__(self, graphs: Graphs, model: Model) -> None:
         graphs.check_model(model)
         self.payload_size = get_payload_size(POSITION_COUNT * len(model.weights["fixed.projection.weight"]))
+        self._state_width = graphs.state_width
         self.reply_size = REPLY_SIZE
-        self.state_size = graphs.state_size
+        self.state_size = POSITION_COUNT * graphs.state_width + CONTEXT_SIZE
+        self._class_count, self._prediction_count = len(model.class_names), 4 + graphs.class_slot_count
         self._sessions = {camera_type: _create_head_session(graphs, model, camera_type) for camera_type in CAMERA_TYPES}
 
     def run(
@@ -50,13 +52,13 @@ class EdgeHead:
 
         `gaps_ms` is the time since the release that last updated the state. A state of zeros means no history.
         """
-        replies, next_states = np.empty((len(payloads), REPLY_SIZE), np.int8), np.empty(states.shape, np.int8)
-        values, float_costs, signed_states = (
-            decode_payloads(payloads, costs),
-            costs.astype(np.float32),
-            states.view(np.int8),
-        )
-        gaps_ms = gaps_ms.astype(np.float32, copy=False)
+        predictions = np.empty((len(payloads), POSITION_COUNT, self._prediction_count), np.uint8)
+        next_states = states ^ np.uint8(ZERO_CODE)
+        maps = next_states[:, :-CONTEXT_SIZE].reshape(len(states), *OUTPUT_SHAPE, self._state_width)
+        contexts = next_states[:, -CONTEXT_SIZE:].reshape(-1, OUTPUT_SHAPE[0], 1, CONTEXT_CHANNEL_COUNT)
+        prediction_maps = predictions.reshape(-1, *OUTPUT_SHAPE, self._prediction_count)
+        values = decode_payloads(payloads, costs)
+        float_costs, float_gaps_ms = costs.astype(np.float32), gaps_ms.astype(np.float32)
         for session, is_selected in ((self._sessions["fixed"], is_fixed), (self._sessions["moving"], ~is_fixed)):
             selected_rows = np.flatnonzero(is_selected)
             for start in range(0, len(selected_rows), _CHUNK_SIZE):
@@ -64,11 +66,14 @@ class EdgeHead:
                 inputs = {
                     "values": values[rows],
                     "costs": float_costs[rows],
-                    "gaps_ms": gaps_ms[rows],
-                    "states": signed_states[rows],
+                    "gaps_ms": float_gaps_ms[rows],
+                    "states": maps[rows],
+                    "contexts": contexts[rows],
                 }
-                replies[rows], next_states[rows] = session.run(_OUTPUT_NAMES, inputs)
-        return replies.view(np.uint8), next_states.view(np.uint8)
+                prediction_maps[rows], maps[rows], contexts[rows] = session.run(_OUTPUT_NAMES, inputs)
+        replies = encode_replies(predictions, next_states[:, -CONTEXT_SIZE:], self._class_count)
+        next_states ^= ZERO_CODE
+        return replies, next_states
 
 
 def _create_head_session(graphs: Graphs, model: Model, camera_type: CameraType) -> onnxruntime.InferenceSession:
@@ -78,4 +83,4 @@ def _create_head_session(graphs: Graphs, model: Model, camera_type: CameraType) 
     options = create_session_options()
     values = [onnxruntime.OrtValue.ortvalue_from_numpy(array) for array in arrays]
     options.add_external_initializers(list(weights), values)
-    return create_session(get_graph_path(graphs.directory, camera_type, "head"), options)
+    return create_session(graphs.directory / HEAD_FILE_NAME, options)

@@ -8,11 +8,11 @@ from dpsplit.data.frames import FRAME_RATE_HZ, Boxes, Pixels
 from dpsplit.detector.device_network import DeviceNetwork, Encoding
 from dpsplit.detector.edge_head import EdgeHead
 from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import NOISE_FREE_COST as NOISE_FREE_COST
 from dpsplit.detector.model import Model
 from dpsplit.privacy.certificate import FACE_REGION, Region
 from dpsplit.privacy.feature_mechanism import Release
 
-NOISE_FREE_COST = 10**12
 _NO_HISTORY_GAP_MS = 60_000.0
 
 

@@ -19,15 +19,34 @@ TARGET_SIZE = 6
 MIN_SCORE = 0.03
 MAX_OVERLAP = 0.45
 
+_MIN_LOGIT = float(np.log(MIN_SCORE / (1 - MIN_SCORE)))
+_MAX_CANDIDATE_COUNT = 96
 _FRAME_CORNERS = np.array([FRAME_WIDTH, FRAME_HEIGHT] * 2, np.float32)
-_CELL_ROW = np.dtype((np.void, CELL_SIZE_PIXELS * 3))
+CELL_COUNT = GRID_SHAPE[0] * GRID_SHAPE[1]
+CELL_VALUE_COUNT = CELL_SIZE_PIXELS**2 * 3
+# The network holds cells by output position, and a position's 16 cells by quadrant. This is each one's grid index.
+_GRID_INDEXES = (
+    np.arange(CELL_COUNT).reshape(OUTPUT_SHAPE[0], 2, 2, OUTPUT_SHAPE[1], 2, 2).transpose(0, 3, 1, 4, 2, 5).ravel()
+)
+_NETWORK_INDEXES = _GRID_INDEXES.argsort().reshape(GRID_SHAPE)
+_PIXEL_ROW_INDEXES = (
+    np.arange(CELL_COUNT * CELL_SIZE_PIXELS)
+    .reshape(GRID_SHAPE[0], CELL_SIZE_PIXELS, -1)
+    .transpose(0, 2, 1)
+    .reshape(CELL_COUNT, -1)
+)[_GRID_INDEXES]
 
 
 def split_into_cells(frames: NDArray[np.uint8]) -> NDArray[np.uint8]:
-    """Rearrange frames of shape (..., 192, 256, 3) to (..., 48, 64, 48): each cell's pixels, and no others."""
+    """Rearrange frames of shape (..., 192, 256, 3) to (..., 3072, 48): each cell's pixels, and no others."""
     leading_shape = frames.shape[:-3]
-    cell_rows = np.ascontiguousarray(frames).reshape(-1).view(_CELL_ROW).reshape(-1, CELL_SIZE_PIXELS, GRID_SHAPE[1])
-    return cell_rows.transpose(0, 2, 1).copy().view(np.uint8).reshape(*leading_shape, *GRID_SHAPE, -1)
+    pixel_rows = frames.reshape(*leading_shape, -1, CELL_SIZE_PIXELS * 3)
+    return pixel_rows.take(_PIXEL_ROW_INDEXES, axis=-2, mode="clip").reshape(*leading_shape, CELL_COUNT, -1)
+
+
+def arrange_on_grid(cells: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Rearrange rows in the order of `split_into_cells` to shape (..., 48, 64, channels)."""
+    return cells.take(_NETWORK_INDEXES, axis=-2, mode="clip")
 
 
 def assign_targets(
@@ -52,6 +71,16 @@ def assign_targets(
         targets[positions, 3:5] = np.clip(np.log(sizes / ANCHOR_SIZE_PIXELS), -MAX_OFFSET, MAX_OFFSET)
         targets[positions, 5] = is_scored
     return targets
+
+
+def decode_predictions(offsets: NDArray[np.float32], logits: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return `select_boxes` of a head's output: offsets of shape (4, positions), logits of shape (classes, positions)."""
+    class_indexes, positions = np.nonzero(logits >= _MIN_LOGIT)
+    candidate_logits = logits[class_indexes, positions]
+    order = candidate_logits.argsort()[: -_MAX_CANDIDATE_COUNT - 1 : -1]
+    positions, scores = positions[order], 1 / (1 + np.exp(-candidate_logits[order]))
+    candidate_offsets = np.fmax(np.fmin(offsets.T[positions], MAX_OFFSET), -MAX_OFFSET)
+    return select_boxes(positions, candidate_offsets, scores, class_indexes[order])
 
 
 def select_boxes(

@@ -6,13 +6,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.geometry import OUTPUT_SHAPE, assign_targets, select_boxes, split_into_cells
+from dpsplit.detector.geometry import OUTPUT_SHAPE, assign_targets, decode_predictions, split_into_cells
 from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import Model, get_camera_type
+from dpsplit.detector.model import NOISE_FREE_COST, Model
 
 WINDOW_FRAME_COUNT = 4
 _MIN_LABEL_SCORE = 0.4
-_NOISE_FREE_COST = 10**12
 
 Pixels = NDArray[np.uint8]
 Boxes = NDArray[np.float32]
@@ -35,7 +34,7 @@ def compute_gradient(
     outputs = _run_windows(graphs, model, frames, reference, labels, cost, seed)
     own_gradient = np.mean([output["gradient"] for output in outputs], axis=0)
     other_gradient = np.zeros(len(model.get_trainable_vector()) - len(own_gradient), np.float32)
-    return np.concatenate([other_gradient, own_gradient] if reference is None else [own_gradient, other_gradient])
+    return np.concatenate([own_gradient, other_gradient][:: 1 if model.get_camera_type(reference) == "fixed" else -1])
 
 
 def compute_loss(
@@ -57,13 +56,12 @@ def compute_loss(
 def label_frames(graphs: Graphs, model: Model, frames: Pixels, reference: Pixels | None) -> list[Boxes]:
     """Return each frame's confident detections by the split model without noise, as rows of (class, x0, y0, x1, y1)."""
     no_labels = [np.empty((0, 5), np.float32)] * len(frames)
-    outputs = _run_windows(graphs, model, frames, reference, no_labels, _NOISE_FREE_COST, 0)
+    outputs = _run_windows(graphs, model, frames, reference, no_labels, NOISE_FREE_COST, 0)
     labels = []
     for index in range(len(frames)):
-        output, frame_index = outputs[index // WINDOW_FRAME_COUNT], index % WINDOW_FRAME_COUNT
-        candidates = [output[name][frame_index] for name in ("positions", "offsets", "scores", "class_indexes")]
-        is_kept = (candidates[2] >= _MIN_LABEL_SCORE) & (candidates[3] < len(model.class_names))
-        labels.append(select_boxes(*(values[is_kept] for values in candidates))[:, [5, 0, 1, 2, 3]])
+        predictions = outputs[index // WINDOW_FRAME_COUNT]["predictions"][index % WINDOW_FRAME_COUNT].T
+        boxes = decode_predictions(predictions[:4], predictions[4 : 4 + len(model.class_names)])
+        labels.append(boxes[boxes[:, 4] >= _MIN_LABEL_SCORE][:, [5, 0, 1, 2, 3]])
     return labels
 
 
@@ -77,7 +75,7 @@ def _run_windows(
     seed: int | None,
 ) -> list[dict[str, NDArray[Any]]]:
     """Run the graph on each window of frames. A short last window repeats its last frame."""
-    camera_type = get_camera_type(reference)
+    camera_type = model.get_camera_type(reference)
     inputs: dict[str, NDArray[Any]] = {
         name: value.astype(np.float32, copy=False) for name, value in model.get_camera_weights(camera_type).items()
     }

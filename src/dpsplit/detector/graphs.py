@@ -17,7 +17,7 @@ os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
 import onnxruntime
 
 FORMAT_VERSION = 1
-INDEX_FILE_NAME = "graphs.json"
+INDEX_FILE_NAME, HEAD_FILE_NAME = "graphs.json", "head.onnx"
 _SHARED_GRAPH_NAMES = ("prepare", "encode", "fuse", "gradient")
 
 
@@ -70,7 +70,7 @@ class Graphs:
             if index["format_version"] != FORMAT_VERSION:
                 raise ValueError(f"format_version = {index['format_version']!r}, expected {FORMAT_VERSION}")
             self.class_slot_count: int = index["class_slot_count"]
-            self.state_size: int = index["state_size"]
+            self.state_width: int = index["state_width"]
             self._weight_types = {name: (dtype, tuple(shape)) for name, (dtype, shape) in index["weights"].items()}
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InvalidInputError(f"{index_path}: {error}") from error

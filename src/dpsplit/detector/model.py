@@ -21,6 +21,7 @@ Weights: TypeAlias = Mapping[str, NDArray[np.floating]]
 CAMERA_TYPES: tuple[CameraType, ...] = get_args(CameraType)
 FORMAT_VERSION = 1
 MAX_CLASS_COUNT = 128
+NOISE_FREE_COST = 10**12
 PACKAGED_DIRECTORY = Path(__file__).parent / "packaged"
 PACKAGED_MODEL_NAMES = ("strict", "balanced", "accurate", "noise_free", "local_only")
 # Federated rounds train the device's layers, except for the large kernels, where their noise would outweigh the gain.
@@ -40,6 +41,14 @@ class Model:
     content: bytes = field(repr=False, compare=False)
     weights: Weights = field(repr=False, compare=False)
     metadata: Mapping[str, Any] = field(repr=False, compare=False)
+
+    @property
+    def uses_reference(self) -> bool:
+        """False if the training data had no reference image. Fixed cameras then run the moving cameras' network."""
+        return bool(self.metadata.get("uses_reference", True))
+
+    def get_camera_type(self, reference: NDArray[np.uint8] | None) -> CameraType:
+        return "fixed" if reference is not None and self.uses_reference else "moving"
 
     def get_camera_weights(self, camera_type: CameraType) -> Weights:
         """Return one network's weights, without the prefix."""
@@ -63,10 +72,6 @@ class Model:
         for name, values in zip(self.trainable_names, np.split(vector.astype(np.float32), ends[:-1]), strict=True):
             weights[name] = values.reshape(weights[name].shape)
         return build_model(weights, self.class_names, self.metadata)
-
-
-def get_camera_type(reference: NDArray[np.uint8] | None) -> CameraType:
-    return "moving" if reference is None else "fixed"
 
 
 def build_model(weights: Weights, class_names: Sequence[str], metadata: Mapping[str, Any]) -> Model:

@@ -16,16 +16,61 @@ CANDIDATE_FIELD_COUNT = 7
 CONTEXT_START = CANDIDATE_FIELD_COUNT * CANDIDATE_COUNT
 REPLY_SIZE = CONTEXT_START + CONTEXT_SIZE
 SCORE_STEPS = 255
+MAX_LOGIT = 6.0
+REPLY_SCORE_GAIN = 4.0
 SIGNED_STEPS = 127
+MAX_CONTEXT = 2.0
+ZERO_CODE = 128  # of a signed value in the head's uint8 maps
 _MIN_SCORE_CODE = round(MIN_SCORE * SCORE_STEPS)
+_LOGITS = (np.arange(256) - ZERO_CODE) * MAX_LOGIT / SIGNED_STEPS
+_SCORE_CODES = np.rint(SCORE_STEPS / (1 + np.exp(-_LOGITS))).astype(np.uint8)
+_POSITIONS = np.arange(POSITION_COUNT, dtype=np.uint32)
+
+
+def encode_replies(predictions: NDArray[np.uint8], contexts: NDArray[np.uint8], class_count: int) -> NDArray[np.uint8]:
+    """Return one reply for each row of the head's `predictions`: (releases, positions, 4 offsets + class logits)."""
+    # One sort of (logit, class, position) keys selects the candidates and gives three of their fields.
+    keys = np.zeros(predictions.shape[:2], np.uint32)
+    for class_index in range(class_count):
+        class_keys = predictions[:, :, 4 + class_index].astype(np.uint32)
+        class_keys <<= 16
+        class_keys |= _POSITIONS | class_index << 8
+        np.maximum(keys, class_keys, out=keys)
+    keys.sort()
+    keys = keys[:, : -CANDIDATE_COUNT - 1 : -1]
+    replies = np.empty((len(keys), REPLY_SIZE), np.uint8)
+    fields = replies[:, :CONTEXT_START].reshape(-1, CANDIDATE_FIELD_COUNT, CANDIDATE_COUNT)
+    fields[:, 0], fields[:, 1], fields[:, 2] = _SCORE_CODES.take(keys >> 16), keys >> 8, keys
+    rows = fields[:, 2] + np.arange(len(keys))[:, None] * POSITION_COUNT
+    candidates = predictions.reshape(-1, predictions.shape[2]).take(rows, axis=0)
+    np.bitwise_xor(candidates[:, :, :4].transpose(0, 2, 1).copy(), ZERO_CODE, out=fields[:, 3:])
+    np.bitwise_xor(contexts, ZERO_CODE, out=replies[:, CONTEXT_START:])
+    return replies
+
+
+def _decode_candidates(
+    reply: bytes,
+) -> tuple[NDArray[np.uint8], NDArray[np.float32], NDArray[np.float32], NDArray[np.uint8]]:
+    """Return the positions, offsets, scores and class indexes of the candidates that reach the minimum score."""
+    fields = np.frombuffer(reply, np.uint8, CONTEXT_START).reshape(CANDIDATE_FIELD_COUNT, -1)
+    fields = fields[:, fields[0] >= _MIN_SCORE_CODE]
+    offsets = fields[3:].view(np.int8).T * np.float32(MAX_OFFSET / SIGNED_STEPS)
+    return fields[2] % POSITION_COUNT, offsets, fields[0] / np.float32(SCORE_STEPS), fields[1]
 
 
 def decode_reply(reply: bytes) -> NDArray[np.float32]:
     """Return the edge's boxes as rows of (x0, y0, x1, y1, score, class index). They derive from releases alone."""
-    fields = np.frombuffer(reply, np.uint8, CONTEXT_START).reshape(CANDIDATE_FIELD_COUNT, -1)
-    fields = fields[:, fields[0] >= _MIN_SCORE_CODE]
-    offsets = fields[3:].view(np.int8).T * np.float32(MAX_OFFSET / SIGNED_STEPS)
-    return select_boxes(fields[2] % POSITION_COUNT, offsets, fields[0] / np.float32(SCORE_STEPS), fields[1])
+    return select_boxes(*_decode_candidates(reply))
+
+
+def build_reply_map(reply: bytes | None, class_slot_count: int) -> NDArray[np.float32]:
+    """Return the fusion's input: at each candidate's position, its 4 offsets, and its score in its class's channel."""
+    reply_map = np.zeros((4 + class_slot_count, POSITION_COUNT), np.float32)
+    if reply:
+        positions, offsets, scores, class_indexes = _decode_candidates(reply)
+        reply_map[:4, positions] = offsets.T
+        reply_map[4 + class_indexes % class_slot_count, positions] = scores * REPLY_SCORE_GAIN
+    return reply_map
 
 
 def get_class_scores(reply: bytes, class_count: int = 8) -> list[float]:

@@ -15,9 +15,14 @@ import torch
 from numpy.typing import NDArray
 
 from dpsplit.data.frames import Clip
-from dpsplit.detector.geometry import POSITION_COUNT, TARGET_SIZE, assign_targets, split_into_cells
-from dpsplit.pretraining.device_layers import CELL_VALUE_COUNT
-from dpsplit.privacy.projection import GRID_SHAPE
+from dpsplit.detector.geometry import (
+    CELL_COUNT,
+    CELL_VALUE_COUNT,
+    POSITION_COUNT,
+    TARGET_SIZE,
+    assign_targets,
+    split_into_cells,
+)
 
 CLIP_FRAME_COUNT = 60
 # Cameras run at 15 frames/s divided by these strides.
@@ -26,7 +31,7 @@ _MISSING_FRAME_PROBABILITY = 0.02
 _VARYING_COST_PROBABILITY, _COST_CHANGE_PROBABILITY, _COST_LEVEL_COUNT = 0.3, 0.1, 5
 
 
-_CELL_SHAPE = (*GRID_SHAPE, CELL_VALUE_COUNT)
+_CELL_SHAPE = (CELL_COUNT, CELL_VALUE_COUNT)
 _STAGED_SHAPE = (CLIP_FRAME_COUNT + 1, *_CELL_SHAPE)  # the frames, then the reference image
 CLIP_SIZE_BYTES = math.prod(_STAGED_SHAPE)
 _BUFFERS_PER_WORKER = 3

@@ -8,15 +8,13 @@ import torch.nn.functional as F
 from torch import Tensor
 from torch.fx.experimental.proxy_tensor import make_fx
 
-from dpsplit.detector.geometry import OUTPUT_SHAPE, POSITION_COUNT, TARGET_SIZE
+from dpsplit.detector.geometry import CELL_COUNT, CELL_VALUE_COUNT, OUTPUT_SHAPE, POSITION_COUNT, TARGET_SIZE
 from dpsplit.detector.gradients import WINDOW_FRAME_COUNT
 from dpsplit.detector.model import TRAINABLE_PATTERN
-from dpsplit.pretraining.device_layers import CELL_VALUE_COUNT
-from dpsplit.pretraining.layers import CANDIDATE_NAMES, flatten_positions, select_candidates
+from dpsplit.pretraining.layers import flatten_positions
 from dpsplit.pretraining.loss import compute_detection_loss
 from dpsplit.pretraining.network import FRAME_INTERVAL_MS, CameraNetwork, Sequences
 from dpsplit.pretraining.onnx_export import call_with_weights, export_function
-from dpsplit.privacy.projection import GRID_SHAPE
 
 
 def compute_window_loss(network: CameraNetwork, arrays: dict[str, Tensor]) -> tuple[Tensor, Tensor]:
@@ -25,7 +23,7 @@ def compute_window_loss(network: CameraNetwork, arrays: dict[str, Tensor]) -> tu
     references = (arrays["reference"].float() - 128).expand_as(pixels)
     ones = torch.ones(len(pixels), 1)
     sequences = Sequences(pixels, references, ones * arrays["cost"], ones * FRAME_INTERVAL_MS, ones, arrays["noise"])
-    edge, hidden, _ = network(sequences, network.create_memory(1), network.projection.weight, group_size=1)
+    edge, hidden, _, _ = network(sequences, network.create_memory(1), network.projection.weight, group_size=1)
     edge = edge.flatten(0, 1)
     local, fused = network.predict_on_device(hidden, edge.detach())
     edge_loss, local_loss, fused_loss = (
@@ -39,8 +37,8 @@ def export_gradient_graph(network: CameraNetwork) -> onnx.ModelProto:
     weights = network.state_dict()
     trainable_names = [name for name in sorted(weights) if TRAINABLE_PATTERN.match(name)]
     inputs = {
-        "pixels": torch.zeros(WINDOW_FRAME_COUNT, *GRID_SHAPE, CELL_VALUE_COUNT, dtype=torch.uint8),
-        "reference": torch.zeros(*GRID_SHAPE, CELL_VALUE_COUNT, dtype=torch.uint8),
+        "pixels": torch.zeros(WINDOW_FRAME_COUNT, CELL_COUNT, CELL_VALUE_COUNT, dtype=torch.uint8),
+        "reference": torch.zeros(CELL_COUNT, CELL_VALUE_COUNT, dtype=torch.uint8),
         "targets": torch.zeros(WINDOW_FRAME_COUNT, POSITION_COUNT, TARGET_SIZE),
         "noise": torch.zeros(WINDOW_FRAME_COUNT, 1, len(network.projection.weight), *OUTPUT_SHAPE),
         "cost": torch.ones(1),
@@ -52,13 +50,13 @@ def export_gradient_graph(network: CameraNetwork) -> onnx.ModelProto:
         replacements = {name: arrays[name] for name in weights} | trainable
         loss, fused = call_with_weights(network, replacements, lambda: compute_window_loss(network, arrays))
         gradients = torch.autograd.grad(loss, list(trainable.values()))
-        return torch.cat([part.flatten() for part in gradients]), loss.detach(), *select_candidates(fused.detach())
+        return torch.cat([part.flatten() for part in gradients]), loss.detach(), fused.detach()
 
     decompositions = dict(torch.export.default_decompositions())
     decompositions[torch.ops.aten.convolution_backward.default] = _decompose_convolution_backward
     decompositions[torch.ops.aten.empty_permuted.default] = lambda size, _, **options: torch.zeros(size, **options)
     traced = make_fx(compute_outputs, decomposition_table=decompositions)(inputs)
-    return export_function(traced, inputs, ["gradient", "loss", *CANDIDATE_NAMES])
+    return export_function(traced, inputs, ["gradient", "loss", "predictions"])
 
 
 def _decompose_convolution_backward(

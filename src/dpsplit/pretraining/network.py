@@ -7,8 +7,9 @@ from typing import NamedTuple
 import torch
 from torch import Tensor, nn
 
-from dpsplit.detector.geometry import MAX_OFFSET, MIN_SCORE, OUTPUT_SHAPE
-from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT
+from dpsplit.detector.geometry import CELL_COUNT, MAX_OFFSET, MIN_SCORE, OUTPUT_SHAPE
+from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT, MAX_LOGIT, REPLY_SCORE_GAIN
+from dpsplit.pretraining.arithmetic import STATE_RANGE, Arithmetic
 from dpsplit.pretraining.device_layers import CellEncoder, Fusion, LocalHead
 from dpsplit.pretraining.edge_layers import RecurrentHead
 from dpsplit.pretraining.layers import flatten_positions
@@ -19,6 +20,7 @@ from dpsplit.privacy.certificate import FACE_REGION, Region
 FRAME_INTERVAL_MS = 1000 / 15
 # The typical magnitude of a released value, and its largest, in units of the sensitivity.
 _SIGNAL_DEVIATION, _SIGNAL_RANGE = 0.35, 2.5
+_PLANE_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -29,7 +31,7 @@ class Architecture:
     cell_channel_count: int = 4
     value_count: int = 5
     kernel_size: int = 12
-    local_widths: tuple[int, int, int] = (16, 24, 32)
+    local_widths: tuple[int, int, int] = (24, 24, 24)
     build_head: Callable[..., RecurrentHead] = RecurrentHead
 
 
@@ -47,6 +49,15 @@ class Sequences(NamedTuple):
 class Memory(NamedTuple):
     state: Tensor
     context: Tensor
+
+
+class Outputs(NamedTuple):
+    """The edge's predictions by (time, camera); the encoder's hidden layer and the context at each group's end."""
+
+    edge: Tensor
+    hidden: Tensor
+    contexts: Tensor
+    memory: Memory
 
 
 class CameraNetwork(nn.Module):
@@ -74,45 +85,56 @@ class CameraNetwork(nn.Module):
         )
         self.local = LocalHead(input_count=architecture.encoder_widths[-1], widths=architecture.local_widths)
         self.fusion = Fusion(width=architecture.local_widths[1], class_count=class_count)
-        self.head = architecture.build_head(value_count=architecture.value_count, class_count=class_count)
+        self.head = architecture.build_head(
+            input_count=architecture.value_count + _PLANE_COUNT, class_count=class_count
+        )
 
     def create_memory(self, camera_count: int) -> Memory:
         state = self.max_cost.new_zeros(camera_count, *OUTPUT_SHAPE, self.head.state_width).permute(0, 3, 1, 2)
         return Memory(state, state.new_zeros(camera_count, CONTEXT_CHANNEL_COUNT, OUTPUT_SHAPE[0], 1))
 
-    def prepare_head_inputs(self, values: Tensor, costs: Tensor, gaps_ms: Tensor) -> Tensor:
-        """Weight each release by its precision, and append planes for that weight and for the time gap."""
+    def compute_input_factors(self, costs: Tensor, gaps_ms: Tensor) -> tuple[Tensor, Tensor]:
+        """Return each release's factor, which weights it by its precision, and its planes: weight, time gap and row."""
         variances, min_variance = (COST_PER_RHO / 2 / cost + _SIGNAL_DEVIATION**2 for cost in (costs, self.max_cost))
         weights = (min_variance / variances).clamp(max=1).reshape(-1, 1, 1, 1)
-        gaps = (gaps_ms / FRAME_INTERVAL_MS).clamp(1, 16).log().reshape(-1, 1, 1, 1)
-        planes = torch.cat([1 - weights, gaps], 1).expand(-1, -1, *OUTPUT_SHAPE)
-        return torch.cat([values * (weights * min_variance.rsqrt()), planes], 1)
+        gaps = (gaps_ms / FRAME_INTERVAL_MS).clamp(1, 16).log().reshape(-1, 1, 1, 1) * 0.7
+        rows = torch.linspace(-1, 1, OUTPUT_SHAPE[0], device=costs.device)[:, None]
+        planes = torch.cat(torch.broadcast_tensors(1 - weights, gaps, rows), 1)
+        return weights * (0.6 * min_variance.rsqrt()), planes
 
-    def forward(
-        self, sequences: Sequences, memory: Memory, projection_weight: Tensor, *, group_size: int
-    ) -> tuple[Tensor, Tensor, Memory]:
-        """Return the edge's predictions for every frame, and the encoder's hidden layer for each group's last frame.
+    def forward(self, sequences: Sequences, memory: Memory, projection_weight: Tensor, *, group_size: int) -> Outputs:
+        """Run the encoder, the simulated mechanism and the head over `sequences`.
 
-        The frames of a group are encoded with one context, which imitates replies that are 1 to `group_size` frames old.
+        A group's frames are encoded with one context, which imitates replies that are 1 to `group_size` frames old.
         """
         state, context = memory
-        camera_count = len(state)
-        predictions, hidden_layers = [], []
-        for pixels, references, costs, gaps_ms, has_history, noise in zip(
-            *(part.split(group_size) for part in sequences), strict=True
-        ):
-            keep_masks = has_history[..., None, None, None].to(state.dtype)
-            contexts = (context * ((1 - keep_masks).cumsum(0) == 0)).flatten(0, 1)
-            cells, hidden = self.encoder(pixels.flatten(0, 1), references.flatten(0, 1), contexts)
-            hidden_layers.append(hidden[-camera_count:])
-            values = self.projection(cells, projection_weight).clamp(-_SIGNAL_RANGE, _SIGNAL_RANGE)
-            values = values + noise.flatten(0, 1) * (COST_PER_RHO / 2 / costs).sqrt().reshape(-1, 1, 1, 1)
-            inputs = self.prepare_head_inputs(values, costs.flatten(), gaps_ms.flatten())
-            inputs = inputs.to(state.dtype, memory_format=torch.channels_last)
-            for frame_inputs, keep_mask in zip(inputs.split(camera_count), keep_masks, strict=True):
-                prediction, state, context = self.head(frame_inputs, state * keep_mask, context * keep_mask)
+        camera_count, arithmetic = len(state), Arithmetic()
+        factors, planes = self.compute_input_factors(sequences.costs.flatten(), sequences.gaps_ms.flatten())
+        noise = sequences.noise.flatten(0, 1) * (COST_PER_RHO / 2 / sequences.costs).sqrt().reshape(-1, 1, 1, 1)
+        keep_masks = sequences.has_history[..., None, None, None].to(state.dtype)
+        predictions, hidden_layers, contexts = [], [], []
+        for start in range(0, len(keep_masks), group_size):
+            group, rows = (
+                slice(start, start + group_size),
+                slice(start * camera_count, (start + group_size) * camera_count),
+            )
+            group_contexts = context * ((1 - keep_masks[group]).cumsum(0) == 0)
+            cells, hidden = self.encoder(
+                sequences.pixels[group].flatten(0, 2),
+                sequences.references[group].flatten(0, 2),
+                group_contexts.flatten(0, 1)[..., 0].mT,
+            )
+            hidden_layers.append(hidden[-camera_count * CELL_COUNT :])
+            values = self.projection(cells, projection_weight).clamp(-_SIGNAL_RANGE, _SIGNAL_RANGE) + noise[rows]
+            inputs = torch.cat([values * factors[rows], planes[rows].expand(-1, -1, *OUTPUT_SHAPE)], 1)
+            inputs = inputs.clamp(*STATE_RANGE).to(state.dtype, memory_format=torch.channels_last)
+            for frame_inputs, keep_mask in zip(inputs.split(camera_count), keep_masks[group], strict=True):
+                prediction, state, context = self.head(arithmetic, frame_inputs, state * keep_mask, context * keep_mask)
                 predictions.append(prediction)
-        return torch.stack(predictions), torch.cat(hidden_layers), Memory(state, context)
+            contexts.append(context)
+        offsets, logits = torch.cat(predictions).float().split([4, self.fusion.slot_count], 1)
+        edge = torch.cat([offsets * (MAX_OFFSET / MAX_LOGIT), logits], 1).unflatten(0, (-1, camera_count))
+        return Outputs(edge, torch.cat(hidden_layers), torch.cat(contexts)[..., 0].mT, Memory(state, context))
 
     def predict_on_device(self, hidden: Tensor, edge_predictions: Tensor) -> tuple[Tensor, Tensor]:
         """Return the local and the fused predictions, each of shape (frames, positions, channels)."""
@@ -120,13 +142,12 @@ class CameraNetwork(nn.Module):
         predictions = self.fusion(
             torch.cat([features, features]), torch.cat([torch.zeros_like(reply_maps), reply_maps])
         )
-        local_predictions, fused_predictions = flatten_positions(predictions).chunk(2)
+        local_predictions, fused_predictions = flatten_positions(torch.cat(predictions, 1)).chunk(2)
         return local_predictions, fused_predictions
 
 
 def build_reply_maps(edge_predictions: Tensor) -> Tensor:
     """Keep what a reply carries: the offsets and the best class's score, where that score is high enough."""
-    offsets, scores = edge_predictions[:, :4].float(), edge_predictions[:, 4:].float().sigmoid()
-    best_scores = scores.detach().amax(1, keepdim=True)
-    maps = torch.cat([offsets.clamp(-MAX_OFFSET, MAX_OFFSET), scores * (scores >= best_scores)], 1)
-    return maps * (best_scores >= MIN_SCORE)
+    offsets, scores = edge_predictions[:, :4], edge_predictions[:, 4:].sigmoid()
+    best_scores = scores.amax(1, keepdim=True)
+    return torch.cat([offsets, REPLY_SCORE_GAIN * scores * (scores >= best_scores)], 1) * (best_scores >= MIN_SCORE)

@@ -35,7 +35,8 @@ def export_function(
     batched_names: Sequence[str] = (),
 ) -> onnx.ModelProto:
     """Return the graph of `function`, without the inputs that it does not read and without source locations."""
-    logging.getLogger("torch.onnx").setLevel(logging.ERROR)
+    for logger_name in ("torch.onnx", "onnxscript"):
+        logging.getLogger(logger_name).setLevel(logging.ERROR)
     module = FunctionModule(lambda *arguments: function(dict(zip(inputs, arguments, strict=True)))).eval()
     batch_axis = {0: torch.export.Dim("batch")}
     with warnings.catch_warnings(action="ignore"):
@@ -61,3 +62,19 @@ def export_function(
         item.ClearField("metadata_props")
         item.ClearField("doc_string")
     return model
+
+
+def export_with_weights(
+    network: nn.Module,
+    function: Callable[[Mapping[str, Tensor]], Sequence[Tensor]],
+    inputs: Mapping[str, Tensor],
+    output_names: Sequence[str],
+    batched_names: Sequence[str] = (),
+) -> onnx.ModelProto:
+    """Return the graph of `function`, with an input for each weight of `network` that it reads."""
+    weights = network.state_dict()
+
+    def call_function(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
+        return call_with_weights(network, {name: arrays[name] for name in weights}, lambda: function(arrays))
+
+    return export_function(call_function, {**inputs, **weights}, output_names, batched_names=batched_names)

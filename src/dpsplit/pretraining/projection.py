@@ -51,14 +51,10 @@ class NormalizedProjection(nn.Module):
             return self.weight / (2 * self.span * (gram * power).sum().sqrt())
 
     def forward(self, cells: Tensor, normalized_weight: Tensor) -> Tensor:
-        """Map cells of shape (frames, 48, 64, channels) to values of shape (frames, outputs, 12, 16)."""
-        # Blocks of stride x stride cells are far faster to process than vectors of a few channels.
-        blocks = (
-            cells.reshape(len(cells), OUTPUT_SHAPE[0], PROJECTION_STRIDE, OUTPUT_SHAPE[1], -1)
-            .transpose(2, 3)
-            .flatten(3)
-        )
-        blocks = blocks * (blocks.square() @ self.cell_sums).clamp(min=1).rsqrt()
-        kernels = normalized_weight.unflatten(3, (-1, PROJECTION_STRIDE)).unflatten(2, (-1, PROJECTION_STRIDE))
-        kernels = kernels.permute(0, 3, 5, 1, 2, 4).flatten(1, 3)
+        """Map rows of cells, in the order of `split_into_cells`, to values of shape (frames, outputs, 12, 16)."""
+        # Blocks of 16 cells are far faster to process than vectors of a few channels.
+        blocks = cells.reshape(-1, *OUTPUT_SHAPE, len(self.cell_sums))
+        blocks = blocks * ((blocks * blocks) @ self.cell_sums).clamp(min=1).rsqrt().to(blocks.dtype)
+        kernels = normalized_weight.unflatten(3, (-1, 2, 2)).unflatten(2, (-1, 2, 2))
+        kernels = kernels.permute(0, 3, 6, 4, 7, 1, 2, 5).flatten(1, 5)
         return F.conv2d(blocks.permute(0, 3, 1, 2), kernels, padding=self.padding // PROJECTION_STRIDE).float()

@@ -9,14 +9,17 @@ import torch
 from torch import Tensor
 
 from dpsplit.detector.geometry import OUTPUT_SHAPE
+from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT
 from dpsplit.pretraining.clip_pool import CLIP_FRAME_COUNT, ClipPool, generate_schedule
 from dpsplit.pretraining.layers import flatten_positions
 from dpsplit.pretraining.loss import compute_detection_loss
 from dpsplit.pretraining.network import CameraNetwork, Memory, Sequences
 from dpsplit.pretraining.optimizer import Optimizer
+from dpsplit.pretraining.replicas import REPLICA_INDEX, average_across_replicas
 
 _WARMUP_FRACTION, _DECAY_FRACTION = 0.02, 0.7
 _SCHEDULE_STEP_COUNT = 32
+_MAX_GRADIENT_NORM = 2.0
 
 
 @dataclass(frozen=True)
@@ -24,10 +27,13 @@ class Recipe:
     camera_count: int = 8
     sequence_length: int = 12
     group_size: int = 3
-    learning_rate: float = 8e-3
-    weight_decay: float = 0.03
+    learning_rate: float = 4e-3
+    adam_rate_factor: float = 1.0
+    weight_decay: float = 0.1
+    color_loss_weight: float = 0.3
     local_loss_weight: float = 0.5
     fused_loss_weight: float = 0.5
+    noise_warmup_fraction: float = 0.0
     is_local_only: bool = False
 
 
@@ -37,12 +43,14 @@ class Trainer:
     def __init__(self, network: CameraNetwork, pool: ClipPool, recipe: Recipe, *, seed: int) -> None:
         self.device = pool.pixels.device
         self.network, self.pool, self.recipe = network.to(self.device), pool, recipe
-        self.optimizer = Optimizer(network, weight_decay=recipe.weight_decay)
+        self.optimizer = Optimizer(network, weight_decay=recipe.weight_decay, adam_rate_factor=recipe.adam_rate_factor)
         has_bfloat16 = self.device.type == "cuda" or torch.cpu.get_capabilities().get("avx512_bf16", False)
         self.dtype = torch.bfloat16 if has_bfloat16 else torch.float32
         self.mean_loss = torch.zeros((), device=self.device)
         self._memory = Memory(*(part.to(self.dtype) for part in network.create_memory(recipe.camera_count)))
-        generator = np.random.default_rng(seed)
+        self._next_memory = self._memory
+        self._noise_scale = torch.ones((), device=self.device)
+        generator = np.random.default_rng([seed, REPLICA_INDEX])
         self._schedule = generate_schedule(lambda: pool.clip_count, generator, camera_count=recipe.camera_count)
         self._pending_schedules: list[Tensor] = []
         self._step_schedule = torch.zeros(
@@ -63,7 +71,8 @@ class Trainer:
             if self._stream and not self._graph:
                 self._graph = self._capture_graph()
             rate_factor = min(progress / _WARMUP_FRACTION + 0.01, (1 - progress) / _DECAY_FRACTION, 1)
-            self.optimizer.learning_rate.fill_(self.recipe.learning_rate * rate_factor)
+            self.optimizer.set_learning_rate(self.recipe.learning_rate * rate_factor)
+            self._noise_scale.fill_(min(1.0, 0.2 + 0.8 * progress / max(self.recipe.noise_warmup_fraction, 1e-9)))
             if self._graph:
                 self._graph.replay()
             else:
@@ -74,22 +83,30 @@ class Trainer:
         group_ends = slice(recipe.group_size - 1, None, recipe.group_size)
         device_targets = targets[group_ends].flatten(0, 1)
         if recipe.is_local_only:
-            context = self._memory.context.new_zeros(len(device_targets), *self._memory.context.shape[1:])
-            _, hidden = network.encoder(*(part[group_ends].flatten(0, 1) for part in sequences[:2]), context)
+            context = self._memory.context.new_zeros(len(device_targets), OUTPUT_SHAPE[0], CONTEXT_CHANNEL_COUNT)
+            _, hidden = network.encoder(*(part[group_ends].flatten(0, 2) for part in sequences[:2]), context)
             features = network.local(hidden)
-            reply_maps = torch.zeros_like(features[:, : 4 + network.fusion.slot_count])
-            return compute_detection_loss(flatten_positions(network.fusion(features, reply_maps)), device_targets)
-        # The memory is copied because autograd needs its old value after the assignment below.
-        memory = Memory(*(part.clone() for part in self._memory))
-        edge, hidden, memory = network(
-            sequences, memory, network.projection.compute_normalized_weight(), group_size=recipe.group_size
+            predictions = network.fusion(features, torch.zeros_like(features[:, : 4 + network.fusion.slot_count]))
+            return compute_detection_loss(flatten_positions(torch.cat(predictions, 1)), device_targets)
+        projection_weight = network.projection.compute_normalized_weight()
+        outputs = network(sequences, self._memory, projection_weight, group_size=recipe.group_size)
+        self._next_memory = Memory(*(part.detach() for part in outputs.memory))
+        local, fused = network.predict_on_device(outputs.hidden, outputs.edge[group_ends].flatten(0, 1).detach())
+        return (
+            compute_detection_loss(flatten_positions(outputs.edge.flatten(0, 1)), targets.flatten(0, 1))
+            + recipe.local_loss_weight * compute_detection_loss(local, device_targets)
+            + recipe.fused_loss_weight * compute_detection_loss(fused, device_targets)
+            + recipe.color_loss_weight * self._compute_color_loss(sequences, group_ends, outputs.contexts)
         )
-        for stored, latest in zip(self._memory, memory, strict=True):
-            stored.copy_(latest.detach())
-        loss = compute_detection_loss(flatten_positions(edge.flatten(0, 1)), targets.flatten(0, 1))
-        local, fused = network.predict_on_device(hidden, edge[group_ends].flatten(0, 1).detach())
-        loss = loss + recipe.local_loss_weight * compute_detection_loss(local, device_targets)
-        return loss + recipe.fused_loss_weight * compute_detection_loss(fused, device_targets)
+
+    def _compute_color_loss(self, sequences: Sequences, group_ends: slice, contexts: Tensor) -> Tensor:
+        """Teach the context each row's median colour. The detection loss alone rarely finds this use of it."""
+        encoder = self.network.encoder
+        samples = sequences.pixels[group_ends, :, ::4, :3].float()
+        if encoder.is_fixed:
+            samples = samples - sequences.references[group_ends, :, ::4, :3]
+        medians = samples.reshape(len(contexts), OUTPUT_SHAPE[0], -1, 3).median(2).values
+        return (contexts @ encoder.context_colors - medians).abs().mean() / (0.6 * encoder.context_colors[0, 0])
 
     def _update_weights(self) -> None:
         frame_indexes, cost_divisors, frame_gaps = self._step_schedule.unbind(1)
@@ -99,14 +116,18 @@ class Trainer:
         costs = self.network.max_cost / cost_divisors
         gaps_ms = frame_gaps * self.pool.frame_intervals_ms[frame_indexes // CLIP_FRAME_COUNT]
         noise = torch.randn(*costs.shape, len(self.network.projection.weight), *OUTPUT_SHAPE, device=self.device)
-        sequences = Sequences(pixels, references, costs, gaps_ms, frame_gaps > 0, noise)
+        sequences = Sequences(pixels, references, costs, gaps_ms, frame_gaps > 0, noise * self._noise_scale)
         self.network.zero_grad()
         with torch.autocast(self.device.type, torch.bfloat16, enabled=self.dtype == torch.bfloat16):
             loss = self.compute_loss(sequences, self.pool.targets[frame_indexes])
         loss.backward()
-        torch.nn.utils.clip_grad_norm_(self.network.parameters(), 2.0, foreach=True)
+        for stored, latest in zip(self._memory, self._next_memory, strict=True):
+            stored.copy_(latest)
+        loss, parameters = loss.detach(), [value for value in self.network.parameters() if value.grad is not None]
+        torch.nn.utils.clip_grad_norm_(parameters, _MAX_GRADIENT_NORM, foreach=True)
+        average_across_replicas([loss, *(value.grad for value in parameters if value.grad is not None)])
         self.optimizer.apply_gradients()
-        self.mean_loss.lerp_(loss.detach(), 0.01 + 0.99 * (self.mean_loss == 0))
+        self.mean_loss.lerp_(loss, 0.01 + 0.99 * (self.mean_loss == 0))
 
     def _gather_cells(self, storage: Tensor, indexes: Tensor) -> Tensor:
         """Copy eight bytes at a time, which is several times faster than indexing the bytes."""

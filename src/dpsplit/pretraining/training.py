@@ -5,7 +5,7 @@ import functools
 import os
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -19,20 +19,21 @@ from dpsplit.detector.model import CAMERA_TYPES, CameraType, Model, build_model
 from dpsplit.pretraining.clip_pool import CLIP_SIZE_BYTES, ClipPool
 from dpsplit.pretraining.model_files import collect_weights, load_weights
 from dpsplit.pretraining.network import Architecture, CameraNetwork
+from dpsplit.pretraining.replicas import REPLICA_COUNT, REPLICA_INDEX, average_across_replicas, join_replicas
 from dpsplit.pretraining.trainer import Recipe, Trainer
 from dpsplit.pretraining.training_clips import render_training_clip, sample_dataset_clip
 from dpsplit.privacy.certificate import FACE_REGION, Region
-from dpsplit.protocol.errors import DpsplitError
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 from dpsplit.protocol.files import write_file_atomically
 
 if TYPE_CHECKING:
     from dpsplit.data.datasets import Dataset
 
-NOISE_FREE_COST = 10**12
 _CHECKPOINT_INTERVAL_S = 60
 _REPORT_INTERVAL_STEP_COUNT = 10
 _GPU_CAMERA_COUNT = 48
-_GPU_MEMORY_FRACTION, _CPU_POOL_SIZE_BYTES = 0.6, 2**31
+_MAX_WORKER_COUNT = 14
+_GPU_MEMORY_FRACTION, _CPU_POOL_SIZE_BYTES = 0.6, 3 * 2**29
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,7 @@ class TrainingSettings:
     seed: int = 0
     region: Region = FACE_REGION
     dataset: "Dataset | None" = None
+    camera_types: tuple[CameraType, ...] = CAMERA_TYPES
 
     @property
     def class_names(self) -> tuple[str, ...]:
@@ -76,50 +78,58 @@ def train_models(
 
     `report_progress` receives the progress and each network's recent loss.
     """
-    first_progress = progress = min(job.first_progress for job in jobs)
+    first_progress = min(job.first_progress for job in jobs)
     sources = _build_clip_sources(settings)
+    worker_count = min(max(1, ((os.cpu_count() or 1) - 2) // len(sources) // REPLICA_COUNT), _MAX_WORKER_COUNT)
     with contextlib.ExitStack() as stack:
-        worker_count = max(1, ((os.cpu_count() or 1) - 2) // len(sources))
-        pools = {
-            camera_type: stack.enter_context(
-                ClipPool(source, f"{settings.seed} {camera_type} {progress}", min(worker_count, 8))
-            )
-            for camera_type, source in sources.items()
-        }
-        has_gpu = torch.cuda.is_available()
+        seed = f"{settings.seed} {REPLICA_INDEX} {first_progress}"
+        pools = {name: stack.enter_context(ClipPool(source, seed, worker_count)) for name, source in sources.items()}
+        stack.enter_context(join_replicas())
+        has_gpu = torch.cuda.is_available() and REPLICA_COUNT == 1
         _fill_pools(list(pools.values()), settings, has_gpu=has_gpu)
         trainers = [_create_trainers(job, settings, pools) for job in jobs]
         all_trainers = [trainer for job_trainers in trainers for trainer in job_trainers.values()]
-        step_index, start_time, checkpoint_time = 0, time.monotonic(), time.monotonic()
-        while progress < 1 - 1e-9:
-            for trainer in all_trainers:
-                trainer.run_step(progress)
-            step_index += 1
-            for pool in pools.values():
-                pool.add_clips(pool.count_ready_clips() if has_gpu else 1)
-            elapsed_fraction = (time.monotonic() - start_time) / settings.max_duration_s
-            progress = first_progress + max(step_index / settings.step_count, elapsed_fraction * (1 - first_progress))
-            if step_index % _REPORT_INTERVAL_STEP_COUNT == 0:
-                report_progress(min(progress, 1), [trainer.mean_loss.item() for trainer in all_trainers])
-            if time.monotonic() - checkpoint_time > _CHECKPOINT_INTERVAL_S and progress < 1:
+        torch.manual_seed(settings.seed + REPLICA_INDEX + 1)
+        step_count, checkpoint_time = 0, time.monotonic()
+        for step_count, progress in enumerate(_generate_progress(first_progress, settings), start=1):
+            if time.monotonic() - checkpoint_time > _CHECKPOINT_INTERVAL_S:
                 for job, job_trainers in zip(jobs, trainers, strict=True):
                     _save_model(get_checkpoint_path(job.output_path), job, job_trainers, settings, progress=progress)
                 checkpoint_time = time.monotonic()
+            for trainer in all_trainers:
+                trainer.run_step(progress)
+            for pool in pools.values():
+                pool.add_clips(pool.count_ready_clips() if has_gpu else step_count % 2)
+            if step_count % _REPORT_INTERVAL_STEP_COUNT == 0 and REPLICA_INDEX == 0:
+                report_progress(progress, [trainer.mean_loss.item() for trainer in all_trainers])
     for job, job_trainers in zip(jobs, trainers, strict=True):
-        _save_model(job.output_path, job, job_trainers, settings, step_count=step_index)
-        get_checkpoint_path(job.output_path).unlink(missing_ok=True)
+        _save_model(job.output_path, job, job_trainers, settings, step_count=step_count)
+        if REPLICA_INDEX == 0:
+            get_checkpoint_path(job.output_path).unlink(missing_ok=True)
+
+
+def _generate_progress(first_progress: float, settings: TrainingSettings) -> Iterator[float]:
+    """Yield the progress before each step: by steps or by time, whichever is further. All replicas get the same."""
+    start_time = time.monotonic()
+    for step_index in range(round((1 - first_progress) * settings.step_count)):
+        elapsed_fraction = torch.tensor((time.monotonic() - start_time) / settings.max_duration_s)
+        average_across_replicas([elapsed_fraction])
+        if elapsed_fraction >= 1:
+            return
+        yield first_progress + max(step_index / settings.step_count, elapsed_fraction.item() * (1 - first_progress))
 
 
 def _build_clip_sources(settings: TrainingSettings) -> dict[CameraType, Callable[[random.Random], Clip]]:
-    if settings.dataset is None:
-        return {name: functools.partial(render_training_clip, is_fixed=name == "fixed") for name in CAMERA_TYPES}
-    all_sequences = settings.dataset.sequences
-    fixed_sequences = [sequence for sequence in all_sequences if sequence.reference_path]
-    return {
-        name: functools.partial(sample_dataset_clip, sequences=sequences, is_fixed=name == "fixed")
-        for name, sequences in zip(CAMERA_TYPES, (fixed_sequences, all_sequences), strict=True)
-        if sequences
-    }
+    sources: dict[CameraType, Callable[[random.Random], Clip]] = {}
+    for camera_type in settings.camera_types:
+        is_fixed = camera_type == "fixed"
+        if settings.dataset is None:
+            sources[camera_type] = functools.partial(render_training_clip, is_fixed=is_fixed)
+        elif sequences := [entry for entry in settings.dataset.sequences if entry.reference_path or not is_fixed]:
+            sources[camera_type] = functools.partial(sample_dataset_clip, sequences=sequences, is_fixed=is_fixed)
+    if not sources:
+        raise InvalidInputError("training for fixed cameras needs a sequence with a reference in sequences.toml")
+    return sources
 
 
 def _fill_pools(pools: list[ClipPool], settings: TrainingSettings, *, has_gpu: bool) -> None:
@@ -137,7 +147,8 @@ def _create_trainers(
     job: Job, settings: TrainingSettings, pools: dict[CameraType, ClipPool]
 ) -> dict[CameraType, Trainer]:
     torch.manual_seed(settings.seed)
-    recipe = job.recipe or (Recipe(camera_count=_GPU_CAMERA_COUNT) if torch.cuda.is_available() else Recipe())
+    has_gpu = any(pool.pixels.is_cuda for pool in pools.values())
+    recipe = job.recipe or (Recipe(camera_count=_GPU_CAMERA_COUNT) if has_gpu else Recipe())
     trainers = {}
     for camera_type, pool in pools.items():
         network = CameraNetwork(
@@ -160,19 +171,32 @@ def _create_trainers(
 def _save_model(
     path: Path, job: Job, trainers: dict[CameraType, Trainer], settings: TrainingSettings, **metadata: float
 ) -> None:
-    if torch.cuda.is_available():
+    if REPLICA_INDEX:
+        return
+    if torch.cuda.is_initialized():
         torch.cuda.synchronize()
     weights = dict(collect_weights({camera_type: trainer.network for camera_type, trainer in trainers.items()}))
     if not all(np.isfinite(value).all() for value in weights.values()):
         raise DpsplitError(f"training of {job.output_path} diverged: its weights are not finite")
-    if "fixed" not in trainers:
-        # The data has no reference image, so fixed cameras get the moving cameras' network and ignore theirs.
-        weights |= {name.replace("moving", "fixed", 1): value for name, value in weights.items()}
-        weights["fixed.encoder.difference_layer.weight"] = np.zeros_like(weights["fixed.encoder.frame_layer.weight"])
+    uses_reference = "fixed" in trainers
+    if len(trainers) == 1:
+        (trained_type,) = trainers
+        if (
+            job.initial_model
+            and len(settings.camera_types) == 1
+            and job.initial_model.class_names == settings.class_names
+        ):
+            weights = {**job.initial_model.weights, **weights}
+            uses_reference = uses_reference or job.initial_model.uses_reference
+        else:
+            # The other camera type gets a copy. A network trained without reference images serves both types.
+            other_type = "moving" if trained_type == "fixed" else "fixed"
+            weights |= {name.replace(trained_type, other_type, 1): value for name, value in weights.items()}
     if job.is_local_only:
         # The head is untrained. Zeros compress, and the biases keep its scores low.
         weights |= {
             name: np.zeros_like(value) for name, value in weights.items() if ".head." in name and value.ndim > 1
         }
     fields = {"max_cost": job.max_cost, "face_size": settings.region.width, "seed": settings.seed, **metadata}
+    fields["uses_reference"] = uses_reference
     write_file_atomically(path, build_model(weights, settings.class_names, fields).content)

@@ -1,0 +1,56 @@
+"""The operations of the edge head. Each has a fixed output range, so its int8 form needs no calibration."""
+
+from typing import Any, NamedTuple, TypeAlias
+
+import torch
+import torch.nn.functional as F
+from torch import nn
+
+from dpsplit.detector.replies import MAX_CONTEXT
+
+# A float tensor of shape (releases, channels, rows, columns) in training, and a quantised one during export.
+Map: TypeAlias = Any
+
+
+class Range(NamedTuple):
+    """The values from `low` to `high`. As uint8 they have a step of (high - low) / 255."""
+
+    low: float
+    high: float
+
+
+def build_signed_range(limit: float) -> Range:
+    """Return the range whose uint8 code 128 is zero, and whose code 255 is `limit`."""
+    return Range(-limit * 128 / 127, limit)
+
+
+HIDDEN_RANGE = Range(0, 6)
+RESIDUAL_RANGE = build_signed_range(6)
+STATE_RANGE = build_signed_range(MAX_CONTEXT)
+
+
+class Arithmetic:
+    """The floating-point form, for training. `QuantizedArithmetic` exports the same operations."""
+
+    def convolve(self, layer: nn.Conv2d, maps: Map, output_range: Range = HIDDEN_RANGE) -> Map:
+        """Apply `layer` and clamp. With the default range, the clamp is the activation function."""
+        return F.hardtanh(layer(maps), *output_range)
+
+    def add(self, first: Map, second: Map, output_range: Range = HIDDEN_RANGE) -> Map:
+        return F.hardtanh(first + second, *output_range)
+
+    def concatenate(self, *parts: Map) -> Map:
+        """Join maps of one range along the channels."""
+        return torch.cat(parts, 1)
+
+    def upsample(self, maps: Map) -> Map:
+        """Turn each quarter of the channels into one position of a 2 x 2 block."""
+        blocks = maps.permute(0, 2, 3, 1).unflatten(3, (2, -1)).transpose(2, 3)
+        return blocks.reshape(-1, 2 * maps.shape[2], 2 * maps.shape[3], maps.shape[1] // 4).permute(0, 3, 1, 2)
+
+    def average_rows(self, maps: Map) -> Map:
+        return maps.mean(3, keepdim=True)
+
+    def blend(self, state: Map, candidates: Map, gate_logits: Map) -> Map:
+        """Move `state` towards `candidates` by the sigmoid of `gate_logits`."""
+        return state + gate_logits.sigmoid() * (candidates - state)

@@ -1,0 +1,138 @@
+"""Exports the edge head with uint8 activations and int8 weights, in channels-last layout."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+import onnx
+import torch
+from torch import Tensor, nn
+
+from dpsplit.detector.edge_head import is_head_weight
+from dpsplit.detector.geometry import OUTPUT_SHAPE
+from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT
+from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, STATE_RANGE, Arithmetic, Range, build_signed_range
+from dpsplit.pretraining.network import CameraNetwork
+from dpsplit.pretraining.onnx_export import export_with_weights
+
+_GATE_RANGE = Range(0, 1)
+_MAX_WEIGHT_CODE = 127
+
+
+class QuantizedMap(NamedTuple):
+    codes: Tensor  # uint8, of shape (releases, rows, columns, channels)
+    value_range: Range
+
+
+def _get_step(value_range: Range) -> float:
+    return (value_range.high - value_range.low) / 255
+
+
+def _build_parameters(value_range: Range) -> tuple[Tensor, Tensor]:
+    """Return the scale and the zero point, as ONNX operators take them."""
+    step = _get_step(value_range)
+    return torch.tensor(step), torch.tensor(round(-value_range.low / step), dtype=torch.uint8)
+
+
+def _apply_operator(
+    name: str,
+    maps: Sequence[QuantizedMap],
+    output_range: Range,
+    shape: Sequence[int],
+    *,
+    weights: Sequence[Tensor] = (),
+    biases: Sequence[Tensor] = (),
+    **attributes: Any,
+) -> QuantizedMap:
+    arguments = [argument for codes, value_range in maps for argument in (codes, *_build_parameters(value_range))]
+    arguments += [*weights, *_build_parameters(output_range), *biases]
+    codes = torch.onnx.ops.symbolic(
+        f"com.microsoft::{name}", arguments, attributes, dtype=torch.uint8, shape=shape, version=1
+    )
+    return QuantizedMap(codes, output_range)
+
+
+class QuantizedArithmetic(Arithmetic):
+    """Emits ONNX Runtime's quantised operators. The graph quantises its weights, which a session folds at its start."""
+
+    def convolve(self, layer: nn.Conv2d, maps: QuantizedMap, output_range: Range = HIDDEN_RANGE) -> QuantizedMap:
+        scales = layer.weight.abs().flatten(1).amax(1).clamp(min=1e-4) / _MAX_WEIGHT_CODE
+        weights = (layer.weight / scales.reshape(-1, 1, 1, 1)).round().to(torch.int8)
+        assert layer.bias is not None
+        biases = (layer.bias / (scales * _get_step(maps.value_range))).round().int()
+        sizes = [-(-size // stride) for size, stride in zip(maps.codes.shape[1:3], layer.stride, strict=True)]
+        return _apply_operator(
+            "QLinearConv",
+            [maps],
+            output_range,
+            (maps.codes.shape[0], *sizes, layer.out_channels),
+            weights=[weights, scales, torch.tensor(0, dtype=torch.int8)],
+            biases=[biases],
+            channels_last=1,
+            strides=list(layer.stride),
+            pads=[*layer.padding, *layer.padding],
+        )
+
+    def add(self, first: QuantizedMap, second: QuantizedMap, output_range: Range = HIDDEN_RANGE) -> QuantizedMap:
+        return _apply_operator("QLinearAdd", [first, second], output_range, first.codes.shape)
+
+    def concatenate(self, *parts: QuantizedMap) -> QuantizedMap:
+        if len({part.value_range for part in parts}) > 1:
+            raise ValueError(f"concatenated maps must have one range, got {[part.value_range for part in parts]}")
+        return QuantizedMap(torch.cat([part.codes for part in parts], 3), parts[0].value_range)
+
+    def upsample(self, maps: QuantizedMap) -> QuantizedMap:
+        _, row_count, column_count, channel_count = maps.codes.shape
+        blocks = maps.codes.reshape(-1, column_count, 2, channel_count // 2).transpose(1, 2)
+        return maps._replace(codes=blocks.reshape(-1, 2 * row_count, 2 * column_count, channel_count // 4))
+
+    def average_rows(self, maps: QuantizedMap) -> QuantizedMap:
+        _, row_count, column_count, channel_count = maps.codes.shape
+        rows = maps._replace(codes=maps.codes.reshape(-1, 1, column_count, channel_count))
+        shape = (rows.codes.shape[0], 1, 1, channel_count)
+        means = _apply_operator("QLinearGlobalAveragePool", [rows], maps.value_range, shape, channels_last=1)
+        return means._replace(codes=means.codes.reshape(-1, row_count, 1, channel_count))
+
+    def blend(self, state: QuantizedMap, candidates: QuantizedMap, gate_logits: QuantizedMap) -> QuantizedMap:
+        shape = state.codes.shape
+        gates = _apply_operator("QLinearSigmoid", [gate_logits], _GATE_RANGE, shape)
+        # There is no quantised subtraction. A range with its ends swapped has a negative scale.
+        negated_state = state._replace(value_range=Range(-state.value_range.low, -state.value_range.high))
+        difference_range = build_signed_range(2 * state.value_range.high)
+        differences = self.add(candidates, negated_state, difference_range)
+        changes = _apply_operator("QLinearMul", [gates, differences], difference_range, shape)
+        return self.add(state, changes, state.value_range)
+
+
+def export_head_graph(network: CameraNetwork) -> onnx.ModelProto:
+    def run_head(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
+        factors, planes = network.compute_input_factors(arrays["costs"], arrays["gaps_ms"])
+        # Padding the values, and adding the planes to that, is faster than joining rows of a few channels.
+        value_count, step = len(network.projection.weight), _get_step(STATE_RANGE)
+        channel_count = value_count + planes.shape[1]
+        placement = torch.eye(channel_count)
+        values = (arrays["values"] * factors.reshape(-1, 1)).reshape(-1, value_count) @ placement[:value_count]
+        rows = planes[..., 0].mT @ placement[value_count:].repeat(1, OUTPUT_SHAPE[1])
+        inputs = (values.reshape(rows.shape) + rows).reshape(-1, *OUTPUT_SHAPE, channel_count)
+        quantization = [inputs, torch.tensor(step), _build_parameters(STATE_RANGE)[1]]
+        codes = torch.onnx.ops.symbolic("QuantizeLinear", quantization, dtype=torch.uint8, shape=inputs.shape)
+        maps = (QuantizedMap(entry, STATE_RANGE) for entry in (codes, arrays["states"], arrays["contexts"]))
+        return [output.codes for output in network.head(QuantizedArithmetic(), *maps)]
+
+    inputs = {
+        "values": torch.zeros(2, OUTPUT_SHAPE[0] * OUTPUT_SHAPE[1] * len(network.projection.weight)),
+        "costs": torch.ones(2),
+        "gaps_ms": torch.ones(2),
+        "states": torch.zeros(2, *OUTPUT_SHAPE, network.head.state_width, dtype=torch.uint8),
+        "contexts": torch.zeros(2, OUTPUT_SHAPE[0], 1, CONTEXT_CHANNEL_COUNT, dtype=torch.uint8),
+    }
+    model = export_with_weights(
+        network, run_head, inputs, ["predictions", "next_states", "next_contexts"], list(inputs)
+    )
+    for value in [value for value in model.graph.input if is_head_weight(value.name)]:
+        # `EdgeHead` supplies the data of these external initializers.
+        model.graph.input.remove(value)
+        shape = [axis.dim_value for axis in value.type.tensor_type.shape.dim]
+        initializer = model.graph.initializer.add(name=value.name, dims=shape, data_type=onnx.TensorProto.FLOAT)
+        initializer.data_location = onnx.TensorProto.EXTERNAL
+        initializer.external_data.add(key="location", value=value.name)
+    return model
