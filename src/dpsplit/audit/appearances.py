@@ -85,7 +85,7 @@ class AppearanceSampler:
             return scene
         sequence = generator.choice(self.sequences)
         index = generator.randrange(len(sequence.images))
-        clip = sequence.select_frames(index, index + 1).load_clip()
+        clip = sequence.select_frames(index, index + 1).load_clip(is_cached=True)
         return Scene(scene.settings, clip.frames[0], np.zeros(1, np.int64), [], _NEUTRAL_LIGHTING, clip.reference)
 
     def sample_appearance(self, generator: random.Random, empty_scene: Scene, *, is_still: bool) -> Scene:

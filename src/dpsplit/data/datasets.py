@@ -1,5 +1,6 @@
 """Labelled data sets in the YOLO and COCO formats, as clips. Images are decoded only when a clip is loaded."""
 
+import functools
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -16,6 +17,7 @@ from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import Settings, load_settings
 
 SEQUENCES_FILE_NAME = "sequences.toml"
+_CACHED_FRAME_COUNT = 1024  # 144 MiB
 
 
 class SequenceSettings(Settings):
@@ -34,6 +36,9 @@ def _load_frame(path: Path) -> tuple[Pixels, Letterbox]:
     image = read_image(path)
     letterbox = Letterbox(*image.size)
     return letterbox.resize_image(image), letterbox
+
+
+_load_cached_frame = functools.lru_cache(_CACHED_FRAME_COUNT)(_load_frame)
 
 
 def _map_labels_to_input(labels: Boxes, letterbox: Letterbox) -> Boxes:
@@ -65,10 +70,12 @@ class ImageSequence:
     def select_frames(self, start: int, stop: int) -> "ImageSequence":
         return replace(self, images=self.images[start:stop])
 
-    def load_clip(self) -> Clip:
+    def load_clip(self, *, is_cached: bool = False) -> Clip:
+        """`is_cached` keeps the decoded frames in this process, for a caller that reads them many times."""
+        load_frame = _load_cached_frame if is_cached else _load_frame
         frames, labels, ignore_regions, letterboxes = [], [], [], set()
         for image in self.images:
-            frame, letterbox = _load_frame(image.path)
+            frame, letterbox = load_frame(image.path)
             letterboxes.add(letterbox)
             if len(letterboxes) > 1:
                 raise InvalidInputError(

@@ -39,7 +39,7 @@ def sample_dataset_clip(generator: random.Random, *, sequences: list["ImageSeque
     """
     (sequence,) = generator.choices(sequences, [len(sequence.images) for sequence in sequences])
     start = generator.randint(0, max(len(sequence.images) - CLIP_FRAME_COUNT, 0))
-    clip = sequence.select_frames(start, start + CLIP_FRAME_COUNT).load_clip()
+    clip = sequence.select_frames(start, start + CLIP_FRAME_COUNT).load_clip(is_cached=True)
     indexes = np.pad(np.arange(len(clip.frames)), (0, CLIP_FRAME_COUNT - len(clip.frames)), "reflect")
 
     zoom = _MAX_ZOOM ** generator.uniform(-0.5, 1)
