@@ -3,12 +3,12 @@
 import math
 import os
 import re
+import secrets
 import socket
 from dataclasses import dataclass, field
 from typing import Any, Self
 
 from dpsplit.cluster.local_configuration import build_local_table, generate_free_ports
-from dpsplit.protocol.configuration import LOOPBACK_HOST
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import SIMULATED_ROLES, Action, Scenario
@@ -25,11 +25,16 @@ def _parse_range(text: str, option: str, limit: int) -> range:
     return values
 
 
+def _draw_loopback_address() -> str:
+    """With its own address, a run keeps its ports while a server is down, whatever else starts on the machine."""
+    return "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
+
+
 @dataclass(frozen=True)
 class Placement:
     """A role's processes go in turn to its hosts, by default to all. Without `ports`, free ports are chosen."""
 
-    addresses: tuple[str, ...] = (LOOPBACK_HOST,)
+    addresses: tuple[str, ...] = field(default_factory=lambda: (_draw_loopback_address(),))
     hosts_by_role: dict[Role, range] = field(default_factory=dict)
     ports: range | None = None
     host_index: int = 0
@@ -76,10 +81,9 @@ def build_cluster_table(scenario: Scenario, placement: Placement) -> dict[str, A
     for edge, worker_count in zip(table["edges"], _choose_worker_counts(scenario, placement), strict=True):
         edge["worker_count"] = worker_count
     if cluster.store == "etcd" and any(f.role is Role.STORE and f.action is Action.PARTITION for f in scenario.faults):
-        for member, port in zip(table["store"]["members"], generate_free_ports(), strict=False):
-            member["peer_listen_port"] = port
-    if placement.ports is not None:
-        _assign_addresses(table, placement, placement.ports)
+        for member in table["store"]["members"]:
+            member["peer_listen_port"] = 0
+    _assign_addresses(table, placement)
     return table | {
         "privacy": {"profile": scenario.privacy.profile},
         "fleet": {"fps": scenario.fleet.fps},
@@ -88,7 +92,7 @@ def build_cluster_table(scenario: Scenario, placement: Placement) -> dict[str, A
     }
 
 
-def _assign_addresses(table: dict[str, Any], placement: Placement, ports: range) -> None:
+def _assign_addresses(table: dict[str, Any], placement: Placement) -> None:
     """The first port is the rendezvous's. No two servers share a port, so hosts may share a network stack."""
     endpoints_by_role = {
         Role.STORE: table["store"]["members"],
@@ -97,18 +101,20 @@ def _assign_addresses(table: dict[str, Any], placement: Placement, ports: range)
         Role.AGGREGATION_HELPER: [table["aggregation_helper"]],
         Role.EDGE: table["edges"],
     }
-    for edge in table["edges"]:
-        edge["datagram_port"] = 0
-    next_port = ports.start + 1
+    ports = placement.ports
+    if ports is not None:
+        for edge in table["edges"]:
+            edge["datagram_port"] = 0
+    free_ports, next_port = generate_free_ports(), ports.start + 1 if ports else 0
     for role, endpoints in endpoints_by_role.items():
         for index, endpoint in enumerate(endpoints):
             for key in [key for key in endpoint if key.endswith("port")]:
-                endpoint[key] = next_port
+                endpoint[key] = next_port if ports else next(free_ports)
                 next_port += _MAX_WORKER_COUNT if key == "datagram_port" else 1
             endpoint["host"] = placement.addresses[placement.get_host_index(role, index)]
             if placement.is_local(role, index) and placement.listen_host:
                 endpoint["listen_host"] = placement.listen_host
-    if next_port > ports.stop:
+    if ports and next_port > ports.stop:
         raise InvalidInputError(
             f"--ports {ports.start}-{ports[-1]}: the scenario needs {next_port - ports.start} ports"
         )

@@ -31,7 +31,7 @@ def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels
         for index in range(_REPETITION_COUNT):
             encoding = network.encode(pixels, None)
             find_canary(mechanism.create_release(encoding.cells, cost=levels[index % len(levels)]).payload)
-            network.decode_result(network.run_local_head(encoding), None)
+            network.decode_result(encoding, None)
 
 
 def warm_procedure_calls(configuration: Configuration) -> None:
