@@ -54,7 +54,15 @@ def decode_predictions(predictions):
     scores, class_indexes = predictions[:, 4:].sigmoid().max(1)
     positions = scores.argsort(descending=True)[: min(56, int((scores >= MIN_SCORE).sum()))]
     offsets = predictions[positions, :4].clamp(-MAX_OFFSET, MAX_OFFSET)
-    return select_boxes(positions.numpy(), offsets.numpy(), scores[positions].numpy(), class_indexes[positions].numpy())
+    return select_boxes(
+        zip(
+            scores[positions].tolist(),
+            class_indexes[positions].tolist(),
+            positions.tolist(),
+            offsets.tolist(),
+            strict=True,
+        )
+    )
 
 
 @torch.no_grad()

@@ -21,13 +21,9 @@ from dpsplit.privacy.feature_mechanism import FeatureMechanism
 _EMPTY_REPLY = bytes(REPLY_SIZE)
 
 
-class LocalOutput(NamedTuple):
-    features: NDArray[np.float32]
-
-
 class Encoding(NamedTuple):
     cells: NDArray[np.float32]
-    local_output: LocalOutput
+    local_features: NDArray[np.float32]
 
 
 class DeviceNetwork:
@@ -56,15 +52,12 @@ class DeviceNetwork:
         context = np.frombuffer(previous_reply or _EMPTY_REPLY, np.int8, offset=CONTEXT_START)
         inputs = self._encoder_inputs | {"pixels": _split_frame(frame), "context": context}
         cells, features = self._encoder.session.run(self._encoder.output_names, inputs)
-        return Encoding(arrange_on_grid(cells), LocalOutput(features))
+        return Encoding(arrange_on_grid(cells), features)
 
-    def run_local_head(self, encoding: Encoding) -> LocalOutput:
-        return encoding.local_output
-
-    def decode_result(self, local_output: LocalOutput, reply: bytes | None) -> NDArray[np.float32]:
+    def decode_result(self, encoding: Encoding, reply: bytes | None) -> NDArray[np.float32]:
         """Return rows of (x0, y0, x1, y1, score, class index), fused with the edge's `reply` if there is one."""
         reply_map = build_reply_map(reply, self._class_slot_count)
-        inputs = self._fusion_inputs | {"features": local_output.features, "reply_map": reply_map}
+        inputs = self._fusion_inputs | {"features": encoding.local_features, "reply_map": reply_map}
         offsets, logits = self._fusion.session.run(self._fusion.output_names, inputs)
         return decode_predictions(offsets, logits[: self._class_count])
 

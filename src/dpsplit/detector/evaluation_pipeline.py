@@ -56,8 +56,8 @@ class CameraPipeline:
         return FrameOutcome(encoding, release, self.latest_reply)
 
     def fuse_result(self, outcome: FrameOutcome) -> Boxes:
-        return self.network.decode_result(self.network.run_local_head(outcome.encoding), outcome.reply)
+        return self.network.decode_result(outcome.encoding, outcome.reply)
 
     def detect_locally(self, frame: Pixels) -> Boxes:
         """Return the result of a device that has never received a reply."""
-        return self.network.decode_result(self.network.run_local_head(self.network.encode(frame, None)), None)
+        return self.network.decode_result(self.network.encode(frame, None), None)

@@ -1,5 +1,9 @@
 """The output grid, and the conversions between boxes in pixels and the values that the network predicts there."""
 
+import math
+import operator
+from collections.abc import Iterable, Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -18,10 +22,12 @@ POSITION_CENTERS = ((np.indices(OUTPUT_SHAPE)[::-1].reshape(2, -1).T + 0.5) * OU
 TARGET_SIZE = 6
 MIN_SCORE = 0.03
 MAX_OVERLAP = 0.45
+# A score, a class index, a position and four offsets.
+Candidate = tuple[float, int, int, Sequence[float]]
 
 _MIN_LOGIT = float(np.log(MIN_SCORE / (1 - MIN_SCORE)))
 _MAX_CANDIDATE_COUNT = 96
-_FRAME_CORNERS = np.array([FRAME_WIDTH, FRAME_HEIGHT] * 2, np.float32)
+_FRAME_CORNERS = (FRAME_WIDTH, FRAME_HEIGHT) * 2
 CELL_COUNT = GRID_SHAPE[0] * GRID_SHAPE[1]
 CELL_VALUE_COUNT = CELL_SIZE_PIXELS**2 * 3
 # The network holds cells by output position, and a position's 16 cells by quadrant. This is each one's grid index.
@@ -74,48 +80,46 @@ def assign_targets(
 
 
 def decode_predictions(offsets: NDArray[np.float32], logits: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Return `select_boxes` of a head's output: offsets of shape (4, positions), logits of shape (classes, positions)."""
-    class_indexes, positions = np.nonzero(logits >= _MIN_LOGIT)
-    candidate_logits = logits[class_indexes, positions]
-    order = candidate_logits.argsort()[: -_MAX_CANDIDATE_COUNT - 1 : -1]
-    positions, scores = positions[order], 1 / (1 + np.exp(-candidate_logits[order]))
-    candidate_offsets = np.fmax(np.fmin(offsets.T[positions], MAX_OFFSET), -MAX_OFFSET)
-    return select_boxes(positions, candidate_offsets, scores, class_indexes[order])
+    """Return `select_boxes` of a head's offsets, of shape (4, positions), and logits, of shape (classes, positions)."""
+    flat_logits, flat_offsets = logits.ravel(), offsets.ravel().data
+    indexes = (flat_logits >= _MIN_LOGIT).nonzero()[0].tolist()
+    get_logit = flat_logits.data.__getitem__
+    indexes.sort(key=get_logit, reverse=True)
+    candidates = []
+    for index in indexes[:_MAX_CANDIDATE_COUNT]:
+        class_index, position = divmod(index, POSITION_COUNT)
+        score = 1 / (1 + math.exp(-get_logit(index)))
+        candidates.append((score, class_index, position, flat_offsets[position::POSITION_COUNT].tolist()))
+    return select_boxes(candidates)
 
 
-def select_boxes(
-    positions: NDArray[np.integer],
-    offsets: NDArray[np.float32],
-    scores: NDArray[np.float32],
-    class_indexes: NDArray[np.integer],
-) -> NDArray[np.float32]:
+def select_boxes(candidates: Iterable[Candidate]) -> NDArray[np.float32]:
     """Return rows of (x0, y0, x1, y1, score, class) after greedy non-maximum suppression within each class.
 
     The candidates come in descending order of score. A box is the score-weighted mean of those that it suppresses.
+    With a few dozen candidates and cold caches, this loop is faster than NumPy; see journal/device-cpu.md.
     """
-    count = len(scores)
-    boxes = np.empty((count, 6), np.float32)
-    if not count:
-        return boxes
-    centers = POSITION_CENTERS[positions] + offsets[:, :2] * OUTPUT_STRIDE_PIXELS
-    half_sizes = np.exp(offsets[:, 2:]) * (ANCHOR_SIZE_PIXELS / 2)
-    np.subtract(centers, half_sizes, out=boxes[:, :2])
-    np.add(centers, half_sizes, out=boxes[:, 2:4])
-    boxes[:, 4], boxes[:, 5] = scores, class_indexes
-    starts, ends = boxes.T[:2], boxes.T[2:4]
-    extents = np.minimum(ends[:, :, None], ends[:, None]) - np.maximum(starts[:, :, None], starts[:, None])
-    np.maximum(extents, 0, out=extents)
-    intersections = extents[0] * extents[1]
-    areas = intersections.diagonal()
-    is_overlapping = intersections * (1 + 1 / MAX_OVERLAP) > areas[:, None] + areas
-    is_overlapping &= class_indexes[:, None] == class_indexes
-    kept_indexes, suppressed_bits = [], 0
-    for index, row in enumerate(np.packbits(is_overlapping, axis=1, bitorder="little")):
-        if not suppressed_bits >> index & 1:
-            kept_indexes.append(index)
-            suppressed_bits |= int.from_bytes(row, "little")
-    votes = is_overlapping[kept_indexes] * (scores * scores)
-    kept_boxes = boxes[kept_indexes]
-    corners = votes @ boxes[:, :4] / votes.sum(axis=1, keepdims=True)
-    np.minimum(np.maximum(corners, 0), _FRAME_CORNERS, out=kept_boxes[:, :4])
-    return kept_boxes
+    clusters: list[tuple[int, float, float, float, float, float, float, list[float]]] = []
+    for score, class_index, position, offsets in candidates:
+        shift_x, shift_y, log_width, log_height = [
+            offset if -MAX_OFFSET < offset < MAX_OFFSET else math.copysign(MAX_OFFSET, offset) for offset in offsets
+        ]
+        row, column = divmod(position, OUTPUT_SHAPE[1])
+        width, height = ANCHOR_SIZE_PIXELS * math.exp(log_width), ANCHOR_SIZE_PIXELS * math.exp(log_height)
+        x0 = (column + 0.5 + shift_x) * OUTPUT_STRIDE_PIXELS - width / 2
+        y0 = (row + 0.5 + shift_y) * OUTPUT_STRIDE_PIXELS - height / 2
+        x1, y1, area, weight = x0 + width, y0 + height, width * height, score * score
+        votes = [weight * x0, weight * y0, weight * x1, weight * y1, weight]
+        is_suppressed = False
+        for kept_class_index, left, top, right, bottom, kept_area, _, sums in clusters:
+            if kept_class_index == class_index and left < x1 and x0 < right and top < y1 and y0 < bottom:
+                intersection = (min(x1, right) - max(x0, left)) * (min(y1, bottom) - max(y0, top))
+                if intersection > MAX_OVERLAP * (area + kept_area - intersection):
+                    sums[:], is_suppressed = map(operator.add, sums, votes), True
+        if not is_suppressed:
+            clusters.append((class_index, x0, y0, x1, y1, area, score, votes))
+    values: list[float] = []
+    for class_index, *_, score, (*corner_sums, weight) in clusters:
+        values += [min(max(total / weight, 0), limit) for total, limit in zip(corner_sums, _FRAME_CORNERS, strict=True)]
+        values += score, class_index
+    return np.array(values, np.float32).reshape(-1, 6)

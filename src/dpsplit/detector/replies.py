@@ -3,10 +3,13 @@
 Every byte string of `REPLY_SIZE` bytes is a valid reply, and all zeros mean no candidate and no context.
 """
 
+from collections.abc import Iterator
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.geometry import MAX_OFFSET, MIN_SCORE, OUTPUT_SHAPE, POSITION_COUNT, select_boxes
+from dpsplit.detector.geometry import MAX_OFFSET, MIN_SCORE, OUTPUT_SHAPE, POSITION_COUNT, Candidate, select_boxes
 
 CANDIDATE_COUNT = 56
 CONTEXT_CHANNEL_COUNT = 8
@@ -24,6 +27,7 @@ ZERO_CODE = 128  # of a signed value in the head's uint8 maps
 _MIN_SCORE_CODE = round(MIN_SCORE * SCORE_STEPS)
 _LOGITS = (np.arange(256) - ZERO_CODE) * MAX_LOGIT / SIGNED_STEPS
 _SCORE_CODES = np.rint(SCORE_STEPS / (1 + np.exp(-_LOGITS))).astype(np.uint8)
+_OFFSETS = (np.arange(256, dtype=np.uint8).view(np.int8) * (MAX_OFFSET / SIGNED_STEPS)).tolist()
 _POSITIONS = np.arange(POSITION_COUNT, dtype=np.uint32)
 
 
@@ -48,28 +52,32 @@ def encode_replies(predictions: NDArray[np.uint8], contexts: NDArray[np.uint8], 
     return replies
 
 
-def _decode_candidates(
-    reply: bytes,
-) -> tuple[NDArray[np.uint8], NDArray[np.float32], NDArray[np.float32], NDArray[np.uint8]]:
-    """Return the positions, offsets, scores and class indexes of the candidates that reach the minimum score."""
-    fields = np.frombuffer(reply, np.uint8, CONTEXT_START).reshape(CANDIDATE_FIELD_COUNT, -1)
-    fields = fields[:, fields[0] >= _MIN_SCORE_CODE]
-    offsets = fields[3:].view(np.int8).T * np.float32(MAX_OFFSET / SIGNED_STEPS)
-    return fields[2] % POSITION_COUNT, offsets, fields[0] / np.float32(SCORE_STEPS), fields[1]
+def _decode_candidates(reply: bytes) -> Iterator[Candidate]:
+    """Yield the candidates up to the first below the minimum score."""
+    for index in range(CANDIDATE_COUNT):
+        score_code, class_index, position, *offset_codes = reply[index:CONTEXT_START:CANDIDATE_COUNT]
+        if score_code < _MIN_SCORE_CODE:
+            return
+        yield (
+            score_code / SCORE_STEPS,
+            class_index,
+            position % POSITION_COUNT,
+            [_OFFSETS[code] for code in offset_codes],
+        )
 
 
 def decode_reply(reply: bytes) -> NDArray[np.float32]:
     """Return the edge's boxes as rows of (x0, y0, x1, y1, score, class index). They derive from releases alone."""
-    return select_boxes(*_decode_candidates(reply))
+    return select_boxes(_decode_candidates(reply))
 
 
 def build_reply_map(reply: bytes | None, class_slot_count: int) -> NDArray[np.float32]:
     """Return the fusion's input: at each candidate's position, its 4 offsets, and its score in its class's channel."""
     reply_map = np.zeros((4 + class_slot_count, POSITION_COUNT), np.float32)
-    if reply:
-        positions, offsets, scores, class_indexes = _decode_candidates(reply)
-        reply_map[:4, positions] = offsets.T
-        reply_map[4 + class_indexes % class_slot_count, positions] = scores * REPLY_SCORE_GAIN
+    values: Any = reply_map.data
+    for score, class_index, position, offsets in _decode_candidates(reply) if reply else ():
+        values[0, position], values[1, position], values[2, position], values[3, position] = offsets
+        values[4 + class_index % class_slot_count, position] = score * REPLY_SCORE_GAIN
     return reply_map
 
 

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from dpsplit.detector.device_network import Encoding, LocalOutput
+from dpsplit.detector.device_network import Encoding
 from dpsplit.device.edge_link import EdgeLink
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.models import LoadedModel
@@ -48,7 +48,6 @@ class PendingFrame:
     offload: Offload | None = None
     reason: Reason | None = None
     reply: bytes | None = None
-    local_output: LocalOutput | None = None
     timer: asyncio.TimerHandle | None = None
 
 
@@ -132,7 +131,6 @@ class OffloadQueue:
             self._set_timer(pending, retry_at_s, self._send_again)
         else:
             self._set_timer(pending, timeout_at_s, self._expire_frame)
-        pending.local_output = pending.loaded.network.run_local_head(pending.encoding)
         self._deliver_results()
 
     def _send_again(self, pending: PendingFrame) -> None:
@@ -164,13 +162,10 @@ class OffloadQueue:
         if pending.timer is not None:
             pending.timer.cancel()
         frame, network, reason, reply = pending.frame, pending.loaded.network, pending.reason, pending.reply
-        local_output = (
-            network.run_local_head(pending.encoding) if pending.local_output is None else pending.local_output
-        )
-        boxes = network.decode_result(local_output, reply)
+        boxes = network.decode_result(pending.encoding, reply)
         latency_ms = (time.monotonic() - frame.captured_at_s) * 1000
         if reply is not None and latency_ms > DEADLINE_MS:
-            reason, reply, boxes = Reason.TIMEOUT, None, network.decode_result(local_output, None)
+            reason, reply, boxes = Reason.TIMEOUT, None, network.decode_result(pending.encoding, None)
         self._on_result(
             DetectionResult(
                 frame_index=frame.index,
