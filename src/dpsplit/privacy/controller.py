@@ -4,34 +4,47 @@ The controller reads only public values and the edge's replies, which derive fro
 alone: the cap, the token bucket and the grant are enforced on whatever it returns.
 """
 
+from typing import NamedTuple
+
 from dpsplit.privacy.profiles import Profile
 
-_ALERT_SCORE = 0.3
-_ALERT_FRAME_COUNT = 8
-_IDLE_LEVEL_INDEX = 2
+
+class ControllerSettings(NamedTuple):
+    """Levels are indexes into `Profile.levels`. journal/noise-controller.md has the sweep behind the defaults."""
+
+    min_priority_score: float = 0.3
+    min_object_score: float = 0.3
+    alert_frame_count: int = 8
+    idle_level: int = 2
+    object_level: int = 3
 
 
 class NoiseController:
-    """Spends little on an empty street and the cap when an object of the priority class may be in view."""
+    """Spends little on an empty street, more on any object, and the cap when one may be of the priority class."""
 
-    def __init__(self, profile: Profile) -> None:
+    def __init__(self, profile: Profile, settings: ControllerSettings | None = None) -> None:
         self._profile = profile
         self._levels = profile.levels
-        self._alert_frame_count = _ALERT_FRAME_COUNT
+        self._settings = settings or ControllerSettings()
+        self._priority_frame_count = self._object_frame_count = self._settings.alert_frame_count
         self._savings = 0
 
     def observe_scores(self, *, priority_score: float, object_score: float) -> None:
         """Take a reply's highest score for the priority class, and for any class."""
-        if max(priority_score, object_score) >= _ALERT_SCORE:
-            self._alert_frame_count = _ALERT_FRAME_COUNT
+        if priority_score >= self._settings.min_priority_score:
+            self._priority_frame_count = self._settings.alert_frame_count
+        if object_score >= self._settings.min_object_score:
+            self._object_frame_count = self._settings.alert_frame_count
 
     def choose_cost(self, *, max_cost: int, remaining_budget: int, remaining_frame_count: int) -> int:
         """Return a level of at most `max_cost`, or 0 if none fits.
 
         Spending is paced so that `remaining_budget` lasts for `remaining_frame_count` frames.
         """
-        desired_cost = self._levels[-1 if self._alert_frame_count else _IDLE_LEVEL_INDEX]
-        self._alert_frame_count = max(0, self._alert_frame_count - 1)
+        level = self._settings.object_level if self._object_frame_count > 0 else self._settings.idle_level
+        desired_cost = self._profile.cap if self._priority_frame_count > 0 else self._levels[level]
+        self._priority_frame_count -= 1
+        self._object_frame_count -= 1
         if remaining_budget >= remaining_frame_count * self._profile.cap:
             # Budget that is saved from here on could not be spent within the planned lifetime.
             desired_cost = self._profile.cap
