@@ -32,6 +32,8 @@ from dpsplit.simulation.warm_up import warm_frame_path, warm_procedure_calls
 
 FAULT_TRIGGERED = "fault_triggered"
 START_POLL_INTERVAL_S = 0.5
+# A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
+_DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
 _INELIGIBLE_REASONS = (Reason.TRAINING, Reason.BUDGET_EXHAUSTED)
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
@@ -59,7 +61,8 @@ class SimulationProgram:
             # A file in memory: writing the bank back to disk would delay the store's fsync calls.
             bank_path = Path(f"/proc/{os.getpid()}/fd/{os.memfd_create('frame-bank')}")
             cameras = [CameraKind(device.condition, device.is_moving, device.activity) for device in fleet.devices]
-            self._clip_indexes = build_frame_bank(bank_path, cameras, seed=self._scenario.seed)
+            clip_count = min(1 + len(cameras) // _DEVICES_PER_CLIP, _MAX_CLIP_COUNT)
+            self._clip_indexes = build_frame_bank(bank_path, cameras, seed=self._scenario.seed, clip_count=clip_count)
             self._frame_bank = FrameBank(bank_path)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
             warm_frame_path(self._configuration, self._graphs, self._frame_bank.open_camera(0, 0).get_frame(0))
