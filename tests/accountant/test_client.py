@@ -1,4 +1,3 @@
-import asyncio
 import hashlib
 
 import pytest
@@ -82,20 +81,19 @@ async def test_enrolling_again_restores_neither_budget_nor_a_revoked_key(device_
     assert (account.feature_spend, account.feature_budget, account.is_revoked) == (800, 1000, False)
 
 
-async def test_raise_during_charges_loses_neither(device_run, operator):
-    async def raise_budgets():
-        for feature_budget in range(1100, 2100, 100):
-            await operator.raise_budgets({"bus": replace(SMALL_PLAN, feature_budget=feature_budget)})
+async def test_raise_keeps_a_charge_that_commits_between_its_read_and_its_write(deployment, device_run, operator):
+    class InterleavingNetwork(Network):
+        async def exchange(self, endpoint, method_name, request, send):
+            if "commit" in method_name:
+                await device_run.reserve_budget(700)
+            return await send()
 
-    async def reserve_budgets():
-        for total in range(100, 1100, 100):
-            await device_run.reserve_budget(total)
-
-    await asyncio.gather(raise_budgets(), reserve_budgets())
+    async with open_operator(deployment, network=InterleavingNetwork()) as client:
+        assert await client.raise_budgets({"bus": replace(SMALL_PLAN, feature_budget=2000)}) == ["bus"]
     assert await operator.raise_budgets({"bus": SMALL_PLAN}) == []
     account = (await operator.read_accounts())["bus"]
-    assert (account.feature_spend, account.feature_budget) == (1000, 2000)
-    assert sum(action.action == "raise_budget" for action in await operator.read_actions()) == 10
+    assert (account.feature_spend, account.feature_budget) == (700, 2000)
+    assert [action.action for action in await operator.read_actions()] == ["enroll", "raise_budget"]
 
 
 @pytest.mark.parametrize("key", ["actions/forged", "policy/switches"])

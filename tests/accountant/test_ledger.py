@@ -124,6 +124,16 @@ class LedgerMachine(RuleBasedStateMachine):
 TestLedgerMachine = LedgerMachine.TestCase
 
 
+def test_fenced_run_reopens_only_while_no_other_run_is_open():
+    account = create_open_account()
+    with pytest.raises(FencedError):
+        ledger.open_incarnation(account, OpenIncarnationRequest(1, b"n" * 32, is_reopening=True))
+    request = OpenIncarnationRequest(2, b"n" * 32, is_reopening=True)
+    account = ledger.open_incarnation(ledger.fence_incarnation(account), request)
+    assert (account.incarnation, account.nonce) == (3, request.nonce)
+    assert ledger.open_incarnation(account, request) == account
+
+
 def test_full_source_table_refuses_new_sources_and_keeps_every_limit():
     account = create_open_account()
     source_ids = [index.to_bytes(32, "big") for index in range(ledger.MAX_SOURCE_COUNT + 1)]

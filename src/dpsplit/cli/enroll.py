@@ -48,9 +48,8 @@ def write_request(
     if as_json:
         print_json({"request": str(path), "key_digest": identity.key_digest.hex()})
     else:
-        print(
-            f"wrote {path} for the key {identity.key_digest.hex()}\nnext, as the operator: dpsplit enroll sign {path}"
-        )
+        print(f"wrote {path} for the key {identity.key_digest.hex()}")
+        print(f"next, as the operator: dpsplit enroll sign {path.name} --role {role_name}")
 
 
 @app.command("sign")
