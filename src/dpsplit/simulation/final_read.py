@@ -18,6 +18,7 @@ from dpsplit.protocol.runtime import Runtime
 from dpsplit.simulation.history import read_run_record
 
 FINAL_STATE_FILE_NAME = "final.msgpack"
+FINAL_MODEL_FILE_NAME = "final.safetensors"
 _RECOVERY_TIMEOUT_S = 180
 _RETRY_INTERVAL_S = 0.5
 # Older weights may be thinned out while the read is in progress.
@@ -49,7 +50,7 @@ async def record_final_state(history_directory: Path, runtime: Runtime) -> None:
     timeout_at_s = time.monotonic() + _RECOVERY_TIMEOUT_S
     while True:
         try:
-            write_final_state(history_directory, await _read_final_state(runtime, device_ids))
+            write_final_state(history_directory, await _read_final_state(runtime, device_ids, history_directory))
             return
         except UnavailableError:
             if time.monotonic() > timeout_at_s:
@@ -69,7 +70,7 @@ def load_final_state(history_directory: Path) -> FinalState:
         raise InvalidInputError(f"{path}: {error}") from error
 
 
-async def _read_final_state(runtime: Runtime, device_ids: list[str]) -> FinalState:
+async def _read_final_state(runtime: Runtime, device_ids: list[str], history_directory: Path) -> FinalState:
     read_at_s, registry = time.monotonic(), RegistryClient(runtime)
     async with open_operator_client(runtime) as client:
         accounts = await client.read_accounts()
@@ -81,7 +82,9 @@ async def _read_final_state(runtime: Runtime, device_ids: list[str]) -> FinalSta
             if statement.manifest_digest:
                 manifest = await registry.get_manifest(statement)
             if index >= len(entries) - _VERIFIED_CONTENT_COUNT:
-                await registry.get_content(statement)
+                content = await registry.get_content(statement)
+                if index == len(entries) - 1:
+                    write_file_atomically(history_directory / FINAL_MODEL_FILE_NAME, content)
         except UnavailableError:
             raise
         except DpsplitError as error:

@@ -14,7 +14,7 @@ from dpsplit.cluster import roles
 from dpsplit.data.frame_bank import CameraKind, FrameBank, build_frame_bank
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.device.device import Device
-from dpsplit.device.frames import Camera, DetectionResult, Reason
+from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.privacy.certificate import FACE_REGION
 from dpsplit.protocol.configuration import StoreEndpoint, load_configuration
 from dpsplit.protocol.identity import Role
@@ -61,7 +61,7 @@ class SimulationProgram:
             # A file in memory: writing the bank back to disk would delay the store's fsync calls.
             bank_path = Path(f"/proc/{os.getpid()}/fd/{os.memfd_create('frame-bank')}")
             cameras = [CameraKind(device.condition, device.is_moving, device.activity) for device in fleet.devices]
-            clip_count = min(1 + len(cameras) // _DEVICES_PER_CLIP, _MAX_CLIP_COUNT)
+            clip_count = self._scenario.fleet.clip_count or min(1 + len(cameras) // _DEVICES_PER_CLIP, _MAX_CLIP_COUNT)
             self._clip_indexes = build_frame_bank(bank_path, cameras, seed=self._scenario.seed, clip_count=clip_count)
             self._frame_bank = FrameBank(bank_path)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
@@ -131,6 +131,9 @@ class SimulationProgram:
             graphs=self._graphs,
         )
 
+        def submit_frame(frame: Frame) -> None:
+            device.submit_frame(frame if self._scenario.fleet.has_labels else frame._replace(labels=None))
+
         async def report_online() -> None:
             await device.wait_until_online()
             if await online_barrier.wait() == 0:
@@ -139,7 +142,7 @@ class SimulationProgram:
         async def capture_frames() -> None:
             while math.isinf(self._table.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
                 await asyncio.sleep(START_POLL_INTERVAL_S)
-            camera = SimulatedCamera(scene, recorder, device.submit_frame, phase_s=plan.phase_s, fps=fps)
+            camera = SimulatedCamera(scene, recorder, submit_frame, phase_s=plan.phase_s, fps=fps)
             await camera.capture_frames(self._table.start_monotonic_s, self._scenario.duration_s)
 
         with contextlib.suppress(asyncio.CancelledError):

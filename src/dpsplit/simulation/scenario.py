@@ -143,7 +143,7 @@ class FleetSettings(Settings):
     bus_fraction: Number = Field(0.5, ge=0, le=1)
     conditions: tuple[Condition, ...] = Field(default=("day",), min_length=1)
     low_budget_fraction: Number = Field(default=0, ge=0, le=1)
-    clip_count: Integer | None = Field(default=None, ge=1, le=4096)  # default: from the available cores
+    clip_count: Integer | None = Field(default=None, ge=1, le=4096)  # default: from device_count
     has_labels: bool = True
 
 
