@@ -68,7 +68,7 @@ def train_model(
     region = compute_region(face_size, dataset)
     if region.width > _MAX_FACE_SIZE_PIXELS:
         raise InvalidInputError(
-            f"--face-size {face_size} is {region.width} input pixels, and at most {_MAX_FACE_SIZE_PIXELS} can be trained"
+            f"--face-size {face_size} is {region.width} input pixels, expected at most {_MAX_FACE_SIZE_PIXELS}"
         )
     camera_types = (camera,) if camera else CAMERA_TYPES
     settings = TrainingSettings(steps, 60 * (minutes or math.inf), seed, region, dataset, camera_types)

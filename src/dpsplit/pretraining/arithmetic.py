@@ -6,7 +6,7 @@ import torch
 import torch.nn.functional as F
 from torch import nn
 
-from dpsplit.detector.replies import MAX_CONTEXT
+from dpsplit.detector.replies import MAX_CONTEXT, MAX_LOGIT
 
 # A float tensor of shape (releases, channels, rows, columns) in training, and a quantised one during export.
 Map: TypeAlias = Any
@@ -26,6 +26,7 @@ def build_signed_range(limit: float) -> Range:
 
 HIDDEN_RANGE = Range(0, 6)
 RESIDUAL_RANGE = build_signed_range(6)
+LOGIT_RANGE = build_signed_range(MAX_LOGIT)
 STATE_RANGE = build_signed_range(MAX_CONTEXT)
 
 
@@ -35,6 +36,10 @@ class Arithmetic:
     def convolve(self, layer: nn.Conv2d, maps: Map, output_range: Range = HIDDEN_RANGE) -> Map:
         """Apply `layer` and clamp. With the default range, the clamp is the activation function."""
         return F.hardtanh(layer(maps), *output_range)
+
+    def compute_logits(self, layer: nn.Conv2d, maps: Map) -> Map:
+        """Apply `layer`. Only the quantised form clamps, to `LOGIT_RANGE`: in training a clamp would stop gradients."""
+        return layer(maps)
 
     def add(self, first: Map, second: Map, output_range: Range = HIDDEN_RANGE) -> Map:
         return F.hardtanh(first + second, *output_range)

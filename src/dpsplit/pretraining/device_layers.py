@@ -60,7 +60,7 @@ class CellEncoder(nn.Module):
         self.output = build_linear(widths[-1], channel_count, gain=0.6)
 
     def compute_first_weights(self) -> tuple[Tensor, Tensor, Tensor]:
-        """Return the first layer's matrices for the pixels, for their difference from the reference, and for the context."""
+        """Return the first layer's matrices for the pixels, their difference from the reference, and the context."""
         difference_weight = self.difference_layer.weight @ self.difference_whitening
         color_weight = -self.context_colors @ difference_weight.unflatten(1, (-1, 3)).sum(1).T
         return (self.frame_layer.weight @ self.frame_whitening).T, difference_weight.T, color_weight

@@ -3,11 +3,10 @@
 import torch
 from torch import nn
 
-from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT, MAX_LOGIT
-from dpsplit.pretraining.arithmetic import RESIDUAL_RANGE, STATE_RANGE, Arithmetic, Map, build_signed_range
+from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT
+from dpsplit.pretraining.arithmetic import RESIDUAL_RANGE, STATE_RANGE, Arithmetic, Map
 from dpsplit.pretraining.layers import build_convolution, build_output_layer
 
-OUTPUT_RANGE = build_signed_range(MAX_LOGIT)
 _ROW_WIDTH = 32
 
 
@@ -46,7 +45,7 @@ class RecurrentHead(nn.Module):
         state = _update_state(arithmetic, state, arithmetic.concatenate(features, hidden), self.candidate, self.gate)
         rows = arithmetic.convolve(self.row_input, arithmetic.concatenate(arithmetic.average_rows(stacked), context))
         context = _update_state(arithmetic, context, rows, self.row_candidate, self.row_gate)
-        return arithmetic.convolve(self.output, hidden, OUTPUT_RANGE), state, context
+        return arithmetic.compute_logits(self.output, hidden), state, context
 
     def compute_hidden(self, arithmetic: Arithmetic, features: Map) -> Map:
         coarse = arithmetic.convolve(self.coarse, arithmetic.convolve(self.downsampling, features))
@@ -56,4 +55,4 @@ class RecurrentHead(nn.Module):
 
 def _update_state(arithmetic: Arithmetic, state: Map, maps: Map, candidate: nn.Conv2d, gate: nn.Conv2d) -> Map:
     candidates = arithmetic.convolve(candidate, maps, STATE_RANGE)
-    return arithmetic.blend(state, candidates, arithmetic.convolve(gate, maps, RESIDUAL_RANGE))
+    return arithmetic.blend(state, candidates, arithmetic.compute_logits(gate, maps))

@@ -3,8 +3,11 @@
 import json
 from pathlib import Path
 
+import torch
+
+from dpsplit.data.parallel import map_in_processes
 from dpsplit.detector import graphs
-from dpsplit.detector.model import CAMERA_TYPES
+from dpsplit.detector.model import CAMERA_TYPES, CameraType
 from dpsplit.pretraining.device_export import export_device_graphs
 from dpsplit.pretraining.gradient_export import export_gradient_graph
 from dpsplit.pretraining.head_export import export_head_graph
@@ -21,11 +24,21 @@ def export_graphs(directory: Path, *, class_count: int, architecture: Architectu
         )
         for camera_type in CAMERA_TYPES
     }
-    head_graph = export_head_graph(networks["fixed"])
-    (directory / graphs.HEAD_FILE_NAME).write_bytes(head_graph.SerializeToString())
-    for camera_type, network in networks.items():
-        for name, model in (export_device_graphs(network) | {"gradient": export_gradient_graph(network)}).items():
+
+    def write_graphs(task: tuple[CameraType, str]) -> None:
+        torch.set_num_threads(1)  # a forked process has none of its parent's threads
+        camera_type, part = task
+        network = networks[camera_type]
+        if part == "head":
+            (directory / graphs.HEAD_FILE_NAME).write_bytes(export_head_graph(network).SerializeToString())
+            return
+        models = {"gradient": export_gradient_graph(network)} if part == "gradient" else export_device_graphs(network)
+        for name, model in models.items():
             graphs.get_graph_path(directory, camera_type, name).write_bytes(model.SerializeToString())
+
+    tasks = [(camera_type, part) for part in ("gradient", "device") for camera_type in CAMERA_TYPES]
+    list(map_in_processes(write_graphs, [*tasks, ("fixed", "head")]))
+    network = networks["fixed"]
     index = {
         "format_version": graphs.FORMAT_VERSION,
         "class_slot_count": network.fusion.slot_count,

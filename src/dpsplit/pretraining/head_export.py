@@ -10,7 +10,7 @@ from torch import Tensor, nn
 from dpsplit.detector.edge_head import is_head_weight
 from dpsplit.detector.geometry import OUTPUT_SHAPE
 from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT
-from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, STATE_RANGE, Arithmetic, Range, build_signed_range
+from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, LOGIT_RANGE, STATE_RANGE, Arithmetic, Range, build_signed_range
 from dpsplit.pretraining.network import CameraNetwork
 from dpsplit.pretraining.onnx_export import export_with_weights
 
@@ -71,6 +71,9 @@ class QuantizedArithmetic(Arithmetic):
             strides=list(layer.stride),
             pads=[*layer.padding, *layer.padding],
         )
+
+    def compute_logits(self, layer: nn.Conv2d, maps: QuantizedMap) -> QuantizedMap:
+        return self.convolve(layer, maps, LOGIT_RANGE)
 
     def add(self, first: QuantizedMap, second: QuantizedMap, output_range: Range = HIDDEN_RANGE) -> QuantizedMap:
         return _apply_operator("QLinearAdd", [first, second], output_range, first.codes.shape)

@@ -12,26 +12,21 @@ _MIN_MATRIX_SIDE = 16
 class Optimizer:
     """All matrices are orthogonalised in one zero-padded batch: per-matrix kernels would dominate a step on a GPU."""
 
-    def __init__(self, network: nn.Module, *, weight_decay: float, adam_rate_factor: float) -> None:
+    def __init__(self, network: nn.Module, *, weight_decay: float) -> None:
         layers = [module for module in network.modules() if isinstance(module, nn.Conv2d | nn.Linear)]
         self._matrices = [layer.weight for layer in layers if min(layer.weight.flatten(1).shape) >= _MIN_MATRIX_SIDE]
         others = [value for value in network.parameters() if not any(value is matrix for matrix in self._matrices)]
         device = others[0].device
-        self._learning_rate, self._adam_rate = torch.zeros((), device=device), torch.zeros((), device=device)
-        self._adam_rate_factor = adam_rate_factor
+        self.learning_rate = torch.zeros((), device=device)
         self._weight_decay = weight_decay
         self._adam = torch.optim.AdamW(
-            others, self._adam_rate, (0.9, 0.98), weight_decay=0, fused=True, capturable=device.type == "cuda"
+            others, self.learning_rate, (0.9, 0.98), weight_decay=0, fused=True, capturable=device.type == "cuda"
         )
         shapes = [sorted(matrix.flatten(1).shape) for matrix in self._matrices]
         self._gradients = torch.zeros(len(self._matrices), *map(max, zip(*shapes, strict=True)), device=device)
         self._momenta = torch.zeros_like(self._gradients)
         # The update's root mean square is then 0.3 times the learning rate, about that of Adam.
         self._scales = torch.tensor([0.3 * side**0.5 for _, side in shapes], device=device)[:, None, None]
-
-    def set_learning_rate(self, learning_rate: float) -> None:
-        self._learning_rate.fill_(learning_rate)
-        self._adam_rate.fill_(learning_rate * self._adam_rate_factor)
 
     @torch.no_grad()
     def apply_gradients(self) -> None:
@@ -40,8 +35,8 @@ class Optimizer:
             if matrix.grad is not None:
                 view.copy_(matrix.grad)
         self._momenta.lerp_(self._gradients, 1 - _MOMENTUM)
-        updates = _orthogonalize(self._gradients.lerp(self._momenta, _MOMENTUM)) * (self._scales * self._learning_rate)
-        decay = 1 - self._weight_decay * self._learning_rate
+        updates = _orthogonalize(self._gradients.lerp(self._momenta, _MOMENTUM)) * (self._scales * self.learning_rate)
+        decay = 1 - self._weight_decay * self.learning_rate
         for view, matrix in zip(self._get_views(updates), self._matrices, strict=True):
             matrix.mul_(decay).sub_(view)
 

@@ -13,13 +13,14 @@ from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT
 from dpsplit.pretraining.clip_pool import CLIP_FRAME_COUNT, ClipPool, generate_schedule
 from dpsplit.pretraining.layers import flatten_positions
 from dpsplit.pretraining.loss import compute_detection_loss
-from dpsplit.pretraining.network import CameraNetwork, Memory, Sequences
+from dpsplit.pretraining.network import CameraNetwork, Memory, Sequences, build_reply_maps
 from dpsplit.pretraining.optimizer import Optimizer
-from dpsplit.pretraining.replicas import REPLICA_INDEX, average_across_replicas
+from dpsplit.pretraining.replicas import REPLICA_INDEX, average_within_host
 
 _WARMUP_FRACTION, _DECAY_FRACTION = 0.02, 0.7
 _SCHEDULE_STEP_COUNT = 32
 _MAX_GRADIENT_NORM = 2.0
+_MISSING_REPLY_PROBABILITY = 0.15
 
 
 @dataclass(frozen=True)
@@ -27,12 +28,11 @@ class Recipe:
     camera_count: int = 8
     sequence_length: int = 12
     group_size: int = 3
-    learning_rate: float = 4e-3
-    adam_rate_factor: float = 1.0
+    learning_rate: float = 6e-3
     weight_decay: float = 0.1
     color_loss_weight: float = 0.3
-    local_loss_weight: float = 0.5
-    fused_loss_weight: float = 0.5
+    local_loss_weight: float = 0.3
+    fused_loss_weight: float = 0.7
     noise_warmup_fraction: float = 0.0
     is_local_only: bool = False
 
@@ -43,7 +43,7 @@ class Trainer:
     def __init__(self, network: CameraNetwork, pool: ClipPool, recipe: Recipe, *, seed: int) -> None:
         self.device = pool.pixels.device
         self.network, self.pool, self.recipe = network.to(self.device), pool, recipe
-        self.optimizer = Optimizer(network, weight_decay=recipe.weight_decay, adam_rate_factor=recipe.adam_rate_factor)
+        self.optimizer = Optimizer(network, weight_decay=recipe.weight_decay)
         has_bfloat16 = self.device.type == "cuda" or torch.cpu.get_capabilities().get("avx512_bf16", False)
         self.dtype = torch.bfloat16 if has_bfloat16 else torch.float32
         self.mean_loss = torch.zeros((), device=self.device)
@@ -71,7 +71,7 @@ class Trainer:
             if self._stream and not self._graph:
                 self._graph = self._capture_graph()
             rate_factor = min(progress / _WARMUP_FRACTION + 0.01, (1 - progress) / _DECAY_FRACTION, 1)
-            self.optimizer.set_learning_rate(self.recipe.learning_rate * rate_factor)
+            self.optimizer.learning_rate.fill_(self.recipe.learning_rate * rate_factor)
             self._noise_scale.fill_(min(1.0, 0.2 + 0.8 * progress / max(self.recipe.noise_warmup_fraction, 1e-9)))
             if self._graph:
                 self._graph.replay()
@@ -81,23 +81,34 @@ class Trainer:
     def compute_loss(self, sequences: Sequences, targets: Tensor) -> Tensor:
         network, recipe = self.network, self.recipe
         group_ends = slice(recipe.group_size - 1, None, recipe.group_size)
-        device_targets = targets[group_ends].flatten(0, 1)
         if recipe.is_local_only:
-            context = self._memory.context.new_zeros(len(device_targets), OUTPUT_SHAPE[0], CONTEXT_CHANNEL_COUNT)
-            _, hidden = network.encoder(*(part[group_ends].flatten(0, 2) for part in sequences[:2]), context)
-            features = network.local(hidden)
-            predictions = network.fusion(features, torch.zeros_like(features[:, : 4 + network.fusion.slot_count]))
-            return compute_detection_loss(flatten_positions(torch.cat(predictions, 1)), device_targets)
+            return self._compute_offline_loss(sequences, targets, group_ends)
         projection_weight = network.projection.compute_normalized_weight()
         outputs = network(sequences, self._memory, projection_weight, group_size=recipe.group_size)
         self._next_memory = Memory(*(part.detach() for part in outputs.memory))
-        local, fused = network.predict_on_device(outputs.hidden, outputs.edge[group_ends].flatten(0, 1).detach())
+        edge_loss = compute_detection_loss(flatten_positions(outputs.edge.flatten(0, 1)), targets.flatten(0, 1))
+        reply_maps = build_reply_maps(outputs.edge[group_ends].flatten(0, 1).detach())
+        # A device that has a context may still miss the reply to its latest frame.
+        reply_maps = reply_maps * (torch.rand_like(reply_maps[:, :1, :1, :1]) > _MISSING_REPLY_PROBABILITY)
+        offline_frames = slice(0, None, 2 * recipe.group_size)
         return (
-            compute_detection_loss(flatten_positions(outputs.edge.flatten(0, 1)), targets.flatten(0, 1))
-            + recipe.local_loss_weight * compute_detection_loss(local, device_targets)
-            + recipe.fused_loss_weight * compute_detection_loss(fused, device_targets)
+            edge_loss
+            + recipe.fused_loss_weight * self._compute_device_loss(outputs.hidden, reply_maps, targets[group_ends])
+            + recipe.local_loss_weight * self._compute_offline_loss(sequences, targets, offline_frames)
             + recipe.color_loss_weight * self._compute_color_loss(sequences, group_ends, outputs.contexts)
         )
+
+    def _compute_device_loss(self, hidden: Tensor, reply_maps: Tensor, targets: Tensor) -> Tensor:
+        predictions = self.network.fusion(self.network.local(hidden), reply_maps)
+        return compute_detection_loss(flatten_positions(torch.cat(predictions, 1)), targets.flatten(0, 1))
+
+    def _compute_offline_loss(self, sequences: Sequences, targets: Tensor, frames: slice) -> Tensor:
+        """Return the loss of a device that has no edge, and so neither a context nor a reply."""
+        frame_count = targets[frames].shape[:2].numel()
+        context = self._memory.context.new_zeros(frame_count, OUTPUT_SHAPE[0], CONTEXT_CHANNEL_COUNT)
+        _, hidden = self.network.encoder(*(part[frames].flatten(0, 2) for part in sequences[:2]), context)
+        reply_maps = context.new_zeros(frame_count, 4 + self.network.fusion.slot_count, *OUTPUT_SHAPE)
+        return self._compute_device_loss(hidden, reply_maps, targets[frames])
 
     def _compute_color_loss(self, sequences: Sequences, group_ends: slice, contexts: Tensor) -> Tensor:
         """Teach the context each row's median colour. The detection loss alone rarely finds this use of it."""
@@ -125,7 +136,7 @@ class Trainer:
             stored.copy_(latest)
         loss, parameters = loss.detach(), [value for value in self.network.parameters() if value.grad is not None]
         torch.nn.utils.clip_grad_norm_(parameters, _MAX_GRADIENT_NORM, foreach=True)
-        average_across_replicas([loss, *(value.grad for value in parameters if value.grad is not None)])
+        average_within_host([loss, *(value.grad for value in parameters if value.grad is not None)])
         self.optimizer.apply_gradients()
         self.mean_loss.lerp_(loss, 0.01 + 0.99 * (self.mean_loss == 0))
 

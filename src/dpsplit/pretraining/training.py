@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import os
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -14,12 +13,19 @@ import numpy as np
 import torch
 
 from dpsplit.data.frames import Clip
+from dpsplit.data.parallel import count_cores
 from dpsplit.data.sprites import CLASS_NAMES
 from dpsplit.detector.model import CAMERA_TYPES, CameraType, Model, build_model
 from dpsplit.pretraining.clip_pool import CLIP_SIZE_BYTES, ClipPool
 from dpsplit.pretraining.model_files import collect_weights, load_weights
 from dpsplit.pretraining.network import Architecture, CameraNetwork
-from dpsplit.pretraining.replicas import REPLICA_COUNT, REPLICA_INDEX, average_across_replicas, join_replicas
+from dpsplit.pretraining.replicas import (
+    REPLICA_COUNT,
+    REPLICA_INDEX,
+    average_across_hosts,
+    average_within_host,
+    join_replicas,
+)
 from dpsplit.pretraining.trainer import Recipe, Trainer
 from dpsplit.pretraining.training_clips import render_training_clip, sample_dataset_clip
 from dpsplit.privacy.certificate import FACE_REGION, Region
@@ -31,9 +37,11 @@ if TYPE_CHECKING:
 
 _CHECKPOINT_INTERVAL_S = 60
 _REPORT_INTERVAL_STEP_COUNT = 10
-_GPU_CAMERA_COUNT = 48
+_GPU_CAMERA_COUNT, _CPU_CAMERA_COUNT = 48, 8
+_NOISE_WARMUP_FRACTION = 0.5
 _MAX_WORKER_COUNT = 14
-_GPU_MEMORY_FRACTION, _CPU_POOL_SIZE_BYTES = 0.6, 3 * 2**29
+_AVERAGING_COUNT = 400  # of the hosts' weights, in a whole run
+_GPU_MEMORY_FRACTION, _CPU_POOL_SIZE_BYTES = 0.6, 2**31
 
 
 @dataclass(frozen=True)
@@ -80,7 +88,7 @@ def train_models(
     """
     first_progress = min(job.first_progress for job in jobs)
     sources = _build_clip_sources(settings)
-    worker_count = min(max(1, ((os.cpu_count() or 1) - 2) // len(sources) // REPLICA_COUNT), _MAX_WORKER_COUNT)
+    worker_count = min(max(1, (count_cores() - 2) // len(sources) // REPLICA_COUNT), _MAX_WORKER_COUNT)
     with contextlib.ExitStack() as stack:
         seed = f"{settings.seed} {REPLICA_INDEX} {first_progress}"
         pools = {name: stack.enter_context(ClipPool(source, seed, worker_count)) for name, source in sources.items()}
@@ -90,8 +98,12 @@ def train_models(
         trainers = [_create_trainers(job, settings, pools) for job in jobs]
         all_trainers = [trainer for job_trainers in trainers for trainer in job_trainers.values()]
         torch.manual_seed(settings.seed + REPLICA_INDEX + 1)
-        step_count, checkpoint_time = 0, time.monotonic()
+        parameters = [value.data for trainer in all_trainers for value in trainer.network.parameters()]
+        step_count, averaging_count, checkpoint_time = 0, 0, time.monotonic()
         for step_count, progress in enumerate(_generate_progress(first_progress, settings), start=1):
+            while averaging_count < int(progress * _AVERAGING_COUNT):
+                average_across_hosts(parameters)
+                averaging_count += 1
             if time.monotonic() - checkpoint_time > _CHECKPOINT_INTERVAL_S:
                 for job, job_trainers in zip(jobs, trainers, strict=True):
                     _save_model(get_checkpoint_path(job.output_path), job, job_trainers, settings, progress=progress)
@@ -102,6 +114,8 @@ def train_models(
                 pool.add_clips(pool.count_ready_clips() if has_gpu else step_count % 2)
             if step_count % _REPORT_INTERVAL_STEP_COUNT == 0 and REPLICA_INDEX == 0:
                 report_progress(progress, [trainer.mean_loss.item() for trainer in all_trainers])
+        for _ in range(averaging_count, _AVERAGING_COUNT):
+            average_across_hosts(parameters)
     for job, job_trainers in zip(jobs, trainers, strict=True):
         _save_model(job.output_path, job, job_trainers, settings, step_count=step_count)
         if REPLICA_INDEX == 0:
@@ -109,11 +123,11 @@ def train_models(
 
 
 def _generate_progress(first_progress: float, settings: TrainingSettings) -> Iterator[float]:
-    """Yield the progress before each step: by steps or by time, whichever is further. All replicas get the same."""
+    """Yield the progress before each step: by steps or by time, whichever is further. A host's replicas get the same."""
     start_time = time.monotonic()
     for step_index in range(round((1 - first_progress) * settings.step_count)):
         elapsed_fraction = torch.tensor((time.monotonic() - start_time) / settings.max_duration_s)
-        average_across_replicas([elapsed_fraction])
+        average_within_host([elapsed_fraction])
         if elapsed_fraction >= 1:
             return
         yield first_progress + max(step_index / settings.step_count, elapsed_fraction.item() * (1 - first_progress))
@@ -148,7 +162,12 @@ def _create_trainers(
 ) -> dict[CameraType, Trainer]:
     torch.manual_seed(settings.seed)
     has_gpu = any(pool.pixels.is_cuda for pool in pools.values())
-    recipe = job.recipe or (Recipe(camera_count=_GPU_CAMERA_COUNT) if has_gpu else Recipe())
+    camera_count = _GPU_CAMERA_COUNT if has_gpu else _CPU_CAMERA_COUNT
+    if REPLICA_COUNT > 1 and not job.is_local_only:
+        camera_count //= 2  # more steps gain more than a still larger batch
+    # From random weights, full noise drowns the encoder's gradient.
+    noise_warmup_fraction = 0.0 if job.initial_model else _NOISE_WARMUP_FRACTION
+    recipe = job.recipe or Recipe(camera_count=camera_count, noise_warmup_fraction=noise_warmup_fraction)
     trainers = {}
     for camera_type, pool in pools.items():
         network = CameraNetwork(
