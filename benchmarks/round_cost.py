@@ -114,7 +114,7 @@ def measure_flower_round(python_path, value_count):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--json", action="store_true")
-    parser.add_argument("--repeat-count", type=int, default=3, help="alternating runs of each side; 0 skips them")
+    parser.add_argument("--repeat-count", type=int, default=1, help="alternating runs, 4 minutes each; 0 skips them")
     parser.add_argument("--flower-python", default=sys.executable)
     parser.add_argument("--large-upload-count", type=int, default=40_000, help="0 skips the large round")
     parser.add_argument("--large-interval-s", type=float, default=120, help="must let all uploads arrive")
