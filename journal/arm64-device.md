@@ -14,8 +14,9 @@ It was an enrolled device in its own network namespace, against x86 servers with
   `/proc/cpuinfo`. With an ARM `proc/cpuinfo` in the directory given to `-L`, it loads. A real board does not need this.
 - `dpsplit detect` gave all 100 frames of a 640 x 360 file a result. 54 were offloaded. The rest missed the deadline and
   were labelled `local`: emulation on a loaded machine made the median latency 144 ms. This says nothing about a board's speed.
-- On ten frames, the encoder's cells differed from x86's by at most 7e-7. From equal cells, the integer values before noise
-  were identical, and the certified bound agreed to 15 digits.
+- On ten frames and two models, the encoder's cells differed from x86's by at most 7e-7, and the certified bound agreed to 15
+  digits. Clipping, in float32, rounded one of 122,880 values differently by one step, within the norm bound. From equal clipped
+  cells, the integer projection was identical.
 
 ## Should a device's installation be lighter?
 
