@@ -15,6 +15,7 @@ from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.models import ModelUpdater
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, Offload, OffloadQueue, PendingFrame
 from dpsplit.device.trainer import Trainer
+from dpsplit.device.training_data import UpdateRunner, compute_update_in_child
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.token_bucket import TokenBucket
 from dpsplit.protocol.datagrams import Kind, ReplyHeader, RequestHeader, Status
@@ -45,6 +46,7 @@ class Device:
         on_result: Callable[[DetectionResult], None],
         home_edge: str,
         graphs: Graphs | None = None,
+        run_update: UpdateRunner = compute_update_in_child,
     ) -> None:
         configuration = runtime.configuration
         graphs = graphs or load_graphs(configuration.model.graph_directory)
@@ -75,6 +77,7 @@ class Device:
             mask=camera.mask,
             label_directory=camera.label_directory,
             letterbox=camera.letterbox,
+            run_update=run_update,
             get_model=self._get_current_model,
             get_edge=lambda: self._link.edge,
         )

@@ -17,9 +17,8 @@ from numpy.typing import NDArray
 from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
-from dpsplit.device.child_process import compute_in_child
 from dpsplit.device.frames import Frame
-from dpsplit.device.training_data import UpdateSource
+from dpsplit.device.training_data import UpdateRunner, UpdateSource, compute_update_in_child
 from dpsplit.federation.masking import VerifiedRound
 from dpsplit.privacy.accounting import compute_training_frame_cost
 from dpsplit.privacy.profiles import Profile
@@ -84,6 +83,7 @@ class Trainer:
         get_edge: Callable[[], Endpoint | None],
         letterbox: Letterbox | None = None,
         mask: NDArray[np.bool_] | None = None,
+        run_update: UpdateRunner = compute_update_in_child,
     ) -> None:
         self._runtime = runtime
         self._settings = runtime.configuration.rounds
@@ -99,6 +99,7 @@ class Trainer:
             use_teacher_labels=self._settings.use_teacher_labels,
             cost=profile.cap,
         )
+        self._run_update = run_update
         self._get_model = get_model
         self._get_edge = get_edge
         self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
@@ -216,11 +217,8 @@ class Trainer:
         update = np.zeros(verified_round.value_count, np.int64)
         if frames := await self._collect_frames(schedule.capture_s):
             try:
-                output = await compute_in_child(
-                    lambda: self._source.compute_update(model, frames, verified_round.mechanism).tobytes(),
-                    timeout_s=ends_at_s - time.monotonic(),
-                )
-                update = np.frombuffer(output, np.int64)
+                timeout_s = ends_at_s - time.monotonic()
+                update = await self._run_update(self._source, model, frames, verified_round.mechanism, timeout_s)
             except (DpsplitError, OSError) as error:  # whether a device sends must not depend on its frames or labels
                 _logger.warning("the update of round %d is zero: %r", verified_round.round_number, error)
             frames.clear()

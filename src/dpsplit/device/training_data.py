@@ -1,5 +1,6 @@
 """The frames that a device sets aside for one round, their labels, and the update computed from them."""
 
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from dpsplit.data.frames import Boxes, Letterbox, Pixels
 from dpsplit.detector.gradients import compute_gradient, label_frames
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
+from dpsplit.device.child_process import compute_in_child
 from dpsplit.device.frames import Frame
 from dpsplit.privacy.projection import CELL_SIZE_PIXELS
 from dpsplit.privacy.update_mechanism import UpdateMechanism
@@ -49,3 +51,16 @@ class UpdateSource:
             return frame.labels
         path = self.label_directory / f"{frame.index}.txt"
         return read_input_labels(path, len(model.class_names), self.letterbox) if path.exists() else None
+
+
+# Computes an update outside the frame loop's process, within a timeout in seconds. A simulation passes in its own.
+UpdateRunner = Callable[[UpdateSource, Model, list[Frame], UpdateMechanism, float], Awaitable[NDArray[np.int64]]]
+
+
+async def compute_update_in_child(
+    source: UpdateSource, model: Model, frames: list[Frame], mechanism: UpdateMechanism, timeout_s: float
+) -> NDArray[np.int64]:
+    output = await compute_in_child(
+        lambda: source.compute_update(model, frames, mechanism).tobytes(), timeout_s=timeout_s
+    )
+    return np.frombuffer(output, np.int64)

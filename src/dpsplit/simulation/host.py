@@ -35,6 +35,7 @@ from dpsplit.simulation.program import FAULT_TRIGGERED, START_POLL_INTERVAL_S, S
 from dpsplit.simulation.recovery import wait_for_due_round
 from dpsplit.simulation.rendezvous import HOST_TIMEOUT_S, HostGroup
 from dpsplit.simulation.scenario import Scenario
+from dpsplit.simulation.trainer_pool import list_trainer_names
 from dpsplit.store.client import find_leader_name
 
 _RECOVERY_TIMEOUT_S = 120
@@ -71,6 +72,9 @@ class Host:
             for index, endpoint in enumerate(configuration.get_endpoints(role))
             if placement.is_local(role, index)
         } | {(Role.DEVICE, plan.name): [device.device_id for device in plan.devices] for plan in plans}
+        self._device_process_count = len(plans)
+        if plans and not scenario.fleet.forks_for_training:
+            self._names_by_process |= {(Role.DEVICE, name): [] for name in list_trainer_names(len(self._devices))}
         arguments = [str(layout.output_directory), str(layout.deployment_directory), "yes" if self._devices else ""]
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
         self._controllers = {
@@ -181,7 +185,7 @@ class Host:
             decode_message(value, HostState) for index, value in values.items() if index != self._hosts.host_index
         ]
         record = build_run_record(self._scenario, self._configuration, self._devices, self._state, states)
-        record = msgspec.structs.replace(record, device_process_count=len(devices))
+        record = msgspec.structs.replace(record, device_process_count=self._device_process_count)
         write_run_record(self._layout.history_directory, record)
         await record_final_state(self._layout.history_directory, self._operator)
         await self._hosts.synchronize_hosts("final state read")

@@ -17,6 +17,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.history import MemorySample, StoreSample
 from dpsplit.simulation.rendezvous import HostGroup
+from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX
 
 _PROGRESS_INTERVAL_S = 1
 _SAMPLE_INTERVAL_S = 10
@@ -72,11 +73,12 @@ async def sample_resources(
 
 
 def measure_max_pss_bytes(launcher: Launcher) -> dict[Role, int]:
-    """Return, by role, the largest proportional set size of one process, without devices' brief training children."""
+    """Return, by role, the largest proportional set size of one process. Processes that train are left out."""
     members_by_role = collections.defaultdict(list)
     for role, member in launcher.list_group_members():
-        with contextlib.suppress(ProcessLookupError):
-            if role is not Role.DEVICE or os.getpgid(member.pid) == member.pid:
+        with contextlib.suppress(ProcessLookupError, psutil.Error):
+            is_trainer = os.getpgid(member.pid) != member.pid or member.name().startswith(TRAINER_NAME_PREFIX)
+            if role is not Role.DEVICE or not is_trainer:
                 members_by_role[role].append(member)
     sizes_bytes: dict[Role, int] = {}
     for role, members in members_by_role.items():

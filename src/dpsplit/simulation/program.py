@@ -11,10 +11,11 @@ from pathlib import Path
 from typing import Any
 
 from dpsplit.cluster import roles
-from dpsplit.data.frame_bank import CameraKind, FrameBank, build_frame_bank
+from dpsplit.data.frame_bank import BankCamera, CameraKind, FrameBank, build_frame_bank
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.training_data import compute_update_in_child
 from dpsplit.privacy.certificate import FACE_REGION
 from dpsplit.protocol.configuration import StoreEndpoint, load_configuration
 from dpsplit.protocol.identity import Role
@@ -28,6 +29,7 @@ from dpsplit.simulation.peer_relay import relay_peer_traffic
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.simulated_camera import SimulatedCamera
+from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
 from dpsplit.simulation.warm_up import warm_frame_path, warm_procedure_calls
 
 FAULT_TRIGGERED = "fault_triggered"
@@ -65,10 +67,16 @@ class SimulationProgram:
             self._clip_indexes = build_frame_bank(bank_path, cameras, seed=self._scenario.seed, clip_count=clip_count)
             self._frame_bank = FrameBank(bank_path)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
-            warm_frame_path(self._configuration, self._graphs, self._frame_bank.open_camera(0, 0).get_frame(0))
+            warm_frame_path(self._configuration, self._graphs, self._open_scene(0).get_frame(0))
             warm_procedure_calls(self._configuration)
+            model_directory = self._layout.deployment_directory / "trainer-models"
+            self._trainer_pool = TrainerPool(self._graphs, self._open_scene, model_directory)
 
     async def run_process(self, role: Role, name: str, notify: Callable[..., None]) -> None:
+        if name.startswith(TRAINER_NAME_PREFIX):
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            notify(READY_EVENT)
+            self._trainer_pool.serve_jobs()
         row = self._rows[role, name]
         if role is not Role.DEVICE:
             runtime, recorder = self._build_runtime(role, name, row, notify)
@@ -79,6 +87,9 @@ class SimulationProgram:
         plans = self._devices_by_process[name]
         online_barrier = asyncio.Barrier(len(plans))
         await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
+
+    def _open_scene(self, device_index: int) -> BankCamera:
+        return self._frame_bank.open_camera(self._clip_indexes[device_index], device_index)
 
     def _build_runtime(self, role: Role, name: str, row: int, notify: Callable[..., None]) -> tuple[Runtime, Recorder]:
         recorder, trigger_indexes = Recorder(self._layout.history_directory, role, name), self._table.trigger_indexes
@@ -112,7 +123,7 @@ class SimulationProgram:
         self, plan: DevicePlan, row: int, online_barrier: asyncio.Barrier, notify: Callable[..., None]
     ) -> None:
         runtime, recorder = self._build_runtime(Role.DEVICE, plan.device_id, row, notify)
-        scene, fps = self._frame_bank.open_camera(self._clip_indexes[plan.index], plan.index), self._scenario.fleet.fps
+        scene, fps = self._open_scene(plan.index), self._scenario.fleet.fps
 
         counts = {None: self._table.offloaded_counts} | {
             reason: self._table.ineligible_counts if reason in _INELIGIBLE_REASONS else self._table.local_counts
@@ -123,12 +134,14 @@ class SimulationProgram:
             recorder.record_result(result)
             counts[result.reason][row] += 1
 
+        compute_in_pool = functools.partial(self._trainer_pool.compute_update, plan.index)
         device = Device(
             runtime,
             camera=Camera(region=FACE_REGION, fps=fps, reference=scene.reference),
             on_result=record_result,
             home_edge=self._configuration.edges[plan.district].name,
             graphs=self._graphs,
+            run_update=compute_update_in_child if self._scenario.fleet.forks_for_training else compute_in_pool,
         )
 
         def submit_frame(frame: Frame) -> None:

@@ -15,6 +15,10 @@ from dpsplit.simulation.recorder import Recorder
 _TIMER_RESOLUTION_S = 0.001
 
 
+def get_scene_index(timestamp_s: float) -> int:
+    return round(timestamp_s * FRAME_RATE_HZ)
+
+
 class SimulatedCamera:
     """Frame n is due at `phase_s + n / fps`. The scene advances in real time, whatever `fps` is.
 
@@ -76,7 +80,7 @@ class SimulatedCamera:
         captured_at_s = self._start_monotonic_s + timestamp_s
         try:
             if not self._skip_expired_frames() and time.monotonic() >= captured_at_s:
-                scene_index = round(timestamp_s * FRAME_RATE_HZ)
+                scene_index = get_scene_index(timestamp_s)
                 pixels, labels = self._scene.get_frame(scene_index), self._scene.get_labels(scene_index)
                 frame = Frame(self._frame_index, timestamp_s, captured_at_s, pixels, labels)
                 self._frame_index += 1

@@ -1,0 +1,129 @@
+"""Low-priority processes that compute the gradients of all of a host's simulated devices.
+
+A camera forks a child for each gradient. On one machine, a fork and its page faults cost three times the gradient
+itself (journal/simulated-training.md). The pool runs the same function on the same inputs; the device still adds the
+noise, masks, pays and sends. It is part of the simulated device, and its CPU time is counted as the devices'.
+"""
+
+import asyncio
+import contextlib
+import functools
+import os
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.data.frame_bank import BankCamera
+from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import Model, load_model
+from dpsplit.device.frames import Frame
+from dpsplit.device.training_data import UpdateSource
+from dpsplit.privacy.update_mechanism import UpdateMechanism
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.errors import DpsplitError
+from dpsplit.protocol.files import write_file_atomically
+from dpsplit.simulation.simulated_camera import get_scene_index
+
+TRAINER_NAME_PREFIX = "trainer-"
+_DEVICES_PER_TRAINER = 40
+_MAX_TRAINER_COUNT = 16
+_LOWEST_PRIORITY = 19
+_MAX_JOB_BYTES = 2**16
+_QUEUE_BYTES = 2**22
+_LABEL_COLUMN_COUNT = 5
+
+
+class _Job(msgspec.Struct, frozen=True, array_like=True):
+    """A frame is its timestamp and its labels. The trainer reads its pixels from the frame bank."""
+
+    device_index: int
+    frames: list[tuple[float, bytes | None]]
+    model_digest: bytes
+    mechanism: UpdateMechanism
+    use_teacher_labels: bool
+    cost: int
+    deadline_s: float
+
+
+def list_trainer_names(device_count: int) -> list[str]:
+    count = min(1 + device_count // _DEVICES_PER_TRAINER, len(os.sched_getaffinity(0)), _MAX_TRAINER_COUNT)
+    return [f"{TRAINER_NAME_PREFIX}{index}" for index in range(count)]
+
+
+class TrainerPool:
+    """Construct it before the fork. Jobs wait in one socket, each with the socket on which its device awaits it."""
+
+    def __init__(self, graphs: Graphs, open_scene: Callable[[int], BankCamera], model_directory: Path) -> None:
+        self._graphs = graphs
+        self._open_scene = open_scene
+        self._model_directory = model_directory
+        self._load_model = functools.lru_cache(maxsize=2)(load_model)
+        self._submission_socket, self._job_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._submission_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _QUEUE_BYTES)
+        self._submission_socket.setblocking(False)
+        model_directory.mkdir(exist_ok=True)
+
+    async def compute_update(
+        self,
+        device_index: int,
+        source: UpdateSource,
+        model: Model,
+        frames: list[Frame],
+        mechanism: UpdateMechanism,
+        timeout_s: float,
+    ) -> NDArray[np.int64]:
+        """With `device_index` bound, this is an `UpdateRunner`."""
+        loop, deadline_s = asyncio.get_running_loop(), time.monotonic() + timeout_s
+        if not (model_path := self._model_directory / model.digest.hex()).exists():
+            await asyncio.to_thread(write_file_atomically, model_path, model.content)
+        rows = [(frame.timestamp_s, None if frame.labels is None else frame.labels.tobytes()) for frame in frames]
+        job = _Job(device_index, rows, model.digest, mechanism, source.use_teacher_labels, source.cost, deadline_s)
+        device_socket, trainer_socket = socket.socketpair()
+        with device_socket:
+            with trainer_socket:
+                socket.send_fds(self._submission_socket, [encode_message(job)], [trainer_socket.fileno()])
+            device_socket.setblocking(False)
+            output = b""
+            async with asyncio.timeout(deadline_s - time.monotonic()):
+                while chunk := await loop.sock_recv(device_socket, 2**17):
+                    output += chunk
+        if len(output) != model.get_trainable_vector().size * np.dtype(np.int64).itemsize:
+            raise DpsplitError("the trainer returned no complete update")
+        return np.frombuffer(output, np.int64)
+
+    def serve_jobs(self) -> NoReturn:
+        os.setpriority(os.PRIO_PROCESS, 0, _LOWEST_PRIORITY)
+        while True:
+            content, descriptors, *_ = socket.recv_fds(self._job_socket, _MAX_JOB_BYTES, 1)
+            job = decode_message(content, _Job)
+            with socket.socket(fileno=descriptors[0]) as connection:
+                if (remaining_s := job.deadline_s - time.monotonic()) > 0:
+                    update = self._run_job(job)
+                    connection.settimeout(remaining_s)
+                    with contextlib.suppress(OSError):  # The device was killed or paused, or has stopped waiting.
+                        connection.sendall(update.tobytes())
+
+    def _run_job(self, job: _Job) -> NDArray[np.int64]:
+        scene = self._open_scene(job.device_index)
+        source = UpdateSource(
+            graphs=self._graphs,
+            reference=scene.reference,
+            mask=None,
+            label_directory=None,
+            letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
+            use_teacher_labels=job.use_teacher_labels,
+            cost=job.cost,
+        )
+        frames = []
+        for index, (timestamp_s, content) in enumerate(job.frames):
+            labels = None if content is None else np.frombuffer(content, np.float32).reshape(-1, _LABEL_COLUMN_COUNT)
+            frames.append(Frame(index, timestamp_s, 0, scene.get_frame(get_scene_index(timestamp_s)), labels))
+        model = self._load_model(self._model_directory / job.model_digest.hex())
+        return source.compute_update(model, frames, job.mechanism)
