@@ -76,7 +76,9 @@ async def measure_round(*, invited_count, upload_count, edge_count, accountant_c
                         for index in range(generator_count):
                             await launcher.start_process(Role.DEVICE, str(index))
                     elif kind in ("round_aborted", "failed"):
-                        raise SystemExit(f"the round failed: {values}")
+                        raise SystemExit(
+                            f"the round failed: {values}; a slow machine needs a larger --large-interval-s"
+                        )
             end_cpu_s = launcher.measure_cpu_seconds()
     cpu_s = {role.value: round(end_cpu_s[role] - start_s, 3) for role, start_s in start_cpu_s.items()}
     contributor_count, noise_ratio = (
