@@ -78,8 +78,11 @@ class MemberProcess:
         return self.process.is_alive() and READY_EVENT in self.get_events()
 
     def send_signal(self, signal_number):
-        with contextlib.suppress(ProcessLookupError):
+        try:
             os.killpg(self.process.pid, signal_number)
+        except ProcessLookupError:
+            if self.process.is_alive():  # it has not created its process group yet
+                os.kill(self.process.pid, signal_number)
 
     async def kill(self):
         """Kill the server alone, and wait until it and its child have released the directory."""
@@ -98,7 +101,7 @@ class MemberProcess:
         return destination
 
     def replace_disk(self, source=None):
-        shutil.rmtree(self.directory)
+        shutil.rmtree(self.directory, ignore_errors=True)  # absent if the previous wipe was a moment ago
         if source:
             shutil.copytree(source, self.directory, copy_function=_copy_sparse_file)
 
