@@ -21,6 +21,7 @@ from dpsplit.protocol.configuration import StoreEndpoint, load_configuration
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.protocol.tasks import run_concurrently
+from dpsplit.simulation import device_memory
 from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.layout import Layout, assign_rows
@@ -30,7 +31,7 @@ from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.simulated_camera import SimulatedCamera
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
-from dpsplit.simulation.warm_up import warm_frame_path, warm_procedure_calls
+from dpsplit.simulation.warm_up import warm_frame_path, warm_procedure_calls, warm_update_noise
 
 FAULT_TRIGGERED = "fault_triggered"
 START_POLL_INTERVAL_S = 0.5
@@ -68,6 +69,7 @@ class SimulationProgram:
             self._frame_bank = FrameBank(bank_path)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
             warm_frame_path(self._configuration, self._graphs, self._open_scene(0).get_frame(0))
+            warm_update_noise(self._configuration, len(cameras))
             warm_procedure_calls(self._configuration)
             model_directory = self._layout.deployment_directory / "trainer-models"
             self._trainer_pool = TrainerPool(self._graphs, self._open_scene, model_directory)
@@ -83,7 +85,7 @@ class SimulationProgram:
             await self._run_server(runtime)
             recorder.close()
             return
-        os.environ["UV_THREADPOOL_SIZE"] = "1"  # libuv would start four threads for the first address look-up.
+        device_memory.limit_thread_memory()
         plans = self._devices_by_process[name]
         online_barrier = asyncio.Barrier(len(plans))
         await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
@@ -100,6 +102,8 @@ class SimulationProgram:
                 notify(event_name, **{key: values[key] for key in _FORWARDED_EVENTS[event_name]})
             elif event_name == READY_EVENT and role is not Role.DEVICE:
                 notify(READY_EVENT)
+            elif event_name in device_memory.RELEASE_EVENTS:
+                device_memory.release_free_memory()
             if (fault_index := int(trigger_indexes[row])) != NO_TRIGGER:
                 fault = self._scenario.faults[fault_index]
                 if fault.on_event == event_name:

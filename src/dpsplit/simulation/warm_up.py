@@ -2,6 +2,8 @@
 
 import asyncio
 
+import numpy as np
+
 from dpsplit.audit.canary import find_canary
 from dpsplit.cluster.initialization import OPERATOR_NAME
 from dpsplit.cluster.local_configuration import generate_free_ports
@@ -10,6 +12,7 @@ from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import load_model, load_packaged_model
 from dpsplit.privacy.certificate import FACE_REGION
+from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechanism
 from dpsplit.protocol.configuration import LOOPBACK_HOST, AccountantEndpoint, Configuration
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import GET_FLEET_POLICY, Empty, FleetPolicy
@@ -32,6 +35,13 @@ def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels
             encoding = network.encode(pixels, None)
             find_canary(mechanism.create_release(encoding.cells, cost=levels[index % len(levels)]).payload)
             network.decode_result(encoding, None)
+
+
+def warm_update_noise(configuration: Configuration, device_count: int) -> None:
+    """Build the sampler's table for a round that invites as many devices as it can."""
+    planned_count = max(MIN_CONTRIBUTOR_COUNT, min(device_count, configuration.rounds.max_invited_count))
+    mechanism = UpdateMechanism(clip_norm=1, noise_multiplier=1, planned_count=planned_count)
+    mechanism.add_noise_share(mechanism.clip_update(np.zeros(1)))
 
 
 def warm_procedure_calls(configuration: Configuration) -> None:

@@ -1,0 +1,24 @@
+"""Keeps the private memory of thousands of device processes small. See journal/fork-server.md."""
+
+import asyncio
+import ctypes
+import os
+
+# After these events, the buffers of a model download or of an upload are free.
+RELEASE_EVENTS = ("model_activated", "upload_sent")
+_M_ARENA_MAX = -8
+
+_c_library = ctypes.CDLL(None)
+_is_glibc = hasattr(_c_library, "malloc_trim")
+
+
+def limit_thread_memory() -> None:
+    """Call this before the process starts a thread."""
+    os.environ["UV_THREADPOOL_SIZE"] = "1"  # libuv would start four threads for the first address look-up.
+    if _is_glibc:
+        _c_library.mallopt(_M_ARENA_MAX, 1)  # `malloc_trim` cannot shrink the heaps of other threads.
+
+
+def release_free_memory() -> None:
+    if _is_glibc:
+        asyncio.get_running_loop().call_soon(_c_library.malloc_trim, 0)
