@@ -18,7 +18,7 @@ from variants import VariantHead
 
 from dpsplit.data.scenes import SceneSettings, render_clip
 from dpsplit.data.sprites import CLASS_NAMES
-from dpsplit.detector.geometry import MAX_OFFSET, MIN_SCORE, select_boxes
+from dpsplit.detector.geometry import decode_predictions
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.pretraining.clip_pool import ClipPool, convert_to_cells
 from dpsplit.pretraining.layers import flatten_positions
@@ -50,19 +50,9 @@ def select_fields(options, settings_type):
     return {field.name: options[field.name] for field in fields(settings_type) if field.name in options}
 
 
-def decode_predictions(predictions):
-    scores, class_indexes = predictions[:, 4:].sigmoid().max(1)
-    positions = scores.argsort(descending=True)[: min(56, int((scores >= MIN_SCORE).sum()))]
-    offsets = predictions[positions, :4].clamp(-MAX_OFFSET, MAX_OFFSET)
-    return select_boxes(
-        zip(
-            scores[positions].tolist(),
-            class_indexes[positions].tolist(),
-            positions.tolist(),
-            offsets.tolist(),
-            strict=True,
-        )
-    )
+def decode_frame(predictions):
+    maps = predictions.T.contiguous().numpy()
+    return decode_predictions(maps[:4], maps[4:])
 
 
 @torch.no_grad()
@@ -92,7 +82,7 @@ def evaluate_network(network, is_moving):
                 continue
             outputs = (flatten_positions(edge[-1]), *network.predict_on_device(hidden, edge[-1]))
             for boxes, predictions in zip(detections.values(), outputs, strict=True):
-                boxes += map(decode_predictions, predictions)
+                boxes += map(decode_frame, predictions)
             labels += [clip.labels[start + 1] for clip in clips]
             ignore_regions += [clip.ignore_regions[start + 1] for clip in clips]
     accuracies = {

@@ -46,6 +46,9 @@ def train_model(
     minutes: Annotated[
         float | None, typer.Option(help="Shorten the schedule so that the steps end within this time.")
     ] = None,
+    processes: Annotated[
+        int | None, typer.Option(min=1, help="Train on this many CPU cores. By default a GPU, or up to 8 cores.")
+    ] = None,
     graphs: Annotated[Path | None, typer.Option(help="Also write the ONNX graphs to this directory.")] = None,
 ) -> None:
     """Train an initial model on public data, on a GPU if there is one. The data gets no privacy guarantee."""
@@ -60,7 +63,7 @@ def train_model(
     from dpsplit.data.datasets import load_dataset
     from dpsplit.detector.model import CAMERA_TYPES, MAX_CLASS_COUNT
     from dpsplit.pretraining.layers import MIN_CLASS_SLOT_COUNT
-    from dpsplit.pretraining.replicas import REPLICA_INDEX
+    from dpsplit.pretraining.replicas import get_launched_replica
     from dpsplit.pretraining.training import TrainingSettings, train_models
 
     jobs = [_build_job(name, output, init, resume=resume) for name in profile_names]
@@ -71,7 +74,7 @@ def train_model(
             f"--face-size {face_size} is {region.width} input pixels, expected at most {_MAX_FACE_SIZE_PIXELS}"
         )
     camera_types = (camera,) if camera else CAMERA_TYPES
-    settings = TrainingSettings(steps, 60 * (minutes or math.inf), seed, region, dataset, camera_types)
+    settings = TrainingSettings(steps, 60 * (minutes or math.inf), seed, region, dataset, camera_types, processes)
     class_count = len(settings.class_names)
     if class_count > MAX_CLASS_COUNT:
         raise InvalidInputError(f"{data}: it has {class_count} classes, and a model has at most {MAX_CLASS_COUNT}")
@@ -80,7 +83,17 @@ def train_model(
             f"{data}: it has {class_count} classes, and the packaged graphs serve {MIN_CLASS_SLOT_COUNT}: "
             "pass --graphs DIRECTORY, and set model.graph_directory in the configuration"
         )
-    if graphs and not REPLICA_INDEX:
+    for job in jobs:
+        checkpoint = job.initial_model if resume else None
+        if checkpoint and (checkpoint.class_names, checkpoint.metadata.get("face_size")) != (
+            settings.class_names,
+            region.width,
+        ):
+            raise InvalidInputError(
+                f"--resume: the checkpoint of {job.output_path} has other classes or another face size"
+            )
+    is_first_replica = get_launched_replica().index == 0
+    if graphs and is_first_replica:
         export_model_graphs(graphs, class_count)
     start_time = report_time = time.monotonic()
 
@@ -94,7 +107,7 @@ def train_model(
             )
 
     train_models(jobs, settings, report_progress)
-    for job in jobs if not REPLICA_INDEX else ():
+    for job in jobs if is_first_replica else ():
         stderr_console.print(f"wrote {job.output_path}", soft_wrap=True)
 
 

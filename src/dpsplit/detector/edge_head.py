@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.detector.geometry import OUTPUT_SHAPE, POSITION_COUNT
-from dpsplit.detector.graphs import HEAD_FILE_NAME, Graphs, create_session, create_session_options, onnxruntime
+from dpsplit.detector.graphs import HEAD_FILE_NAME, Graphs, Session, create_session
 from dpsplit.detector.model import CAMERA_TYPES, CameraType, Model
 from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT, CONTEXT_SIZE, REPLY_SIZE, ZERO_CODE, encode_replies
 from dpsplit.privacy.quantizer import decode_payloads, get_payload_size
@@ -26,7 +26,7 @@ def get_head_digest(model: Model) -> bytes:
     for camera_type in CAMERA_TYPES:
         for name, weight in sorted(model.get_camera_weights(camera_type).items()):
             if is_head_weight(name) or name == "projection.weight":
-                digest.update(weight)
+                digest.update(weight.data)
     return digest.digest()
 
 
@@ -76,11 +76,8 @@ class EdgeHead:
         return replies, next_states
 
 
-def _create_head_session(graphs: Graphs, model: Model, camera_type: CameraType) -> onnxruntime.InferenceSession:
+def _create_head_session(graphs: Graphs, model: Model, camera_type: CameraType) -> Session:
     """The weights become constants of the session, so that ONNX Runtime can fold and pack them."""
     weights = {name: value for name, value in model.get_camera_weights(camera_type).items() if is_head_weight(name)}
-    arrays = [value.astype(np.float32) for value in weights.values()]
-    options = create_session_options()
-    values = [onnxruntime.OrtValue.ortvalue_from_numpy(array) for array in arrays]
-    options.add_external_initializers(list(weights), values)
-    return create_session(graphs.directory / HEAD_FILE_NAME, options)
+    constants = {name: value.astype(np.float32) for name, value in weights.items()}
+    return create_session(graphs.directory / HEAD_FILE_NAME, constants=constants)

@@ -5,7 +5,7 @@ import json
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +16,8 @@ from dpsplit.protocol.errors import InvalidInputError
 os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
 import onnxruntime
 
+Session: TypeAlias = onnxruntime.InferenceSession
+
 FORMAT_VERSION = 1
 INDEX_FILE_NAME, HEAD_FILE_NAME = "graphs.json", "head.onnx"
 _SHARED_GRAPH_NAMES = ("prepare", "encode", "fuse", "gradient")
@@ -25,17 +27,18 @@ def get_graph_path(directory: Path, camera_type: CameraType, name: str) -> Path:
     return directory / f"{camera_type}_{name}.onnx"
 
 
-def create_session_options() -> onnxruntime.SessionOptions:
-    """Return options for a session that starts no thread, and so survives a fork."""
+def create_session(path: Path, *, constants: Mapping[str, NDArray[np.float32]] | None = None) -> Session:
+    """Return a session that starts no thread, and so survives a fork. `constants` fill its external initializers."""
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
     options.log_severity_level = 3
-    return options
-
-
-def create_session(path: Path, options: onnxruntime.SessionOptions) -> onnxruntime.InferenceSession:
+    # An arena would keep each device process's peak usage allocated. Only the edge's sessions have constants.
+    options.enable_cpu_mem_arena = constants is not None
+    values = {name: onnxruntime.OrtValue.ortvalue_from_numpy(array) for name, array in (constants or {}).items()}
+    if values:
+        options.add_external_initializers(list(values), list(values.values()))
     try:
-        return onnxruntime.InferenceSession(path.read_bytes(), options, providers=["CPUExecutionProvider"])
+        return Session(path.read_bytes(), options, providers=["CPUExecutionProvider"])
     except Exception as error:  # ONNX Runtime's errors have no narrower base class.
         raise InvalidInputError(f"{path}: {error}") from error
 
@@ -44,10 +47,7 @@ class Graph:
     """A session whose weights are inputs, so that all model versions and all forked devices share it."""
 
     def __init__(self, path: Path) -> None:
-        options = create_session_options()
-        # An arena would keep each process's peak usage allocated.
-        options.enable_cpu_mem_arena = False
-        self.session = create_session(path, options)
+        self.session = create_session(path)
         self.input_names = [node.name for node in self.session.get_inputs()]
         self.output_names = [node.name for node in self.session.get_outputs()]
 

@@ -34,12 +34,10 @@ _POSITIONS = np.arange(POSITION_COUNT, dtype=np.uint32)
 def encode_replies(predictions: NDArray[np.uint8], contexts: NDArray[np.uint8], class_count: int) -> NDArray[np.uint8]:
     """Return one reply for each row of the head's `predictions`: (releases, positions, 4 offsets + class logits)."""
     # One sort of (logit, class, position) keys selects the candidates and gives three of their fields.
-    keys = np.zeros(predictions.shape[:2], np.uint32)
-    for class_index in range(class_count):
-        class_keys = predictions[:, :, 4 + class_index].astype(np.uint32)
-        class_keys <<= 16
-        class_keys |= _POSITIONS | class_index << 8
-        np.maximum(keys, class_keys, out=keys)
+    keys = predictions[:, :, 4 : 4 + class_count].transpose(0, 2, 1).astype(np.uint32, order="C")
+    keys <<= 16
+    keys |= _POSITIONS | np.arange(class_count, dtype=np.uint32)[:, None] << 8
+    keys = keys.reshape(len(keys), class_count * POSITION_COUNT)
     keys.sort()
     keys = keys[:, : -CANDIDATE_COUNT - 1 : -1]
     replies = np.empty((len(keys), REPLY_SIZE), np.uint8)
@@ -72,10 +70,14 @@ def decode_reply(reply: bytes) -> NDArray[np.float32]:
 
 
 def build_reply_map(reply: bytes | None, class_slot_count: int) -> NDArray[np.float32]:
-    """Return the fusion's input: at each candidate's position, its 4 offsets, and its score in its class's channel."""
+    """Return the fusion's input: each position's best candidate, as 4 offsets and a score in its class's channel."""
     reply_map = np.zeros((4 + class_slot_count, POSITION_COUNT), np.float32)
     values: Any = reply_map.data
+    seen_positions = set()
     for score, class_index, position, offsets in _decode_candidates(reply) if reply else ():
+        if position in seen_positions:
+            continue
+        seen_positions.add(position)
         values[0, position], values[1, position], values[2, position], values[3, position] = offsets
         values[4 + class_index % class_slot_count, position] = score * REPLY_SCORE_GAIN
     return reply_map

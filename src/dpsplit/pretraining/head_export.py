@@ -15,7 +15,8 @@ from dpsplit.pretraining.network import CameraNetwork
 from dpsplit.pretraining.onnx_export import export_with_weights
 
 _GATE_RANGE = Range(0, 1)
-_MAX_WEIGHT_CODE = 127
+# Without VNNI, x86 sums two products of uint8 and int8 in a saturating int16: 2 x 255 x 64 still fits.
+_MAX_WEIGHT_CODE = 64
 
 
 class QuantizedMap(NamedTuple):

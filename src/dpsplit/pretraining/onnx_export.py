@@ -58,7 +58,8 @@ def export_function(
     for value in [value for value in graph.input if value.name not in read_names]:
         graph.input.remove(value)
     del graph.value_info[:]
-    for item in (model, graph, *graph.node, *graph.input, *graph.output, *graph.initializer):
+    items: list[Any] = [model, graph, *graph.node, *graph.input, *graph.output, *graph.initializer]
+    for item in items:
         item.ClearField("metadata_props")
         item.ClearField("doc_string")
     return model

@@ -1,47 +1,87 @@
-"""Data-parallel training on CPU cores: under `torchrun`, each process is a replica with its own clips.
+"""Data-parallel training on CPU cores: each process is a replica with its own clips. Threads would gain nothing.
 
-The replicas of a host average their gradients at every step. Hosts average their weights now and then, so neither the
-network's latency nor a slow host holds back a step.
+The replicas of a host average their gradients at every step. Under `torchrun`, hosts average their weights now and
+then, so neither the network's latency nor a slow host holds back a step.
 """
 
-import contextlib
 import os
-from collections.abc import Iterator, Sequence
+import tempfile
+import traceback
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import torch
 import torch.distributed
 from torch import Tensor
 
-REPLICA_INDEX, REPLICA_COUNT = int(os.environ.get("RANK", "0")), int(os.environ.get("WORLD_SIZE", "1"))
-HOST_REPLICA_COUNT = int(os.environ.get("LOCAL_WORLD_SIZE", "1"))
-
-_groups: dict[str, Any] = {}
+from dpsplit.data.parallel import count_cores, map_in_processes
+from dpsplit.protocol.errors import DpsplitError
 
 
-@contextlib.contextmanager
-def join_replicas() -> Iterator[None]:
-    if REPLICA_COUNT == 1:
-        yield
+@dataclass
+class Replica:
+    index: int = 0
+    count: int = 1
+    host_replica_count: int = 1
+    rendezvous_url: str = "env://"
+    _host_group: Any = None
+    _peer_group: Any = None
+
+    def join_groups(self) -> None:
+        if self.count == 1:
+            return
+        torch.distributed.init_process_group("gloo", self.rendezvous_url, rank=self.index, world_size=self.count)
+        indexes = torch.arange(self.count).reshape(-1, self.host_replica_count)
+        self._host_group, self._peer_group = (
+            torch.distributed.new_subgroups_by_enumeration(members.tolist())[0] if members.shape[1] > 1 else None
+            for members in (indexes, indexes.T)
+        )
+
+    def leave_groups(self) -> None:
+        """Close the connections, so that a replica that waits for this one fails."""
+        self._host_group = self._peer_group = None
+        if torch.distributed.is_initialized():
+            torch.distributed.destroy_process_group()
+
+    def average_within_host(self, tensors: Sequence[Tensor]) -> None:
+        _average_tensors(tensors, self._host_group)
+
+    def average_across_hosts(self, tensors: Sequence[Tensor]) -> None:
+        _average_tensors(tensors, self._peer_group)
+
+
+def get_launched_replica() -> Replica:
+    """Return this process's replica under `torchrun`, and otherwise the only one."""
+    index, count, host_replica_count = (
+        int(os.environ.get(name, default))
+        for name, default in (("RANK", 0), ("WORLD_SIZE", 1), ("LOCAL_WORLD_SIZE", 1))
+    )
+    return Replica(index, count, host_replica_count)
+
+
+def run_replicas(function: Callable[[Replica], None], process_count: int) -> None:
+    """Call `function` in `process_count` forked replicas, at most one per core; in this process if that is one."""
+    torch.set_num_threads(1)
+    launched_replica, count = get_launched_replica(), min(process_count, count_cores())
+    if launched_replica.count > 1 or count == 1:
+        function(launched_replica)
         return
-    torch.distributed.init_process_group("gloo")
-    try:
-        indexes = torch.arange(REPLICA_COUNT).reshape(-1, HOST_REPLICA_COUNT)
-        for name, members in (("host", indexes), ("peers", indexes.T)):
-            if members.shape[1] > 1:
-                _groups[name], _ = torch.distributed.new_subgroups_by_enumeration(members.tolist())
-        yield
-    finally:
-        _groups.clear()
-        torch.distributed.destroy_process_group()
 
+    def run_replica(replica: Replica) -> Exception | None:
+        os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+        try:
+            function(replica)
+        except Exception as error:
+            return error if isinstance(error, DpsplitError | OSError) else RuntimeError(traceback.format_exc())
+        return None
 
-def average_within_host(tensors: Sequence[Tensor]) -> None:
-    _average_tensors(tensors, _groups.get("host"))
-
-
-def average_across_hosts(tensors: Sequence[Tensor]) -> None:
-    _average_tensors(tensors, _groups.get("peers"))
+    with tempfile.TemporaryDirectory() as directory:
+        replicas = [Replica(index, count, count, f"file://{directory}/rendezvous") for index in range(count)]
+        errors = [error for error in map_in_processes(run_replica, replicas) if error]
+    if errors:
+        # One replica's failure breaks the others' connections: report the cause.
+        raise min(errors, key=lambda error: isinstance(error, RuntimeError))
 
 
 @torch.no_grad()

@@ -15,7 +15,7 @@ from dpsplit.pretraining.layers import flatten_positions
 from dpsplit.pretraining.loss import compute_detection_loss
 from dpsplit.pretraining.network import CameraNetwork, Memory, Sequences, build_reply_maps
 from dpsplit.pretraining.optimizer import Optimizer
-from dpsplit.pretraining.replicas import REPLICA_INDEX, average_within_host
+from dpsplit.pretraining.replicas import Replica
 
 _WARMUP_FRACTION, _DECAY_FRACTION = 0.02, 0.7
 _SCHEDULE_STEP_COUNT = 32
@@ -40,7 +40,10 @@ class Recipe:
 class Trainer:
     """Truncated backpropagation through time: each camera's memory carries over from one step to the next."""
 
-    def __init__(self, network: CameraNetwork, pool: ClipPool, recipe: Recipe, *, seed: int) -> None:
+    def __init__(
+        self, network: CameraNetwork, pool: ClipPool, recipe: Recipe, *, seed: int, replica: Replica | None = None
+    ) -> None:
+        self._replica = replica or Replica()
         self.device = pool.pixels.device
         self.network, self.pool, self.recipe = network.to(self.device), pool, recipe
         self.optimizer = Optimizer(network, weight_decay=recipe.weight_decay)
@@ -50,7 +53,7 @@ class Trainer:
         self._memory = Memory(*(part.to(self.dtype) for part in network.create_memory(recipe.camera_count)))
         self._next_memory = self._memory
         self._noise_scale = torch.ones((), device=self.device)
-        generator = np.random.default_rng([seed, REPLICA_INDEX])
+        generator = np.random.default_rng([seed, self._replica.index])
         self._schedule = generate_schedule(lambda: pool.clip_count, generator, camera_count=recipe.camera_count)
         self._pending_schedules: list[Tensor] = []
         self._step_schedule = torch.zeros(
@@ -136,9 +139,9 @@ class Trainer:
             stored.copy_(latest)
         loss, parameters = loss.detach(), [value for value in self.network.parameters() if value.grad is not None]
         torch.nn.utils.clip_grad_norm_(parameters, _MAX_GRADIENT_NORM, foreach=True)
-        average_within_host([loss, *(value.grad for value in parameters if value.grad is not None)])
+        self._replica.average_within_host([loss, *(value.grad for value in parameters if value.grad is not None)])
         self.optimizer.apply_gradients()
-        self.mean_loss.lerp_(loss, 0.01 + 0.99 * (self.mean_loss == 0))
+        self.mean_loss.lerp_(loss, 0.05 + 0.95 * (self.mean_loss == 0))
 
     def _gather_cells(self, storage: Tensor, indexes: Tensor) -> Tensor:
         """Copy eight bytes at a time, which is several times faster than indexing the bytes."""

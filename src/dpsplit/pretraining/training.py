@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -19,13 +20,7 @@ from dpsplit.detector.model import CAMERA_TYPES, CameraType, Model, build_model
 from dpsplit.pretraining.clip_pool import CLIP_SIZE_BYTES, ClipPool
 from dpsplit.pretraining.model_files import collect_weights, load_weights
 from dpsplit.pretraining.network import Architecture, CameraNetwork
-from dpsplit.pretraining.replicas import (
-    REPLICA_COUNT,
-    REPLICA_INDEX,
-    average_across_hosts,
-    average_within_host,
-    join_replicas,
-)
+from dpsplit.pretraining.replicas import Replica, run_replicas
 from dpsplit.pretraining.trainer import Recipe, Trainer
 from dpsplit.pretraining.training_clips import render_training_clip, sample_dataset_clip
 from dpsplit.privacy.certificate import FACE_REGION, Region
@@ -39,9 +34,9 @@ _CHECKPOINT_INTERVAL_S = 60
 _REPORT_INTERVAL_STEP_COUNT = 10
 _GPU_CAMERA_COUNT, _CPU_CAMERA_COUNT = 48, 8
 _NOISE_WARMUP_FRACTION = 0.5
-_MAX_WORKER_COUNT = 14
+_DEFAULT_PROCESS_COUNT, _MAX_WORKER_COUNT = 8, 14
 _AVERAGING_COUNT = 400  # of the hosts' weights, in a whole run
-_GPU_MEMORY_FRACTION, _CPU_POOL_SIZE_BYTES = 0.6, 2**31
+_GPU_MEMORY_FRACTION, _CPU_POOL_SIZE_BYTES = 0.6, 2**30
 
 
 @dataclass(frozen=True)
@@ -67,6 +62,7 @@ class TrainingSettings:
     region: Region = FACE_REGION
     dataset: "Dataset | None" = None
     camera_types: tuple[CameraType, ...] = CAMERA_TYPES
+    process_count: int | None = None  # of CPU replicas; None means a GPU if there is one
 
     @property
     def class_names(self) -> tuple[str, ...]:
@@ -82,29 +78,42 @@ def train_models(
     settings: TrainingSettings,
     report_progress: Callable[[float, list[float]], None] = lambda *_: None,
 ) -> None:
-    """Train all `jobs` side by side on the same clips, and write each one's model. On a CPU, the seed fixes the result.
+    """Train all `jobs` side by side on the same clips, and write each one's model. On a CPU, the seed and the
+    number of processes fix the result.
 
     `report_progress` receives the progress and each network's recent loss.
     """
+    has_gpu = torch.cuda.is_available() and settings.process_count is None and "RANK" not in os.environ
+    train_replica = functools.partial(_train_replica, jobs, settings, report_progress, has_gpu)
+    run_replicas(train_replica, 1 if has_gpu else settings.process_count or _DEFAULT_PROCESS_COUNT)
+
+
+def _train_replica(
+    jobs: Sequence[Job],
+    settings: TrainingSettings,
+    report_progress: Callable[[float, list[float]], None],
+    has_gpu: bool,
+    replica: Replica,
+) -> None:
     first_progress = min(job.first_progress for job in jobs)
     sources = _build_clip_sources(settings)
-    worker_count = min(max(1, (count_cores() - 2) // len(sources) // REPLICA_COUNT), _MAX_WORKER_COUNT)
+    worker_count = min(max(1, (count_cores() - 2) // len(sources) // replica.host_replica_count), _MAX_WORKER_COUNT)
     with contextlib.ExitStack() as stack:
-        seed = f"{settings.seed} {REPLICA_INDEX} {first_progress}"
+        seed = f"{settings.seed} {replica.index} {first_progress}"
         pools = {name: stack.enter_context(ClipPool(source, seed, worker_count)) for name, source in sources.items()}
-        stack.enter_context(join_replicas())
-        has_gpu = torch.cuda.is_available() and REPLICA_COUNT == 1
+        stack.callback(replica.leave_groups)
+        replica.join_groups()
         _fill_pools(list(pools.values()), settings, has_gpu=has_gpu)
-        trainers = [_create_trainers(job, settings, pools) for job in jobs]
+        trainers = [_create_trainers(job, settings, pools, replica) for job in jobs]
         all_trainers = [trainer for job_trainers in trainers for trainer in job_trainers.values()]
-        torch.manual_seed(settings.seed + REPLICA_INDEX + 1)
+        torch.manual_seed(settings.seed + replica.index + 1)
         parameters = [value.data for trainer in all_trainers for value in trainer.network.parameters()]
         step_count, averaging_count, checkpoint_time = 0, 0, time.monotonic()
-        for step_count, progress in enumerate(_generate_progress(first_progress, settings), start=1):
+        for step_count, progress in enumerate(_generate_progress(first_progress, settings, replica), start=1):
             while averaging_count < int(progress * _AVERAGING_COUNT):
-                average_across_hosts(parameters)
+                replica.average_across_hosts(parameters)
                 averaging_count += 1
-            if time.monotonic() - checkpoint_time > _CHECKPOINT_INTERVAL_S:
+            if time.monotonic() - checkpoint_time > _CHECKPOINT_INTERVAL_S and replica.index == 0:
                 for job, job_trainers in zip(jobs, trainers, strict=True):
                     _save_model(get_checkpoint_path(job.output_path), job, job_trainers, settings, progress=progress)
                 checkpoint_time = time.monotonic()
@@ -112,22 +121,22 @@ def train_models(
                 trainer.run_step(progress)
             for pool in pools.values():
                 pool.add_clips(pool.count_ready_clips() if has_gpu else step_count % 2)
-            if step_count % _REPORT_INTERVAL_STEP_COUNT == 0 and REPLICA_INDEX == 0:
+            if step_count % _REPORT_INTERVAL_STEP_COUNT == 0 and replica.index == 0:
                 report_progress(progress, [trainer.mean_loss.item() for trainer in all_trainers])
         for _ in range(averaging_count, _AVERAGING_COUNT):
-            average_across_hosts(parameters)
-    for job, job_trainers in zip(jobs, trainers, strict=True):
-        _save_model(job.output_path, job, job_trainers, settings, step_count=step_count)
-        if REPLICA_INDEX == 0:
+            replica.average_across_hosts(parameters)
+    if replica.index == 0:
+        for job, job_trainers in zip(jobs, trainers, strict=True):
+            _save_model(job.output_path, job, job_trainers, settings, step_count=step_count)
             get_checkpoint_path(job.output_path).unlink(missing_ok=True)
 
 
-def _generate_progress(first_progress: float, settings: TrainingSettings) -> Iterator[float]:
-    """Yield the progress before each step: by steps or by time, whichever is further. A host's replicas get the same."""
+def _generate_progress(first_progress: float, settings: TrainingSettings, replica: Replica) -> Iterator[float]:
+    """Yield the progress before each step: by steps or by time, whichever is further, alike within a host."""
     start_time = time.monotonic()
     for step_index in range(round((1 - first_progress) * settings.step_count)):
         elapsed_fraction = torch.tensor((time.monotonic() - start_time) / settings.max_duration_s)
-        average_within_host([elapsed_fraction])
+        replica.average_within_host([elapsed_fraction])
         if elapsed_fraction >= 1:
             return
         yield first_progress + max(step_index / settings.step_count, elapsed_fraction.item() * (1 - first_progress))
@@ -158,12 +167,12 @@ def _fill_pools(pools: list[ClipPool], settings: TrainingSettings, *, has_gpu: b
 
 
 def _create_trainers(
-    job: Job, settings: TrainingSettings, pools: dict[CameraType, ClipPool]
+    job: Job, settings: TrainingSettings, pools: dict[CameraType, ClipPool], replica: Replica
 ) -> dict[CameraType, Trainer]:
     torch.manual_seed(settings.seed)
     has_gpu = any(pool.pixels.is_cuda for pool in pools.values())
     camera_count = _GPU_CAMERA_COUNT if has_gpu else _CPU_CAMERA_COUNT
-    if REPLICA_COUNT > 1 and not job.is_local_only:
+    if replica.count > 2 and not job.is_local_only:
         camera_count //= 2  # more steps gain more than a still larger batch
     # From random weights, full noise drowns the encoder's gradient.
     noise_warmup_fraction = 0.0 if job.initial_model else _NOISE_WARMUP_FRACTION
@@ -178,11 +187,9 @@ def _create_trainers(
             region=settings.region,
         )
         if job.initial_model:
-            load_weights(
-                network, job.initial_model, has_same_classes=job.initial_model.class_names == settings.class_names
-            )
+            load_weights(network, job.initial_model, settings.class_names)
         trainers[camera_type] = Trainer(
-            network, pool, replace(recipe, is_local_only=job.is_local_only), seed=settings.seed
+            network, pool, replace(recipe, is_local_only=job.is_local_only), seed=settings.seed, replica=replica
         )
     return trainers
 
@@ -190,8 +197,6 @@ def _create_trainers(
 def _save_model(
     path: Path, job: Job, trainers: dict[CameraType, Trainer], settings: TrainingSettings, **metadata: float
 ) -> None:
-    if REPLICA_INDEX:
-        return
     if torch.cuda.is_initialized():
         torch.cuda.synchronize()
     weights = dict(collect_weights({camera_type: trainer.network for camera_type, trainer in trainers.items()}))

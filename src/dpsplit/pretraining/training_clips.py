@@ -48,9 +48,8 @@ def sample_dataset_clip(generator: random.Random, *, sequences: list["ImageSeque
     shift = center - scales * center + [generator.uniform(-1, 1) * (abs(zoom - 1) + 0.1) * half for half in center]
     pan = generator.uniform(-1, 1) * _MAX_PAN_PIXELS * (len(clip.frames) == 1 and not is_fixed)
     shifts = shift + np.linspace((-pan, 0), (pan, 0), CLIP_FRAME_COUNT)
-    gains = [_MAX_GAIN ** generator.uniform(-0.3, 0.3) for _ in range(3)] * np.array(
-        _MAX_GAIN ** generator.uniform(-1, 1)
-    )
+    white_balance = np.array([generator.uniform(-0.3, 0.3) for _ in range(3)])
+    gains = _MAX_GAIN ** (white_balance + generator.uniform(-1, 1))
 
     frames, labels, ignore_regions = [], [], []
     for index, frame_shift in zip(indexes, shifts, strict=True):

@@ -1,0 +1,43 @@
+"""Train a detector whose edge head has one more layer, export its graphs, and run it. Needs the `train` extra."""
+
+import tempfile
+from pathlib import Path
+
+from dpsplit.data.scenes import SceneSettings, render_clip
+from dpsplit.detector.evaluation_pipeline import CameraPipeline, SplitDetector
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_model
+from dpsplit.detector.replies import get_class_scores
+from dpsplit.pretraining.edge_layers import RecurrentHead
+from dpsplit.pretraining.export import export_graphs
+from dpsplit.pretraining.layers import build_convolution
+from dpsplit.pretraining.network import Architecture
+from dpsplit.pretraining.training import Job, TrainingSettings, train_models
+from dpsplit.privacy.profiles import get_profile
+
+
+class DeeperHead(RecurrentHead):
+    """A head that is written with `arithmetic` trains in floating point and is exported in int8."""
+
+    def __init__(self, **options):
+        super().__init__(**options)
+        self.refinement = build_convolution(self.hidden.out_channels, self.hidden.out_channels, 3, gain=0.7)
+
+    def compute_hidden(self, arithmetic, features):
+        hidden = super().compute_hidden(arithmetic, features)
+        return arithmetic.add(hidden, arithmetic.convolve(self.refinement, hidden))
+
+
+with tempfile.TemporaryDirectory() as directory:
+    # A deployment names these two paths as model.path and model.graph_directory.
+    model_path, graph_directory = Path(directory, "model.safetensors"), Path(directory, "graphs")
+    architecture, cost = Architecture(build_head=DeeperHead), get_profile("balanced").cap
+    export_graphs(graph_directory, class_count=3, architecture=architecture)
+    # A useful model takes thousands of steps.
+    train_models([Job(model_path, cost, architecture=architecture)], TrainingSettings(step_count=10, process_count=1))
+
+    model, clip = load_model(model_path), render_clip(SceneSettings(seed=2**40, frame_count=5))
+    pipeline = CameraPipeline(SplitDetector(load_graphs(graph_directory), model), clip.reference)
+    for frame in clip.frames:
+        scores = get_class_scores(pipeline.release_frame(frame, cost).reply, len(model.class_names))
+        print(", ".join(f"{name} {score:.2f}" for name, score in zip(model.class_names, scores, strict=True)))

@@ -1,0 +1,80 @@
+import json
+import shutil
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from dpsplit.detector.edge_head import get_head_digest
+from dpsplit.detector.graphs import Graphs, load_graphs
+from dpsplit.detector.model import (
+    PACKAGED_DIRECTORY,
+    PACKAGED_MODEL_NAMES,
+    build_model,
+    load_model,
+    load_packaged_model,
+    parse_model,
+)
+from dpsplit.protocol.errors import InvalidInputError
+
+MODEL = load_packaged_model("balanced")
+
+
+def serialize_model(weights=MODEL.weights, **metadata):
+    return safetensors.numpy.save(dict(weights), {"dpsplit": json.dumps({**MODEL.metadata, **metadata})})
+
+
+@pytest.mark.parametrize("name", PACKAGED_MODEL_NAMES)
+def test_packaged_model_fits_the_packaged_graphs(name):
+    model = load_packaged_model(name)
+    load_graphs().check_model(model)
+    assert len(model.content) < 10**6
+
+
+def test_replacing_the_trainable_vector_is_deterministic_and_keeps_the_head():
+    vector = MODEL.get_trainable_vector() + np.float32(0.01)
+    first, second = (MODEL.replace_trainable_vector(vector) for _ in range(2))
+    assert first.content == second.content != MODEL.content
+    np.testing.assert_allclose(first.get_trainable_vector(), vector, atol=1e-5)
+    assert get_head_digest(first) == get_head_digest(MODEL) != get_head_digest(load_packaged_model("strict"))
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (b"", "not a safetensors file"),
+        (MODEL.content[:-1], "not a safetensors file"),
+        (safetensors.numpy.save({"weight": np.zeros(1, np.float32)}), "not a dpsplit model"),
+        (serialize_model(format_version=2), "format_version = 2"),
+        (serialize_model(class_names=[]), "class_names = \\[\\]"),
+        (serialize_model(class_names=[1]), "class_names = \\[1\\]"),
+        (serialize_model({"bias": np.array([np.nan], np.float32)}), "bias is not finite"),
+        (serialize_model({"bias": np.zeros(1, np.int64)}), "bias has dtype I64"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_invalid_model_file_is_refused_with_its_path_and_the_cause(tmp_path, content, cause):
+    path = tmp_path / "invalid.safetensors"
+    path.write_bytes(content)
+    with pytest.raises(InvalidInputError, match=f"invalid.safetensors: .*{cause}"):
+        load_model(path)
+
+
+def test_model_of_another_architecture_is_refused():
+    name = "moving.head.input.bias"
+    for weights in (
+        {**MODEL.weights, name: np.zeros(3, np.float16)},
+        {key: value for key, value in MODEL.weights.items() if key != name},
+    ):
+        with pytest.raises(InvalidInputError, match=name):
+            load_graphs().check_model(parse_model(serialize_model(weights)))
+    with pytest.raises(InvalidInputError, match="9 classes"):
+        load_graphs().check_model(build_model(MODEL.weights, list("abcdefghi"), {}))
+
+
+@pytest.mark.parametrize(("name", "content"), [("graphs.json", '{"format_version": 9}'), ("fixed_encode.onnx", "text")])
+def test_invalid_graph_directory_is_refused_with_the_file_name(tmp_path, name, content):
+    shutil.copytree(PACKAGED_DIRECTORY, tmp_path, dirs_exist_ok=True)
+    (tmp_path / name).write_text(content)
+    with pytest.raises(InvalidInputError, match=name):
+        Graphs(tmp_path)
