@@ -206,3 +206,11 @@ async def test_clock_steps_neither_close_nor_prolong_a_round(tmp_path, monkeypat
             assert 3000 < announcement.remaining_s <= 3600
         await cluster.registry.commit_model(source_version=1)  # ends round 1
         await cluster.wait_for_round(2)
+
+
+async def test_leader_that_was_replaced_steps_down_and_takes_over_again(cluster, monkeypatch):
+    monkeypatch.setattr(election, "LEADER_TIMEOUT_S", 0.1)
+    await wait_until(lambda: cluster.events["leadership_acquired"])
+    await cluster.store.commit_transaction(Transaction({}, {election.LEADER_KEY: b"coordinator-1"}))
+    await wait_until(lambda: len(cluster.events["leadership_acquired"]) == 2)
+    assert (await cluster.registry.get_status()).is_leader

@@ -19,7 +19,7 @@ from dpsplit.protocol import round_messages
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
-from dpsplit.protocol.errors import ConflictError, NotFoundError, UnavailableError
+from dpsplit.protocol.errors import ConflictError, FencedError, NotFoundError, UnavailableError
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import (
@@ -123,17 +123,12 @@ class _Coordinator:
     async def _lead_rounds(self, election: Election) -> None:
         self._leader = Leader(self._runtime, self._store, self._builder)
         self._runtime.report_event("leadership_acquired")
-        tasks = [asyncio.create_task(self._leader.run()), asyncio.create_task(election.hold_leadership())]
         try:
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            await run_concurrently(self._leader.run(), election.hold_leadership())
+        except FencedError as error:
+            _logger.warning("%s", error)
         finally:
             self._leader = None
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)
-        for task in tasks:
-            with contextlib.suppress(asyncio.CancelledError):
-                task.result()
 
     def _build_metrics(self) -> prometheus_client.CollectorRegistry:
         registry = prometheus_client.CollectorRegistry()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 
-from dpsplit.protocol.errors import UnavailableError
+from dpsplit.protocol.errors import FencedError, UnavailableError
 from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
 
 LEADER_KEY = "rounds/leader"
@@ -34,13 +34,13 @@ class Election:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def hold_leadership(self) -> None:
-        """Return when another coordinator has taken over."""
+        """Raise FencedError when another coordinator has taken over."""
         while True:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             with contextlib.suppress(UnavailableError):
                 entry = await self._store.get_entry(LEADER_KEY)
                 if entry is None or entry.value != self._value:
-                    return
+                    raise FencedError("another coordinator has taken over the rounds")
                 await self._write_heartbeat(entry.revision)
 
     async def _write_heartbeat(self, revision: int) -> bool:
