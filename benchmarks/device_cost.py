@@ -29,13 +29,15 @@ FPS = 15
 
 
 async def measure_device(runtime: Runtime, *, is_moving: bool, frame_count: int) -> dict[str, float]:
-    clip = render_clip(SceneSettings(seed=random.randrange(2**31), frame_count=frame_count, is_moving=is_moving))
+    clip = render_clip(SceneSettings(seed=random.randrange(2**31), frame_count=FPS + frame_count, is_moving=is_moving))
     results, camera = [], Camera(region=FACE_REGION, fps=FPS, reference=clip.reference)
     device = Device(runtime, camera=camera, on_result=results.append, home_edge=runtime.configuration.edges[0].name)
     task = asyncio.create_task(device.run())
     await device.wait_until_online()
-    start_s, start_cpu_s = time.monotonic(), time.process_time()
+    start_s = time.monotonic()
     for index, pixels in enumerate(clip.frames):
+        if index == FPS:  # the first second builds tables and sessions
+            start_cpu_s = time.process_time()
         device.submit_frame(Frame(index, index / FPS, time.monotonic(), pixels))
         await asyncio.sleep(start_s + (index + 1) / FPS - time.monotonic())
     cpu_s = time.process_time() - start_cpu_s
@@ -43,7 +45,7 @@ async def measure_device(runtime: Runtime, *, is_moving: bool, frame_count: int)
     await asyncio.wait([task])
     return {
         "cpu_ms_per_frame": round(1000 * cpu_s / frame_count, 3),
-        "offloaded_fraction": sum(result.source == "offloaded" for result in results) / frame_count,
+        "offloaded_fraction": sum(result.source == "offloaded" for result in results[FPS:]) / frame_count,
     }
 
 

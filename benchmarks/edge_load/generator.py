@@ -107,11 +107,11 @@ async def _generate_load(connect, workload, fps, duration_s, barrier, device_ind
     answers = {device_index: [] for device_index in device_indexes[:_CHECKED_DEVICE_COUNT]}
 
     def receive_reply(device_index: int, plaintext: bytes) -> None:
-        kind, sequence, status, *_ = REPLY_STRUCT.unpack_from(plaintext)
+        kind, sequence, status, *_, is_reordered = REPLY_STRUCT.unpack_from(plaintext)
         if kind == Kind.RELEASE:
             row = rows[device_index, sequence]
             reply_times_s[row], statuses[row] = time.monotonic(), status
-            if device_index in answers and status == Status.OK:
+            if device_index in answers and status == Status.OK and not is_reordered:
                 answers[device_index].append((sequence, int(schedule[row][0] * 1000), plaintext[REPLY_STRUCT.size :]))
 
     senders: dict[int, Send] = {}
@@ -142,7 +142,7 @@ async def _generate_load(connect, workload, fps, duration_s, barrier, device_ind
         ((np.array(reply_times_s) - start_s - times_s) * 1000)[is_measured],
         np.array(statuses)[is_measured],
         sum(map(len, checked.values())),
-        sum(count_wrong_replies(workload, index, answer) for index, answer in checked.items()),
+        sum(count_wrong_replies(workload, index, sorted(answer)) for index, answer in checked.items()),
     )
 
 

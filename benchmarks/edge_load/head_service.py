@@ -26,7 +26,10 @@ class HeadService:
         for chunk in admission.split_into_chunks(
             self.table, session_ids, np.ones_like(session_ids), max_chunk_size=128
         ):
+            is_reordered = (headers["sequence"][chunk] <= self.table.last_sequence[session_ids[chunk]]).tolist()
             bodies = self._inference.run_head(1, session_ids[chunk], headers[chunk], records["payload"][chunk])
-            for index, sequence, body in zip(chunk.tolist(), headers["sequence"][chunk].tolist(), bodies, strict=True):
-                replies[index] = REPLY_STRUCT.pack(Kind.RELEASE, sequence, Status.OK, 0, 0, 0, 0) + body.tobytes()
+            sequences = headers["sequence"][chunk].tolist()
+            for index, sequence, flag, body in zip(chunk.tolist(), sequences, is_reordered, bodies, strict=True):
+                # HTTP connections can reorder a device's releases. The last field marks those outside the history.
+                replies[index] = REPLY_STRUCT.pack(Kind.RELEASE, sequence, Status.OK, 0, 0, 0, flag) + body.tobytes()
         return replies
