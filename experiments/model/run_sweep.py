@@ -1,6 +1,7 @@
 """Train variants of one camera network side by side, one per CPU core, and print one JSON row for each.
 
 Usage: python run_sweep.py fixed|moving CLIP_COUNT 'steps=4000,transport=shift' 'steps=4000,has_context=0' ...
+results.jsonl was measured with learning_rate=0.004 as the default.
 Scores use floating-point noise and 320 unseen clips, after 30 frames of history.
 """
 
