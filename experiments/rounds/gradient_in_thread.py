@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 
 from dpsplit.data.scenes import SceneSettings, render_clip
-from dpsplit.detector.gradients import compute_gradient
+from dpsplit.detector.gradients import TrainingSample, compute_gradient
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.child_process import compute_in_child
@@ -29,7 +29,7 @@ async def measure_design(design, niceness="10"):
     executor, delays_s = ThreadPoolExecutor(1, initializer=os.nice, initargs=(int(niceness),)), []
 
     def compute_update():
-        return compute_gradient(graphs, model, clip.frames, clip.reference, clip.labels, 10**6).tobytes()
+        return compute_gradient(graphs, model, TrainingSample(clip.frames, clip.reference, clip.labels, None)).tobytes()
 
     async def measure_delays():
         while True:

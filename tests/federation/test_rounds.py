@@ -106,25 +106,30 @@ async def test_spare_devices_replace_invited_ones_that_go_offline(tmp_path, monk
         assert (await cluster.close_round(1)).state == "committed"
 
 
+async def read_trainable_vectors(cluster):
+    return [
+        parse_model(await cluster.registry.get_content(statement)).get_trainable_vector()
+        for statement, _ in await cluster.registry.list_versions()
+    ]
+
+
 async def test_step_that_spoils_the_model_is_reduced_to_zero(tmp_path, monkeypatch):
-    async with run_round_cluster(tmp_path, monkeypatch, step_size=100.0) as cluster:
+    async with run_round_cluster(tmp_path, monkeypatch, step_size=1e5) as cluster:
         await cluster.fill_round(1, await cluster.connect_devices(200))
         outcome = await cluster.close_round(1)
         assert (outcome.version, outcome.step_fraction) == (2, 0.0)
-        assert (await cluster.registry.get_version(2)).digest == (await cluster.registry.get_version(1)).digest
+        parent, child = await read_trainable_vectors(cluster)
+        assert np.array_equal(parent, child)
 
 
 async def test_version_steps_against_the_mean_gradient(tmp_path, monkeypatch):
-    async with run_round_cluster(tmp_path, monkeypatch, step_size=1e-6) as cluster:
+    async with run_round_cluster(tmp_path, monkeypatch, step_size=0.1) as cluster:
         device_ids = await cluster.connect_devices(200)
         gradient = np.zeros((await cluster.wait_for_round(1)).value_count)
         gradient[:2] = 1e6, -1e6
         await cluster.fill_round(1, device_ids, gradient)
         await cluster.close_round(1)
-        parent, child = [
-            parse_model(await cluster.registry.get_content(statement)).get_trainable_vector()
-            for statement, _ in await cluster.registry.list_versions()
-        ]
+        parent, child = await read_trainable_vectors(cluster)
         assert np.sign(child - parent)[:2].tolist() == [-1, 1]
 
 

@@ -204,9 +204,7 @@ def build_source(**options):
         "use_teacher_labels": False,
         "letterbox": training_data.Letterbox(512, 192),
     }
-    return training_data.UpdateSource(
-        graphs=load_graphs(None), reference=CLIP.reference, cost=10**6, **defaults | options
-    )
+    return training_data.UpdateSource(graphs=load_graphs(None), reference=CLIP.reference, **defaults | options)
 
 
 @pytest.mark.parametrize("frame_count", [1, 4])
@@ -220,7 +218,9 @@ def test_update_has_the_same_norm_for_any_number_of_frames(deployment, frame_cou
 def test_labels_come_from_the_frame_or_the_directory_or_the_teacher(deployment, tmp_path, monkeypatch):
     used_labels, teacher_labels = [], [np.zeros((7, 5), np.float32)]
     monkeypatch.setattr(training_data, "label_frames", lambda *_: teacher_labels)
-    monkeypatch.setattr(training_data, "compute_gradient", lambda *args: used_labels.append(args[4]) or np.zeros(1))
+    monkeypatch.setattr(
+        training_data, "compute_gradient", lambda *args: used_labels.append(args[2].labels) or np.zeros(1)
+    )
     (tmp_path / "5.txt").write_bytes(b"\xef\xbb\xbf1 0.5 0.5 0.5 1.0\r\n\r\n")
     mechanism, own_labels = UploadFactory(deployment).build_round().mechanism, np.ones((1, 5), np.float32)
     for index, labels, use_teacher_labels in [
@@ -240,7 +240,7 @@ def test_masked_cells_do_not_reach_the_gradient_or_the_teacher(deployment, monke
     inputs, mask = [], np.zeros((48, 64), np.bool_)
     mask[2:4, 5] = True
     monkeypatch.setattr(training_data, "label_frames", lambda *args: inputs.append(args[2]) or [])
-    monkeypatch.setattr(training_data, "compute_gradient", lambda *args: inputs.append(args[2]) or np.zeros(1))
+    monkeypatch.setattr(training_data, "compute_gradient", lambda *args: inputs.append(args[2].frames) or np.zeros(1))
     frame = Frame(0, 0, 0, np.full((192, 256, 3), 9, np.uint8))
     build_source(mask=mask).compute_update(MODEL, [frame], UploadFactory(deployment).build_round().mechanism)
     expected_pixels = frame.pixels.copy()

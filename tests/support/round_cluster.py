@@ -12,7 +12,7 @@ from dpsplit.accountant import ledger, records
 from dpsplit.accountant.server import run_accountant
 from dpsplit.cluster.local_configuration import generate_free_ports
 from dpsplit.edge.federation import EdgeFederation
-from dpsplit.federation import validation
+from dpsplit.federation import model_builder
 from dpsplit.federation.aggregation_helper import run_aggregation_helper
 from dpsplit.federation.coordinator import run_coordinator
 from dpsplit.federation.districts import OpenRound
@@ -163,7 +163,8 @@ async def run_round_cluster(directory, monkeypatch, *, is_close_manual=True, **r
         "coordinators": [{"name": f"coordinator-{index}", "port": next(ports)} for index in range(2)],
     }
     deployment = Deployment(directory, overrides=overrides, edge_count=2)
-    monkeypatch.setattr(validation, "CLIP_COUNT", 1)
+    monkeypatch.setattr(model_builder, "VALIDATION_CLIP_COUNT", 1)
+    monkeypatch.setattr(model_builder, "MAX_ANCHOR_CLIP_COUNT", 2)
     async with serve_store(deployment), open_store(deployment) as store:
         cluster = RoundCluster(deployment, store)
 

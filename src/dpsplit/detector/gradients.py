@@ -1,93 +1,54 @@
 """Training on a device without PyTorch: the loss and its gradient come from an ONNX graph."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.geometry import OUTPUT_SHAPE, assign_targets, decode_predictions, split_into_cells
+from dpsplit.data.frames import Boxes, Pixels
+from dpsplit.detector.geometry import assign_targets, split_into_cells
 from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import NOISE_FREE_COST, Model
+from dpsplit.detector.model import Model
+from dpsplit.detector.replies import CONTEXT_START, REPLY_SIZE
 
 WINDOW_FRAME_COUNT = 4
-_MIN_LABEL_SCORE = 0.4
-
-Pixels = NDArray[np.uint8]
-Boxes = NDArray[np.float32]
 
 
-def compute_gradient(
-    graphs: Graphs,
-    model: Model,
-    frames: Pixels,
-    reference: Pixels | None,
-    labels: Sequence[Boxes],
-    cost: int,
-    *,
-    seed: int | None = None,
-) -> NDArray[np.float32]:
-    """Return the gradient of `compute_loss` for the trainable vector. It is zero for the other camera type's weights.
+class TrainingSample(NamedTuple):
+    """Labelled frames of one camera, which need not be consecutive. `reply` supplies the encoder's context."""
 
-    `seed` fixes the simulated feature noise, which protects nothing.
-    """
-    outputs = _run_windows(graphs, model, frames, reference, labels, cost, seed)
-    own_gradient = np.mean([output["gradient"] for output in outputs], axis=0)
-    other_gradient = np.zeros(len(model.get_trainable_vector()) - len(own_gradient), np.float32)
-    return np.concatenate([own_gradient, other_gradient][:: 1 if model.get_camera_type(reference) == "fixed" else -1])
+    frames: Pixels
+    reference: Pixels | None
+    labels: Sequence[Boxes]
+    reply: bytes | None
 
 
-def compute_loss(
-    graphs: Graphs,
-    model: Model,
-    frames: Pixels,
-    reference: Pixels | None,
-    labels: Sequence[Boxes],
-    cost: int,
-    *,
-    seed: int | None = 0,
-) -> float:
-    """Return the sum of the edge's, the local and the fused loss on consecutive `frames` released at `cost`."""
-    return float(
-        np.mean([output["loss"] for output in _run_windows(graphs, model, frames, reference, labels, cost, seed)])
-    )
+def compute_gradient(graphs: Graphs, model: Model, sample: TrainingSample) -> NDArray[np.float32]:
+    """Return the gradient of `compute_loss` for the trainable vector. The other camera type's part is zero."""
+    gradients = np.zeros_like(model.get_trainable_vector())
+    own_slice = model.get_trainable_slice(model.get_camera_type(sample.reference))
+    gradients[own_slice] = _average_output(graphs, model, sample, "gradient")
+    return gradients
 
 
-def label_frames(graphs: Graphs, model: Model, frames: Pixels, reference: Pixels | None) -> list[Boxes]:
-    """Return each frame's confident detections by the split model without noise, as rows of (class, x0, y0, x1, y1)."""
-    no_labels = [np.empty((0, 5), np.float32)] * len(frames)
-    outputs = _run_windows(graphs, model, frames, reference, no_labels, NOISE_FREE_COST, 0)
-    labels = []
-    for index in range(len(frames)):
-        predictions = outputs[index // WINDOW_FRAME_COUNT]["predictions"][index % WINDOW_FRAME_COUNT].T
-        boxes = decode_predictions(predictions[:4], predictions[4 : 4 + len(model.class_names)])
-        labels.append(boxes[boxes[:, 4] >= _MIN_LABEL_SCORE][:, [5, 0, 1, 2, 3]])
-    return labels
+def compute_loss(graphs: Graphs, model: Model, sample: TrainingSample) -> float:
+    """Return the detection loss of the device's layers."""
+    return float(_average_output(graphs, model, sample, "loss"))
 
 
-def _run_windows(
-    graphs: Graphs,
-    model: Model,
-    frames: Pixels,
-    reference: Pixels | None,
-    labels: Sequence[Boxes],
-    cost: int,
-    seed: int | None,
-) -> list[dict[str, NDArray[Any]]]:
-    """Run the graph on each window of frames. A short last window repeats its last frame."""
-    camera_type = model.get_camera_type(reference)
-    inputs: dict[str, NDArray[Any]] = {
-        name: value.astype(np.float32, copy=False) for name, value in model.get_camera_weights(camera_type).items()
-    }
-    inputs["cost"] = np.array([cost], np.float32)
-    if reference is not None:
-        inputs["reference"] = split_into_cells(reference)
-    generator, outputs = np.random.default_rng(seed), []
-    noise_shape = (WINDOW_FRAME_COUNT, 1, len(inputs["projection.weight"]), *OUTPUT_SHAPE)
-    for start in range(0, len(frames), WINDOW_FRAME_COUNT):
-        indexes = np.arange(start, start + WINDOW_FRAME_COUNT).clip(max=len(frames) - 1)
-        inputs["pixels"] = split_into_cells(frames[indexes])
-        inputs["targets"] = np.stack([assign_targets(labels[index]) for index in indexes])
-        inputs["noise"] = generator.standard_normal(noise_shape, np.float32)
-        outputs.append(graphs.get_graph(camera_type, "gradient").compute_outputs(inputs))
-    return outputs
+def _average_output(graphs: Graphs, model: Model, sample: TrainingSample, output_name: str) -> NDArray[np.float32]:
+    """Run the graph on each window of frames. A short last window is filled with the first frames."""
+    camera_type = model.get_camera_type(sample.reference)
+    graph, outputs = graphs.get_graph(camera_type, "gradient"), []
+    inputs = graph.select_inputs(model.get_camera_weights(camera_type))
+    inputs["context"] = np.frombuffer(sample.reply or bytes(REPLY_SIZE), np.int8, offset=CONTEXT_START)
+    if sample.reference is not None:
+        inputs["reference"] = split_into_cells(sample.reference)
+    for start in range(0, len(sample.frames), WINDOW_FRAME_COUNT):
+        indexes = np.arange(start, start + WINDOW_FRAME_COUNT) % len(sample.frames)
+        inputs["pixels"] = split_into_cells(sample.frames[indexes])
+        inputs["targets"] = np.stack([assign_targets(sample.labels[index]) for index in indexes.tolist()])
+        outputs.append(graph.compute_outputs(inputs)[output_name])
+    mean_output: NDArray[np.float32] = np.mean(outputs, axis=0)
+    return mean_output

@@ -10,7 +10,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.model import CAMERA_TYPES, PACKAGED_DIRECTORY, CameraType, Model
+from dpsplit.detector.model import CAMERA_TYPES, PACKAGED_DIRECTORY, PRECONDITIONER_NAME, CameraType, Model
 from dpsplit.protocol.errors import InvalidInputError
 
 os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
@@ -85,7 +85,7 @@ class Graphs:
 
     def check_model(self, model: Model) -> None:
         """Raise InvalidInputError unless these graphs can run `model`."""
-        for name in sorted(self._weight_types.keys() | model.weights.keys()):
+        for name in sorted(self._weight_types.keys() | model.weights.keys() - {PRECONDITIONER_NAME}):
             weight, expected = model.weights.get(name), self._weight_types.get(name)
             actual = None if weight is None else (np.dtype(weight.dtype).name, weight.shape)
             if actual != expected:

@@ -24,10 +24,10 @@ MAX_CLASS_COUNT = 128
 NOISE_FREE_COST = 10**12
 PACKAGED_DIRECTORY = Path(__file__).parent / "packaged"
 PACKAGED_MODEL_NAMES = ("strict", "balanced", "accurate", "noise_free", "local_only")
-# Federated rounds train the device's layers, except for the large kernels, where their noise would outweigh the gain.
-TRAINABLE_PATTERN = re.compile(
-    r"(encoder|local|fusion)\.(?!(middle|downsampling|coarse|upsampling|hidden)\.weight|context_)"
-)
+# Rounds train the encoder's first layers and most biases. Each further value adds noise. The encoder's output
+# layer is excluded, since only the edge reads it (journal/federated-learning.md).
+TRAINABLE_PATTERN = re.compile(r"encoder\.(?!context_|output)|(local|fusion)\.(?!upsampling).*bias")
+PRECONDITIONER_NAME = "preconditioner"  # an optional entry beside the weights; see `detector.preconditioner`
 _METADATA_KEY = "dpsplit"
 _HEADER_LENGTH_SIZE = 8
 
@@ -47,6 +47,10 @@ class Model:
         """False if the training data had no reference image. Fixed cameras then run the moving cameras' network."""
         return bool(self.metadata.get("uses_reference", True))
 
+    @property
+    def is_trained_on_dataset(self) -> bool:
+        return bool(self.metadata.get("is_trained_on_dataset", False))
+
     def get_camera_type(self, reference: NDArray[np.uint8] | None) -> CameraType:
         return "fixed" if reference is not None and self.uses_reference else "moving"
 
@@ -62,6 +66,12 @@ class Model:
 
     def get_trainable_vector(self) -> NDArray[np.float32]:
         return np.concatenate([self.weights[name].ravel() for name in self.trainable_names], dtype=np.float32)
+
+    def get_trainable_slice(self, camera_type: CameraType) -> slice:
+        """Return the part of the trainable vector that belongs to `camera_type`."""
+        size = sum(self.weights[name].size for name in self.trainable_names) // len(CAMERA_TYPES)
+        start = size * CAMERA_TYPES.index(camera_type)
+        return slice(start, start + size)
 
     def replace_trainable_vector(self, vector: NDArray[np.floating]) -> "Model":
         """Return a model whose bytes depend on this one's and on `vector` alone."""

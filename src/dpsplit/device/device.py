@@ -179,7 +179,9 @@ class Device:
         max_bucket_cost = self._bucket.add_frame()
         remaining_frame_count = self._budget.remaining_frame_count
         self._budget.count_frame()
-        if self.failure is None and (training_cost := self._trainer.offer_frame(frame, max_bucket_cost)):
+        if self.failure is None and (
+            training_cost := self._trainer.offer_frame(frame, max_bucket_cost, self._latest_reply)
+        ):
             self._bucket.spend_tokens(training_cost)
             return 0, Reason.TRAINING
         if reason is not None:

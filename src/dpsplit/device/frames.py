@@ -31,6 +31,7 @@ class Frame(NamedTuple):
     captured_at_s: float  # on `time.monotonic`; the deadline counts from here
     pixels: NDArray[np.uint8]
     labels: NDArray[np.float32] | None = None
+    previous_reply: bytes | None = None  # the edge's latest reply; the trainer sets it on its copy
 
 
 class Reason(enum.StrEnum):

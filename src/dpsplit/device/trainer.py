@@ -65,7 +65,7 @@ class Schedule(NamedTuple):
 
 def draw_schedule(remaining_s: float, *, frame_count: int, fps: float) -> Schedule:
     """Spread a fleet's work over the first 80% of the remaining time. No frame's content enters the schedule."""
-    capture_s = min(2 * frame_count / fps, 0.2 * remaining_s)
+    capture_s = min(max(2 * frame_count / fps, 0.05 * remaining_s), 0.2 * remaining_s)
     compute_s = min(_MAX_COMPUTE_TIME_S, 0.15 * remaining_s)
     return Schedule(random.SystemRandom().uniform(0, 0.8 * remaining_s - capture_s - compute_s), capture_s, compute_s)
 
@@ -97,7 +97,6 @@ class Trainer:
             label_directory=label_directory,
             letterbox=letterbox or Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
             use_teacher_labels=self._settings.use_teacher_labels,
-            cost=profile.cap,
         )
         self._run_update = run_update
         self._get_model = get_model
@@ -109,6 +108,7 @@ class Trainer:
         self._has_edge_changed = asyncio.Event()
         self._frames: list[Frame] | None = None  # a list while frames are being set aside
         self._has_all_frames = asyncio.Event()
+        self._capture_start_s = self._frame_spacing_s = 0.0
 
     def observe_invitation(self, round_number: int) -> None:
         """0 means that the round has ended, or that the edge has restarted and does not know of it yet."""
@@ -118,11 +118,13 @@ class Trainer:
     def observe_edge_change(self) -> None:
         self._has_edge_changed.set()
 
-    def offer_frame(self, frame: Frame, max_cost: int) -> int:
+    def offer_frame(self, frame: Frame, max_cost: int, previous_reply: bytes | None = None) -> int:
         """Set the frame aside and return its cost, at most `max_cost`, or return 0 if the frame may be released."""
         if self._frames is None or self._has_all_frames.is_set() or self._frame_cost > max_cost:
             return 0
-        self._frames.append(frame._replace(pixels=frame.pixels.copy()))
+        if time.monotonic() < self._capture_start_s + len(self._frames) * self._frame_spacing_s:
+            return 0
+        self._frames.append(frame._replace(pixels=frame.pixels.copy(), previous_reply=previous_reply))
         if len(self._frames) == self._settings.training_frame_count:
             self._has_all_frames.set()
         return self._frame_cost
@@ -226,8 +228,10 @@ class Trainer:
         return update
 
     async def _collect_frames(self, timeout_s: float) -> list[Frame]:
+        """Space the frames evenly over `timeout_s`, since consecutive frames give nearly equal gradients."""
         frames: list[Frame] = []
         self._frames = frames
+        self._capture_start_s, self._frame_spacing_s = time.monotonic(), timeout_s / self._settings.training_frame_count
         self._has_all_frames.clear()
         try:
             with contextlib.suppress(TimeoutError):

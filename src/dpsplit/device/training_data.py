@@ -9,9 +9,11 @@ from numpy.typing import NDArray
 
 from dpsplit.data.datasets import read_input_labels
 from dpsplit.data.frames import Boxes, Letterbox, Pixels
-from dpsplit.detector.gradients import compute_gradient, label_frames
+from dpsplit.detector.gradients import TrainingSample, compute_gradient
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
+from dpsplit.detector.preconditioner import apply_preconditioner
+from dpsplit.detector.teacher import label_frames
 from dpsplit.device.child_process import compute_in_child
 from dpsplit.device.frames import Frame
 from dpsplit.privacy.projection import CELL_SIZE_PIXELS
@@ -20,7 +22,7 @@ from dpsplit.privacy.update_mechanism import UpdateMechanism
 
 @dataclass(frozen=True, kw_only=True)
 class UpdateSource:
-    """The constants from which a device computes its updates. `cost` sets the simulated feature noise."""
+    """The constants from which a device computes its updates."""
 
     graphs: Graphs
     reference: NDArray[np.uint8] | None
@@ -28,17 +30,17 @@ class UpdateSource:
     label_directory: Path | None
     letterbox: Letterbox
     use_teacher_labels: bool
-    cost: int
 
     def compute_update(self, model: Model, frames: list[Frame], mechanism: UpdateMechanism) -> NDArray[np.int64]:
-        """Return the clipped gradient of `frames`. Unless every frame has labels, the noise-free model labels them."""
+        """Return the whitened, clipped gradient of `frames`. Unless every frame has labels, the teacher labels them."""
         pixels = self._apply_mask(np.stack([frame.pixels for frame in frames]))
         reference = None if self.reference is None else self._apply_mask(self.reference)
         candidates = [] if self.use_teacher_labels else [self._find_labels(frame, model) for frame in frames]
         labels = [boxes for boxes in candidates if boxes is not None]
         if len(labels) < len(frames):
             labels = label_frames(self.graphs, model, pixels, reference)
-        return mechanism.clip_update(compute_gradient(self.graphs, model, pixels, reference, labels, self.cost))
+        sample = TrainingSample(pixels, reference, labels, frames[-1].previous_reply)
+        return mechanism.clip_update(apply_preconditioner(model, compute_gradient(self.graphs, model, sample)))
 
     def _apply_mask(self, pixels: Pixels) -> Pixels:
         if self.mask is None:

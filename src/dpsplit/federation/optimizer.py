@@ -1,28 +1,55 @@
-"""The server optimiser: momentum over the noised mean gradient, with steps of a fixed size. No I/O."""
+"""The server optimiser: the fleet's mean gradient plus the public data's, at a decaying rate. No I/O."""
 
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-MOMENTUM = 0.5
+from dpsplit.protocol.codec import decode_message, encode_message
+
+ANCHOR_WEIGHT = 1.0
+CURVATURE_WEIGHT = 50.0
+DECAY_STEP_COUNT = 18
+MIN_DECAY_FACTOR = 0.1
+# The noise of the mean at which the full rate applies: that of 1,000 devices at z = 3.
+REFERENCE_NOISE_SIGMA = 0.0045
 
 
 @dataclass(frozen=True)
 class Proposal:
-    """`step` is added to the trainable vector. `state` is stored with the version and passed to the next round."""
+    """`step` is in the preconditioned space. `state` is stored with the version and passed to the next round."""
 
-    step: NDArray[np.float32]
+    step: NDArray[np.float64]
     state: bytes
 
 
-def propose_step(mean_gradient: NDArray[np.float64], *, noise_sigma: float, step_size: float, state: bytes) -> Proposal:
-    """Return the next step. `state` is empty after a base model or a rollback.
+def propose_step(
+    fleet_gradient: NDArray[np.float64],
+    public_updates: NDArray[np.float64],
+    *,
+    is_anchored: bool,
+    noise_sigma: float,
+    step_size: float,
+    state: bytes,
+) -> Proposal:
+    """Return the next step. `state` is empty after a base model or a rollback, which restarts the decay.
 
-    `mean_gradient` and `noise_sigma`, the standard deviation of its noise in each value, are in units of the clip
-    norm. `step_size` is the root mean square of a step's values.
+    `fleet_gradient` is the noised mean of the devices' updates, and `public_updates` has one update per public clip.
+    They and `noise_sigma`, the standard deviation of each value's noise, are in units of the clip norm. With
+    `is_anchored`, the public clips also pull the step, which keeps the accuracy on them.
     """
-    previous_momentum = np.frombuffer(state, "<f4") if state else 0.0
-    momentum = MOMENTUM * previous_momentum + (1 - MOMENTUM) * mean_gradient
-    scale = max(float(np.sqrt(np.mean(momentum**2))), noise_sigma / 2)
-    return Proposal((momentum * (-step_size / scale)).astype(np.float32), momentum.astype("<f4").tobytes())
+    step_index = decode_message(state, int) if state else 0
+    decay_factor = max(MIN_DECAY_FACTOR, 1 - step_index / DECAY_STEP_COUNT)
+    noise_factor = REFERENCE_NOISE_SIGMA / max(noise_sigma, REFERENCE_NOISE_SIGMA)
+    gradient = fleet_gradient + is_anchored * ANCHOR_WEIGHT * public_updates.mean(0)
+    direction = _damp_curved_directions(gradient, public_updates)
+    return Proposal(-step_size * decay_factor * noise_factor * direction, encode_message(step_index + 1))
+
+
+def _damp_curved_directions(gradient: NDArray[np.float64], updates: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Solve (I + CURVATURE_WEIGHT * F) x = `gradient` by the Woodbury identity. F is the second moment of `updates`.
+
+    The preconditioner treats each layer alone. This damps the directions in which several layers act together.
+    """
+    gram = updates @ updates.T + np.eye(len(updates)) * (len(updates) / CURVATURE_WEIGHT)
+    return gradient - updates.T @ np.linalg.solve(gram, updates @ gradient)

@@ -11,7 +11,7 @@ from dpsplit.protocol.configuration import RoundSettings
 MAX_NOISE_MULTIPLIER = 64.0
 MIN_UPDATE_COST = compute_update_cost(noise_multiplier=MAX_NOISE_MULTIPLIER)
 _SAFE_INVITED_COUNT = 3 * MIN_CONTRIBUTOR_COUNT // 2  # commits at 33% dropout
-_FIRST_HORIZON_UPLOAD_COUNT = 64
+_FIRST_HORIZON_UPLOAD_COUNT = 128
 _MIN_DURATION_FRACTION = 0.4
 _SUFFICIENT_DURATION_S = 60
 

@@ -11,26 +11,27 @@ from torch.fx.experimental.proxy_tensor import make_fx
 from dpsplit.detector.geometry import CELL_COUNT, CELL_VALUE_COUNT, OUTPUT_SHAPE, POSITION_COUNT, TARGET_SIZE
 from dpsplit.detector.gradients import WINDOW_FRAME_COUNT
 from dpsplit.detector.model import TRAINABLE_PATTERN
+from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT, CONTEXT_SIZE, MAX_CONTEXT, SIGNED_STEPS
 from dpsplit.pretraining.layers import flatten_positions
 from dpsplit.pretraining.loss import compute_detection_loss
-from dpsplit.pretraining.network import FRAME_INTERVAL_MS, CameraNetwork, Sequences
+from dpsplit.pretraining.network import CameraNetwork
 from dpsplit.pretraining.onnx_export import call_with_weights, export_function
 
 
-def compute_window_loss(network: CameraNetwork, arrays: dict[str, Tensor]) -> tuple[Tensor, Tensor]:
-    """Return the loss on consecutive frames of one camera, and the fused predictions."""
-    pixels = arrays["pixels"].float()[:, None] - 128
-    references = (arrays["reference"].float() - 128).expand_as(pixels)
-    ones = torch.ones(len(pixels), 1)
-    sequences = Sequences(pixels, references, ones * arrays["cost"], ones * FRAME_INTERVAL_MS, ones, arrays["noise"])
-    edge, hidden, _, _ = network(sequences, network.create_memory(1), network.projection.weight, group_size=1)
-    edge = edge.flatten(0, 1)
-    local, fused = network.predict_on_device(hidden, edge.detach())
-    edge_loss, local_loss, fused_loss = (
-        compute_detection_loss(predictions, arrays["targets"])
-        for predictions in (flatten_positions(edge), local, fused)
-    )
-    return edge_loss + local_loss + fused_loss, fused
+def compute_window_loss(network: CameraNetwork, arrays: dict[str, Tensor]) -> Tensor:
+    """Return the loss of the device's layers on frames of one camera, with the edge's context but no candidates."""
+    encoder, frame_count = network.encoder, len(arrays["pixels"])
+    frame_weight, difference_weight, color_weight = encoder.compute_first_weights()
+    weight = frame_weight + difference_weight
+    biases = -128 * weight.sum(0)
+    if encoder.is_fixed:
+        biases = biases - (arrays["reference"].float() - 128) @ difference_weight
+    products = (arrays["pixels"].float() @ weight + biases).flatten(0, 1)
+    context = arrays["context"].reshape(1, -1, CONTEXT_CHANNEL_COUNT) * (MAX_CONTEXT / SIGNED_STEPS)
+    _, hidden = encoder.encode_cells(products, context.expand(frame_count, -1, -1), color_weight)
+    reply_maps = torch.zeros(frame_count, 4 + network.fusion.slot_count, *OUTPUT_SHAPE)
+    predictions = torch.cat(network.fusion(network.local(hidden), reply_maps), 1)
+    return compute_detection_loss(flatten_positions(predictions), arrays["targets"])
 
 
 def export_gradient_graph(network: CameraNetwork) -> onnx.ModelProto:
@@ -39,24 +40,29 @@ def export_gradient_graph(network: CameraNetwork) -> onnx.ModelProto:
     inputs = {
         "pixels": torch.zeros(WINDOW_FRAME_COUNT, CELL_COUNT, CELL_VALUE_COUNT, dtype=torch.uint8),
         "reference": torch.zeros(CELL_COUNT, CELL_VALUE_COUNT, dtype=torch.uint8),
+        "context": torch.zeros(CONTEXT_SIZE, dtype=torch.int8),
         "targets": torch.zeros(WINDOW_FRAME_COUNT, POSITION_COUNT, TARGET_SIZE),
-        "noise": torch.zeros(WINDOW_FRAME_COUNT, 1, len(network.projection.weight), *OUTPUT_SHAPE),
-        "cost": torch.ones(1),
         **weights,
     }
 
     def compute_outputs(arrays: dict[str, Tensor]) -> Sequence[Tensor]:
         trainable = {name: arrays[name].detach().requires_grad_() for name in trainable_names}
         replacements = {name: arrays[name] for name in weights} | trainable
-        loss, fused = call_with_weights(network, replacements, lambda: compute_window_loss(network, arrays))
+        loss = call_with_weights(network, replacements, lambda: compute_window_loss(network, arrays))
         gradients = torch.autograd.grad(loss, list(trainable.values()))
-        return torch.cat([part.flatten() for part in gradients]), loss.detach(), fused.detach()
+        return torch.cat([part.flatten() for part in gradients]), loss.detach()
 
     decompositions = dict(torch.export.default_decompositions())
     decompositions[torch.ops.aten.convolution_backward.default] = _decompose_convolution_backward
+    decompositions[torch.ops.aten.threshold_backward.default] = _decompose_relu_backward
     decompositions[torch.ops.aten.empty_permuted.default] = lambda size, _, **options: torch.zeros(size, **options)
     traced = make_fx(compute_outputs, decomposition_table=decompositions)(inputs)
-    return export_function(traced, inputs, ["gradient", "loss", "predictions"])
+    return export_function(traced, inputs, ["gradient", "loss"])
+
+
+def _decompose_relu_backward(gradient: Tensor, outputs: Tensor, threshold: float) -> Tensor:
+    """A product with a mask, since ONNX Runtime's Where is several times slower."""
+    return gradient * (outputs > threshold).float()
 
 
 def _decompose_convolution_backward(

@@ -223,4 +223,5 @@ def _save_model(
         }
     fields = {"max_cost": job.max_cost, "face_size": settings.region.width, "seed": settings.seed, **metadata}
     fields["uses_reference"] = uses_reference
+    fields["is_trained_on_dataset"] = settings.dataset is not None
     write_file_atomically(path, build_model(weights, settings.class_names, fields).content)

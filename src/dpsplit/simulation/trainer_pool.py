@@ -48,7 +48,7 @@ class _Job(msgspec.Struct, frozen=True, array_like=True):
     model_digest: bytes
     mechanism: UpdateMechanism
     use_teacher_labels: bool
-    cost: int
+    reply: bytes | None
     deadline_s: float
 
 
@@ -84,7 +84,15 @@ class TrainerPool:
         if not (model_path := self._model_directory / model.digest.hex()).exists():
             await asyncio.to_thread(write_file_atomically, model_path, model.content)
         rows = [(frame.timestamp_s, None if frame.labels is None else frame.labels.tobytes()) for frame in frames]
-        job = _Job(device_index, rows, model.digest, mechanism, source.use_teacher_labels, source.cost, deadline_s)
+        job = _Job(
+            device_index,
+            rows,
+            model.digest,
+            mechanism,
+            source.use_teacher_labels,
+            frames[-1].previous_reply,
+            deadline_s,
+        )
         device_socket, trainer_socket = socket.socketpair()
         with device_socket:
             with trainer_socket:
@@ -119,11 +127,12 @@ class TrainerPool:
             label_directory=None,
             letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
             use_teacher_labels=job.use_teacher_labels,
-            cost=job.cost,
         )
         frames = []
         for index, (timestamp_s, content) in enumerate(job.frames):
             labels = None if content is None else np.frombuffer(content, np.float32).reshape(-1, _LABEL_COLUMN_COUNT)
-            frames.append(Frame(index, timestamp_s, 0, scene.get_frame(get_scene_index(timestamp_s)), labels))
+            frames.append(
+                Frame(index, timestamp_s, 0, scene.get_frame(get_scene_index(timestamp_s)), labels, job.reply)
+            )
         model = self._load_model(self._model_directory / job.model_digest.hex())
         return source.compute_update(model, frames, job.mechanism)
