@@ -21,6 +21,10 @@ _AUTHORITY_LIFETIME_DAYS = 30 * 365
 # A board without a battery-backed clock starts in 1970.
 _VALIDITY_START = datetime.datetime(1969, 12, 31, tzinfo=datetime.UTC)
 _PEM = serialization.Encoding.PEM
+# One key signs under two names, and a device trusts only the first. OpenSSL then does not send the device's own root,
+# which a server would parse in every handshake (journal/fleet-start.md).
+_SERVER_ISSUER = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "dpsplit authority")])
+_DEVICE_ISSUER = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "dpsplit device authority")])
 _AUTHORITY_KEY_USAGE = x509.KeyUsage(
     key_cert_sign=True,
     crl_sign=True,
@@ -63,20 +67,20 @@ class Authority:
             raise InvalidInputError(f"{directory}: cannot read the certificate authority: {error}") from error
         assert isinstance(key, ec.EllipticCurvePrivateKey)
         self._key = key
-        self._subject = x509.load_pem_x509_certificate(self.certificate_pem).subject
+        self._server_root_pem = x509.load_pem_x509_certificate(self.certificate_pem).public_bytes(_PEM)
 
     @classmethod
     def create(cls, directory: Path, helper_key: bytes | None = None) -> Self:
         """`helper_key` is the public key of an aggregation helper whose private key the authority must not hold."""
         key = generate_tls_key()
-        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "dpsplit authority")])
-        certificate = (
-            _start_certificate(subject, subject, key.public_key(), _AUTHORITY_LIFETIME_DAYS)
+        roots = [
+            _start_certificate(issuer, issuer, key.public_key(), _AUTHORITY_LIFETIME_DAYS)
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(_AUTHORITY_KEY_USAGE, critical=True)
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
             .sign(key, hashes.SHA256())
-        )
+            for issuer in (_SERVER_ISSUER, _DEVICE_ISSUER)
+        ]
         role_keys: dict[Role, ed25519.Ed25519PrivateKey | x25519.X25519PrivateKey] = {
             Role.ACCOUNTANT: ed25519.Ed25519PrivateKey.generate(),
             Role.COORDINATOR: ed25519.Ed25519PrivateKey.generate(),
@@ -91,7 +95,7 @@ class Authority:
             public_keys[Role.AGGREGATION_HELPER] = helper_key
         trust = credentials.Trust(credentials.FORMAT_VERSION, public_keys)
         (directory / credentials.TRUST_FILE_NAME).write_bytes(msgspec.json.encode(trust))
-        (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(certificate.public_bytes(_PEM))
+        (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(b"".join(root.public_bytes(_PEM) for root in roots))
         return cls(directory)
 
     def sign_certificate(
@@ -100,13 +104,21 @@ class Authority:
         """`hosts` are addresses that etcd or Prometheus verify."""
         alternative_names = [x509.DNSName(role.server_name), *map(_build_alternative_name, hosts)]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH, *([] if role is Role.DEVICE else [ExtendedKeyUsageOID.SERVER_AUTH])]
+        issuer = _DEVICE_ISSUER if role is Role.DEVICE else _SERVER_ISSUER
         return (
-            _start_certificate(build_subject(role, name), self._subject, public_key, CERTIFICATE_LIFETIME_DAYS)
+            _start_certificate(build_subject(role, name), issuer, public_key, CERTIFICATE_LIFETIME_DAYS)
             .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False)
             .sign(self._key, hashes.SHA256())
         )
+
+    def encode_chain(self, role: Role, certificate: x509.Certificate) -> bytes:
+        """Return a certificate file. A server's includes its root, or OpenSSL rebuilds the chain in every handshake."""
+        return certificate.public_bytes(_PEM) + (b"" if role is Role.DEVICE else self._server_root_pem)
+
+    def get_trusted_roots(self, role: Role) -> bytes:
+        return self._server_root_pem if role is Role.DEVICE else self.certificate_pem
 
     def issue_certificate(
         self, directory: Path, role: Role, name: str, public_key: ec.EllipticCurvePublicKey, hosts: Iterable[str] = ()
@@ -114,8 +126,8 @@ class Authority:
         """Write the public files of a credential directory."""
         certificate = self.sign_certificate(role, name, public_key, hosts)
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        (directory / credentials.CERTIFICATE_FILE_NAME).write_bytes(certificate.public_bytes(_PEM))
-        (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(self.certificate_pem)
+        (directory / credentials.CERTIFICATE_FILE_NAME).write_bytes(self.encode_chain(role, certificate))
+        (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(self.get_trusted_roots(role))
         (directory / credentials.TRUST_FILE_NAME).write_bytes(self.trust_json)
         return certificate
 

@@ -6,7 +6,7 @@ key is sealed to the request's key. The host installs the bundle.
 
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 from cryptography import x509
@@ -82,7 +82,7 @@ def write_bundle(configuration: Configuration, authority: Authority, applicant: 
     bundle = Bundle(
         credentials.FORMAT_VERSION,
         _sign_certificate(configuration, authority, applicant).decode(),
-        authority.certificate_pem.decode(),
+        authority.get_trusted_roots(role).decode(),
         authority.trust_json.decode(),
         sealed_role_key,
     )
@@ -150,7 +150,7 @@ def _sign_certificate(configuration: Configuration, authority: Authority, applic
     hosts = [endpoint.host for endpoint in configuration.get_endpoints(role) if endpoint.name == name]
     if configuration.feed and (role, name) == (Role.MONITOR, BROKER_NAME):
         hosts = [configuration.feed.host]
-    return authority.sign_certificate(role, name, applicant.public_key, hosts).public_bytes(_PEM)
+    return authority.encode_chain(role, authority.sign_certificate(role, name, applicant.public_key, hosts))
 
 
 def _read_request(path: Path) -> Applicant:
@@ -187,7 +187,8 @@ def _read_bundle(path: Path) -> tuple[Bundle, x509.Certificate]:
 
 def _verify_certificate(certificate: x509.Certificate, authority_pem: bytes, path: Path) -> None:
     try:
-        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(authority_pem))
+        key = cast(ec.EllipticCurvePublicKey, x509.load_pem_x509_certificate(authority_pem).public_key())
+        key.verify(certificate.signature, certificate.tbs_certificate_bytes, ec.ECDSA(hashes.SHA256()))
     except (*_PARSE_ERRORS, InvalidSignature) as error:
         raise InvalidInputError(f"{path}: the deployment's authority did not sign this certificate") from error
 
