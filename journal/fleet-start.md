@@ -1,0 +1,86 @@
+# 40,000 devices that start together
+
+After a depot's power cut every device opens a TLS connection, opens an incarnation and reserves its first block. The
+target is 30 s for 40,000 devices on etcd with three accountants. An accountant is one process on one core, so that
+allows 2.25 ms of CPU per device. `benchmarks/fleet_start.py` measures it, and checks each grant and each account.
+
+The expected bottleneck was etcd. It never was: its three members and their supervisors used about 1.1 ms per device in all.
+
+## The first run issued no grant in 150 s
+
+The accountants were busy throughout. There were two causes.
+
+**The handshake took 4.5 ms on each side**, although an ECDSA verification takes 0.08 ms. A native profile showed generic
+elliptic-curve multiplication: the host's OpenSSL configuration lists P-384 first. Server CPU per handshake, in memory:
+
+| Key exchange | ms |
+| --- | --- |
+| Host default | 4.3 to 5.0 |
+| P-384 | 3.2 |
+| P-256 | 1.5 |
+| X25519 (chosen, set by clients only) | 0.9 |
+
+That alone gave 21 grants in 90 s. The price is that our clients offer no post-quantum hybrid where OpenSSL has one.
+
+**The accept queue was longer than the timeout.** 4,096 connections at 500 per second wait 8 s, and a client leaves after
+3 s. In first-in, first-out order the server shook hands only with clients that had gone.
+
+## Accepting under overload
+
+One accountant, 13,333 devices, SQLite, X25519. One run each, three at a time on a machine with a load average of 90 to
+220, stopped after 60 s. Only large differences mean anything. All rows but the last have the larger garbage collection threshold.
+
+| Backlog | Close after | Accepted together | Granted | Seconds | Handshakes started |
+| --- | --- | --- | --- | --- | --- |
+| 4,096 | never | 16 | 1,285 | over 60 | 72,500 |
+| 256 | never | 16 | 8,553 | over 60 | 37,200 |
+| 1,024 | 500 ms | 1 | 8,350 | over 60 | 21,300 |
+| 1,024 | 500 ms | 8 | all | 54.7 | 17,600 |
+| 1,024 | 500 ms | 16 | all | 45.4 | 14,600 |
+| 1,024 | 500 ms | 32 (chosen) | all | 42.9 | 15,100 |
+| 512 | 250 ms | 16 | all | 47.9 | 19,000 |
+| 512 | 250 ms | 32 | all | 46.2 | 16,900 |
+| 1,024 | 500 ms | 32, default threshold | all | 54.9 | 17,500 |
+
+- A short backlog alone was not enough. The likely cause is that a dropped connection attempt is repeated after 1 s, so
+  many clients arrive with little of their timeout left.
+- The kernel reports how long a queued connection has waited, and closing it costs no cryptography. The server does so only
+  while 128 or more are queued, so a server that was paused for a second refuses nobody.
+- With one connection accepted per turn of the event loop, store batches stay small: the store used 1.3 ms per granted
+  device, against 0.33 ms with 32.
+
+Longer client timeouts were not tried: they would slow every failover for the sake of one rare event.
+
+## CPU per device
+
+A profile then showed 46% in the handshake and 12% in garbage collection, which scans the objects of 13,000 open connections.
+
+OpenSSL 3.0 parses certificates slowly. It also completes a certificate's chain from the trust store in each handshake, so
+each device sent the root, and the server verified its own certificate every time. Server CPU per handshake, interleaved
+in one process on the loaded machine:
+
+| Change | ms |
+| --- | --- |
+| None | 1.32 |
+| The server's certificate file includes its root | 1.20 |
+| Devices are certified under a second issuer name, which they do not trust, so they send no root | 1.04 |
+| Both (chosen) | 0.92 |
+
+The whole benchmark on an otherwise idle 32-core AMD EPYC virtual machine, with 16 load processes:
+
+| State | Seconds until all 40,000 hold a grant |
+| --- | --- |
+| X25519 and closing old connections | 37.5, 46.1, 51.7 |
+| And a collection threshold of 100,000 objects, alternating with the above | 35.1, 36.0, 37.2 |
+
+The two slowest runs of the first row coincided with CPU contention on the host, so the threshold's gain is nearer 4% than 22%.
+
+## Not built
+
+Worker processes inside one accountant would use more cores. Accountants are stateless, so listing two on one host in the
+configuration does the same, and keeps one metrics endpoint per process.
+
+## The load generator
+
+With the production HTTP client, a failed attempt cost the load processes about 1 ms, and twelve of them saturated. The
+benchmark keeps the production timeouts, failover and backoff, and replaces only the HTTP client beneath them.
