@@ -99,8 +99,8 @@ def test_promises_hold_when_a_process_dies_at_each_protocol_event(tmp_path):
         target = {"district": 0, "fraction": 0.02} if role is Role.DEVICE else {"index": 0}
         fault = {"at_s": 0, "action": "kill", "role": role.value, "duration_s": 0.2} | target
         faults += [fault | {"on_event": name} for name in TRIGGER_EVENTS[role]]
-    table = {"seed": 2, "duration_s": 50, "cluster": {"round_interval_s": 5}, "faults": faults}
-    path = write_scenario(tmp_path, table | {"fleet": {"device_count": 230, "fps": 1}})
+    table = {"seed": 2, "duration_s": 50, "cluster": {"round_interval_s": 15}, "faults": faults}
+    path = write_scenario(tmp_path, table | {"fleet": {"device_count": 240, "devices_per_process": 12, "fps": 0.5}})
     with start_simulation(path, tmp_path / "output") as process:
         report = read_report(process)
     assert report["uninjected_fault_indexes"] == []
@@ -119,7 +119,7 @@ def test_promises_hold_under_a_random_fault_schedule(tmp_path, seed):
 @pytest.mark.cluster
 def test_host_rejoins_after_a_crash_and_the_first_host_reports_for_all(tmp_path):
     table = {"seed": 3, "duration_s": 30, "cluster": {"store": "etcd", "accountant_count": 2, "round_interval_s": 10}}
-    table["fleet"] = {"device_count": 220, "devices_per_process": 10, "fps": 1}
+    table["fleet"] = {"device_count": 220, "devices_per_process": 10, "fps": 1, "forks_for_training": True}
     table["faults"] = [{"at_s": 1, "action": "partition", "role": "store", "index": "leader", "duration_s": 3}]
     path, first_port = write_scenario(tmp_path, table), next(generate_free_ports())
     options = ["--hosts", "127.0.0.1,localhost", "--ports", f"{first_port}-{first_port + 200}", "--host-index"]

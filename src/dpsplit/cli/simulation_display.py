@@ -59,7 +59,8 @@ def _describe_rates(earlier: Progress, later: Progress) -> str:
     result_count = eligible_count + max(0, later.ineligible_count - earlier.ineligible_count)
     interval_s = max(later.time_s - max(earlier.time_s, 0), 1e-3)
     fraction = offloaded_count / max(eligible_count, 1)
-    return f"{result_count / interval_s:,.0f} frames/s, {fraction:.1%} of eligible frames offloaded"
+    text = f"{result_count / interval_s:,.0f} frames/s, {fraction:.1%} of the eligible ones offloaded"
+    return text + ("; CPU saturated, skipping frames" if later.shedding_host_count else "")
 
 
 def print_report(report: dict[str, Any], output_directory: Path, *, as_json: bool) -> None:

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 NO_TRIGGER = -1
+_HEADER_SIZE = 2
 _COLUMN_COUNT = 7
 _VALUE_BYTES = 8
 # The simulated wall time while time 0 is not yet chosen. It is negative, so the coordinator opens no round.
@@ -18,7 +19,7 @@ class FaultTable:
     def __init__(self, path: Path) -> None:
         with path.open("r+b") as file:
             self._values: memoryview[float] = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
-        columns = [self._values[1 + column :: _COLUMN_COUNT] for column in range(_COLUMN_COUNT)]
+        columns = [self._values[_HEADER_SIZE + column :: _COLUMN_COUNT] for column in range(_COLUMN_COUNT)]
         self.partition_counts, self.drop_counts, self.clock_offsets_s, self.trigger_indexes = columns[:4]
         # For live progress only: the report counts the history.
         self.offloaded_counts, self.local_counts, self.ineligible_counts = columns[4:]
@@ -26,7 +27,7 @@ class FaultTable:
     @classmethod
     def create(cls, path: Path, row_count: int) -> "FaultTable":
         path.unlink(missing_ok=True)
-        path.write_bytes(bytes(_VALUE_BYTES * (1 + _COLUMN_COUNT * row_count)))
+        path.write_bytes(bytes(_VALUE_BYTES * (_HEADER_SIZE + _COLUMN_COUNT * row_count)))
         table = cls(path)
         table.start_monotonic_s = math.inf
         for row in range(row_count):
@@ -41,6 +42,15 @@ class FaultTable:
     @start_monotonic_s.setter
     def start_monotonic_s(self, value: float) -> None:
         self._values[0] = value
+
+    @property
+    def overload_level(self) -> float:
+        """The state of `LoadShedder`, which all cameras of the host share."""
+        return self._values[1]
+
+    @overload_level.setter
+    def overload_level(self, value: float) -> None:
+        self._values[1] = value
 
     def get_time_s(self) -> float:
         """Return the scenario's time, which no fault affects."""

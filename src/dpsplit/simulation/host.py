@@ -75,7 +75,7 @@ class Host:
         self._device_process_count = len(plans)
         if plans and not scenario.fleet.forks_for_training:
             self._names_by_process |= {(Role.DEVICE, name): [] for name in list_trainer_names(len(self._devices))}
-        arguments = [str(layout.output_directory), str(layout.deployment_directory), "yes" if self._devices else ""]
+        arguments = [str(layout.output_directory), str(layout.deployment_directory), str(len(self._devices))]
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
         self._controllers = {
             (role, name): ProcessController(

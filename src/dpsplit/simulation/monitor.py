@@ -33,6 +33,7 @@ class Progress(msgspec.Struct, frozen=True):
     offloaded_count: int
     local_count: int
     ineligible_count: int  # set aside for training, or without budget; not in `local_count`
+    shedding_host_count: int = 0
 
 
 class Display(Protocol):
@@ -47,7 +48,7 @@ async def follow_progress(
     """The first host shows the totals of all hosts, and every other host its own."""
     while True:
         columns = (table.offloaded_counts, table.local_counts, table.ineligible_counts)
-        counts = [count_online_devices(), *(int(sum(column)) for column in columns)]
+        counts = [count_online_devices(), *(int(sum(column)) for column in columns), int(table.overload_level > 0)]
         await hosts.publish_value("progress", encode_message(counts))
         if hosts.host_index == 0:
             values = (await hosts.rendezvous.get_values("progress", 0)).values()

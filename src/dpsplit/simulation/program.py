@@ -29,7 +29,7 @@ from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.peer_relay import relay_peer_traffic
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
-from dpsplit.simulation.simulated_camera import SimulatedCamera
+from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
 from dpsplit.simulation.warm_up import warm_frame_path, warm_procedure_calls, warm_update_noise
 
@@ -49,7 +49,7 @@ _FORWARDED_EVENTS = {
 class SimulationProgram:
     """The launcher's program. Whatever the constructor loads or computes, all processes share."""
 
-    def __init__(self, output_directory: str, deployment_directory: str, has_devices: str) -> None:
+    def __init__(self, output_directory: str, deployment_directory: str, local_device_count: str) -> None:
         self._layout = Layout(Path(output_directory), Path(deployment_directory))
         self._scenario = Scenario.model_validate_json(self._layout.scenario_path.read_bytes())
         self._configuration = load_configuration(self._layout.deployment_directory)
@@ -60,7 +60,9 @@ class SimulationProgram:
         self._server_rows = {name: row for (role, name), row in self._rows.items() if role is not Role.DEVICE}
         for role in roles.SERVER_ROLES:
             roles.load_entry_point(role)
-        if has_devices:
+        host_frame_rate = int(local_device_count) * self._scenario.fleet.fps
+        self._shedder = LoadShedder(self._table, host_frame_rate, self._scenario.network)
+        if int(local_device_count):
             # A file in memory: writing the bank back to disk would delay the store's fsync calls.
             bank_path = Path(f"/proc/{os.getpid()}/fd/{os.memfd_create('frame-bank')}")
             cameras = [CameraKind(device.condition, device.is_moving, device.activity) for device in fleet.devices]
@@ -159,7 +161,7 @@ class SimulationProgram:
         async def capture_frames() -> None:
             while math.isinf(self._table.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
                 await asyncio.sleep(START_POLL_INTERVAL_S)
-            camera = SimulatedCamera(scene, recorder, submit_frame, phase_s=plan.phase_s, fps=fps)
+            camera = SimulatedCamera(scene, recorder, submit_frame, self._shedder, phase_s=plan.phase_s, fps=fps)
             await camera.capture_frames(self._table.start_monotonic_s, self._scenario.duration_s)
 
         with contextlib.suppress(asyncio.CancelledError):

@@ -1,28 +1,61 @@
 """An open-loop frame source: the capture schedule never waits for the device."""
 
 import asyncio
+import random
 import time
 from collections.abc import Callable
 
 from dpsplit.data.frame_bank import BankCamera
 from dpsplit.data.frames import FRAME_RATE_HZ
 from dpsplit.device.frames import Frame
+from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.protocol.datagrams import DEADLINE_MS
+from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.fleet import count_frames_before
 from dpsplit.simulation.recorder import Recorder
+from dpsplit.simulation.scenario import NetworkSettings
 
 # The event loop rounds a delay to whole milliseconds, and a frame must not be handed over before its capture time.
 _TIMER_RESOLUTION_S = 0.001
+# A frame waits for a core about four times, and the longest waits are about four times the mean.
+_SLACK_PER_TARGET_DELAY = 16
+_MIN_TARGET_DELAY_S = 0.003
+_MAX_EXCESS = 3
+_LEVEL_CHANGE_PER_S = 0.5
+_MIN_CONTROL_FRAME_RATE = 100
+# The negative range absorbs a short burst without a skip.
+_MIN_LEVEL, _MAX_LEVEL = -0.25, 0.95
 
 
 def get_scene_index(timestamp_s: float) -> int:
     return round(timestamp_s * FRAME_RATE_HZ)
 
 
+class LoadShedder:
+    """Skips frames at random while this host has too little CPU for its fleet (journal/simulator-overload.md).
+
+    Real cameras do not compete for CPU. Simulated ones that do would all miss their deadlines, and test nothing.
+    The level integrates the excess delay of the capture timers, and is the probability of a skip where positive.
+    """
+
+    def __init__(self, table: FaultTable, host_frame_rate: float, network: NetworkSettings) -> None:
+        slack_s = REPLY_TIMEOUT_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
+        self._target_delay_s = max(slack_s / _SLACK_PER_TARGET_DELAY, _MIN_TARGET_DELAY_S)
+        self._table = table
+        self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
+
+    def decide_skip(self, delay_s: float) -> bool:
+        """Take the delay of one capture. An update that another process overwrites is merely lost."""
+        excess = min(delay_s / self._target_delay_s - 1, _MAX_EXCESS)
+        level = min(max(self._table.overload_level + self._gain * excess, _MIN_LEVEL), _MAX_LEVEL)
+        self._table.overload_level = level
+        return random.random() < level
+
+
 class SimulatedCamera:
     """Frame n is due at `phase_s + n / fps`. The scene advances in real time, whatever `fps` is.
 
-    A frame is skipped, and recorded as such, only if this process first runs after the frame's deadline.
+    A frame is skipped, and recorded as such, if this process first runs after its deadline, or if the shedder says so.
     """
 
     def __init__(
@@ -30,6 +63,7 @@ class SimulatedCamera:
         scene: BankCamera,
         recorder: Recorder,
         submit_frame: Callable[[Frame], None],
+        shedder: LoadShedder,
         *,
         phase_s: float,
         fps: float,
@@ -37,6 +71,7 @@ class SimulatedCamera:
         self._scene = scene
         self._recorder = recorder
         self._submit_frame = submit_frame
+        self._shedder = shedder
         self._phase_s = phase_s
         self._fps = fps
         self._loop = asyncio.get_running_loop()
@@ -78,15 +113,25 @@ class SimulatedCamera:
             return
         timestamp_s = self._phase_s + self._frame_index / self._fps
         captured_at_s = self._start_monotonic_s + timestamp_s
+        delay_s = time.monotonic() - captured_at_s
         try:
-            if not self._skip_expired_frames() and time.monotonic() >= captured_at_s:
-                scene_index = get_scene_index(timestamp_s)
-                pixels, labels = self._scene.get_frame(scene_index), self._scene.get_labels(scene_index)
-                frame = Frame(self._frame_index, timestamp_s, captured_at_s, pixels, labels)
+            is_shed = delay_s >= 0 and self._shedder.decide_skip(delay_s)
+            if delay_s < 0 or (delay_s > DEADLINE_MS / 1000 and self._skip_expired_frames()):
+                pass
+            elif is_shed:
+                self._recorder.record_skipped_frames(self._frame_index, 1)
                 self._frame_index += 1
-                self._recorder.record_capture(frame, self._scene.get_ignore_regions(scene_index))
-                self._submit_frame(frame)
+            else:
+                self._submit_capture(timestamp_s, captured_at_s)
         except Exception as error:
             self._finished.set_exception(error)
         else:
             self._schedule_capture()
+
+    def _submit_capture(self, timestamp_s: float, captured_at_s: float) -> None:
+        scene_index = get_scene_index(timestamp_s)
+        pixels, labels = self._scene.get_frame(scene_index), self._scene.get_labels(scene_index)
+        frame = Frame(self._frame_index, timestamp_s, captured_at_s, pixels, labels)
+        self._frame_index += 1
+        self._recorder.record_capture(frame, self._scene.get_ignore_regions(scene_index))
+        self._submit_frame(frame)
