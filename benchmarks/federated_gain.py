@@ -6,6 +6,7 @@ Runs, all from the packaged `balanced` model:
                           devices lose their network after the invitation. The spend is read from the ledger.
   *_without_noise         The same rounds offline, with the noise left out of the sum.
   pure_noise              The same rounds offline, with the updates left out: what the public data teaches alone.
+  *_offline               Only with --runs: the same rounds offline, with noise, for a machine with few cores.
 
 Each last version is evaluated as `dpsplit evaluate` does, on scenes that no device and no coordinator has seen.
 A gain is the change in fused mAP50, averaged over the three conditions. Needs 32 cores and 40 GiB.
@@ -50,6 +51,8 @@ REPLAY_RUNS = {
     "ground_truth_without_noise": {},
     "teacher_without_noise": {"has_labels": False},
     "pure_noise": {"has_updates": False, "has_noise": True},
+    "ground_truth_offline": {"has_noise": True},
+    "teacher_offline": {"has_labels": False, "has_noise": True},
 }
 
 
@@ -159,7 +162,9 @@ def main():
     run_names = [*CLUSTER_RUNS, *REPLAY_RUNS]
     parser.add_argument("--json", action="store_true")
     parser.add_argument("--seed", type=int, default=0, help="selects the scenes and the dropout, never the noise")
-    parser.add_argument("--runs", nargs="+", choices=run_names, default=run_names)
+    parser.add_argument(
+        "--runs", nargs="+", choices=run_names, default=[name for name in run_names if "offline" not in name]
+    )
     parser.add_argument("--device-count", type=int, default=1500)
     parser.add_argument("--round-count", type=int, default=17, help="17 default rounds charge just under rho 1")
     parser.add_argument("--interval-s", type=float, default=16, help="raise it on a machine with fewer cores")

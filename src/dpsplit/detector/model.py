@@ -24,9 +24,9 @@ MAX_CLASS_COUNT = 128
 NOISE_FREE_COST = 10**12
 PACKAGED_DIRECTORY = Path(__file__).parent / "packaged"
 PACKAGED_MODEL_NAMES = ("strict", "balanced", "accurate", "noise_free", "local_only")
-# Rounds train the encoder's first layers and most biases. Each further value adds noise. The encoder's output
+# Rounds train most of the encoder, and most biases. Each further value adds noise. The encoder's output
 # layer is excluded, since only the edge reads it (journal/federated-learning.md).
-TRAINABLE_PATTERN = re.compile(r"encoder\.(?!context_|output)|(local|fusion)\.(?!upsampling).*bias")
+TRAINABLE_PATTERN = re.compile(r"encoder\.(?!output|context_position)|(local|fusion)\.(?!upsampling).*bias")
 PRECONDITIONER_NAME = "preconditioner"  # an optional entry beside the weights; see `detector.preconditioner`
 _METADATA_KEY = "dpsplit"
 _HEADER_LENGTH_SIZE = 8

@@ -13,7 +13,7 @@ from dpsplit.detector.model import CAMERA_TYPES, PRECONDITIONER_NAME, Model, bui
 from dpsplit.protocol.errors import InvalidInputError
 
 # Added to variances whose mean is 1. They bound the gain of a direction that the public data does not constrain.
-AXIS_DAMPING, WEIGHT_DAMPING = 0.05, 0.1
+AXIS_DAMPING, WEIGHT_DAMPING = 0.2, 0.1
 
 
 def apply_preconditioner(model: Model, vector: NDArray[np.floating]) -> NDArray[np.float32]:

@@ -7,8 +7,8 @@ from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 
-MIN_LABEL_SCORE = 0.4
-_TARGET_MEAN, _TARGET_DEVIATION = 110, 22
+MIN_LABEL_SCORE = 0.45
+_TARGET_MEAN, _TARGET_DEVIATION = 110, 25
 _MIN_DEVIATION = 2
 _SCORE_COLUMN = 4
 

@@ -98,6 +98,7 @@ class ModelBuilder:
         step = apply_preconditioner(parent, proposal.step)
         if PRECONDITIONER_NAME not in parent.weights:
             step *= UNPRECONDITIONED_STEP_FACTOR
+        step += proposal.base_pull_fraction * (base.get_trainable_vector() - parent.get_trainable_vector())
         template = attach_preconditioner(parent, public_gradients)
 
         def build_candidate(fraction: float) -> Model:

@@ -9,17 +9,23 @@ from dpsplit.protocol.codec import decode_message, encode_message
 
 ANCHOR_WEIGHT = 1.0
 CURVATURE_WEIGHT = 50.0
+BASE_PULL_FRACTION = 0.03
 DECAY_STEP_COUNT = 18
 MIN_DECAY_FACTOR = 0.1
 # The noise of the mean at which the full rate applies: that of 1,000 devices at z = 3.
 REFERENCE_NOISE_SIGMA = 0.0045
+NOISE_EXPONENT = 1.5
 
 
 @dataclass(frozen=True)
 class Proposal:
-    """`step` is in the preconditioned space. `state` is stored with the version and passed to the next round."""
+    """`step` is in the preconditioned space. `state` is stored with the version and passed to the next round.
+
+    The weights also move `base_pull_fraction` of the way back to the base model, so that noise cannot accumulate.
+    """
 
     step: NDArray[np.float64]
+    base_pull_fraction: float
     state: bytes
 
 
@@ -40,10 +46,10 @@ def propose_step(
     """
     step_index = decode_message(state, int) if state else 0
     decay_factor = max(MIN_DECAY_FACTOR, 1 - step_index / DECAY_STEP_COUNT)
-    noise_factor = REFERENCE_NOISE_SIGMA / max(noise_sigma, REFERENCE_NOISE_SIGMA)
+    rate = decay_factor * (REFERENCE_NOISE_SIGMA / max(noise_sigma, REFERENCE_NOISE_SIGMA)) ** NOISE_EXPONENT
     gradient = fleet_gradient + is_anchored * ANCHOR_WEIGHT * public_updates.mean(0)
     direction = _damp_curved_directions(gradient, public_updates)
-    return Proposal(-step_size * decay_factor * noise_factor * direction, encode_message(step_index + 1))
+    return Proposal(-step_size * rate * direction, BASE_PULL_FRACTION * rate, encode_message(step_index + 1))
 
 
 def _damp_curved_directions(gradient: NDArray[np.float64], updates: NDArray[np.float64]) -> NDArray[np.float64]:
