@@ -101,7 +101,8 @@ class MemberProcess:
         return destination
 
     def replace_disk(self, source=None):
-        shutil.rmtree(self.directory, ignore_errors=True)  # absent if the previous wipe was a moment ago
+        if self.directory.exists():  # absent if the previous wipe was a moment ago
+            shutil.rmtree(self.directory)
         if source:
             shutil.copytree(source, self.directory, copy_function=_copy_sparse_file)
 
