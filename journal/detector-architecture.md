@@ -92,5 +92,5 @@ No other split was better, so the baseline has the split model's device architec
 The fusion is the local head's last stage, with the reply as one more input. With an empty reply it is the local
 detector, so it costs no extra arithmetic, and training drops replies so that it cannot come to depend on them.
 
-The first weights scored 0.844 without an edge and 0.866 with one, at a noise level where the reply's boxes add nothing:
-the encoder had come to rely on the context. A third loss term now trains the device with neither context nor reply.
+The first weights scored 0.844 without an edge and 0.866 with one, at a noise level where the reply's boxes add little,
+which suggested that the encoder relied on the context. A third loss term now trains the device with neither context nor reply.

@@ -50,5 +50,5 @@ pedestrians and cyclists are often close in score.
 ## The device stays in float32
 
 Its weights change with every round and its sessions are shared, so they are inputs, and int8 then gains little: 42
-against 68 microseconds for the first layer, and 36 against 37 for the second. Holding the cells in block order gained more. Both
+against 68 microseconds for the first layer, and 36 against 29 for the second. Holding the cells in block order gained more. Both
 2 x 2 convolutions became matrix products, and with the leaner context the encoder fell from 510 to 300 microseconds.
