@@ -34,7 +34,9 @@ repeated runs differ by about 0.2 MiB.
   (`experiments/fork_memory.py`). The pages are dirtied by reference counts of inherited objects. A profile hook that
   read the dirty total after every call found no step above 110 KiB, so there is no single culprit to remove.
 - **A measuring error.** The first probe called `set(sys.modules)` to list late imports, and so itself dirtied 1.6 MiB.
-- **`malloc_trim` is not a real gain.** It frees the frame path's temporary arrays, which the next frame faults in again.
+- **`malloc_trim` gains nothing before the first round.** It frees the frame path's temporary arrays, which the next
+  frame faults in again. After two rounds it does: freed download and upload buffers had raised a device to 21.4 MiB,
+  and one arena with a trim after each download and upload holds it at 18.6 MiB.
 - **Training dominated at first.** The gradient ran in a thread, whose peak stayed in the heap: 43 MiB per device on
   average after one round. It now runs in a child process (training-on-the-device.md).
 - **The frame bank is a `memfd`.** It holds up to 1.4 GB, and as a file its write-back would compete with the store's

@@ -149,6 +149,11 @@ def test_hosts_agree_on_addresses_and_share_no_process_or_port(tmp_path):
     assert all(sum(placement.is_local(Role.DEVICE, index) for placement in placements) == 1 for index in range(100))
 
 
+def test_placement_list_assigns_several_servers_to_a_repeated_host():
+    placement = Placement.parse_options("127.0.0.1,127.0.0.2,127.0.0.3", 0, "edge=0-2 + 2+1", "9000-9999", None)
+    assert [placement.get_host_index(Role.EDGE, index) for index in range(6)] == [0, 1, 2, 2, 1, 0]
+
+
 @pytest.mark.parametrize(
     ("options", "expected_text"),
     [

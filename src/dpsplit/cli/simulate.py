@@ -32,7 +32,7 @@ def simulate_scenario(
     ] = None,
     host_index: Annotated[int, typer.Option(help="This host's position in --hosts.")] = 0,
     roles: Annotated[
-        str, typer.Option("--placement", help="Host indexes by role, as in store=1-3,edge=4-5. Default: all hosts.")
+        str, typer.Option("--placement", help="Host indexes by role, as in store=1-3,edge=4-5+8. Default: all hosts.")
     ] = "",
     ports: Annotated[str, typer.Option(help="The range of ports to listen on, with --hosts.")] = "10000-15999",
     listen_host: Annotated[str | None, typer.Option(help="The address to bind. Default: this host's.")] = None,

@@ -3,10 +3,11 @@
 from dpsplit.simulation.scenario import Scenario
 
 # With 30% of the largest district cut off, a round still finds its 200 devices.
-_MIN_DEVICE_COUNT = 280
+_MIN_DEVICE_COUNT = 250
 _MAX_DEVICE_COUNT = 800
-_DEVICES_PER_CORE = 25
-_FRAMES_PER_CORE_S = 125
+_DEVICES_PER_CORE = 20
+_FRAMES_PER_CORE_S = 100
+_MIN_FPS, _MAX_FPS = 0.5, 5
 _DEVICE_MEMORY_BYTES = 40 * 2**20
 
 
@@ -20,8 +21,8 @@ def build_demo_scenario(*, core_count: int, memory_bytes: int) -> Scenario:
             "cluster": {"edge_count": 2, "accountant_count": 2, "round_interval_s": 20},
             "fleet": {
                 "device_count": device_count,
-                "fps": min(5, max(1, core_count * _FRAMES_PER_CORE_S // device_count)),
-                "district_skew": 0.5,
+                "fps": min(_MAX_FPS, max(_MIN_FPS, core_count * _FRAMES_PER_CORE_S // device_count)),
+                "district_skew": 0.2,
                 "activity_skew": 0.5,
                 "conditions": ["day", "night", "rain", "fog"],
                 "low_budget_fraction": 0.02,

@@ -17,14 +17,16 @@ from dpsplit.simulation.scenario import NetworkSettings
 
 # The event loop rounds a delay to whole milliseconds, and a frame must not be handed over before its capture time.
 _TIMER_RESOLUTION_S = 0.001
-# A frame waits for a core about four times, and the longest waits are about four times the mean.
-_SLACK_PER_TARGET_DELAY = 16
-_MIN_TARGET_DELAY_S = 0.003
+# Shedding starts when over a tenth of the captures wait for a quarter of the slack: a frame waits about four times.
+_ONSET_SLACK_FRACTION, _ONSET_CAPTURE_FRACTION = 1 / 4, 0.1
+# It then holds the mean wait at this share of the slack.
+_TARGET_SLACK_FRACTION = 1 / 18
+_MIN_SLACK_S = 0.06
 _MAX_EXCESS = 3
 _LEVEL_CHANGE_PER_S = 0.5
 _MIN_CONTROL_FRAME_RATE = 100
-# The negative range absorbs a short burst without a skip.
-_MIN_LEVEL, _MAX_LEVEL = -0.25, 0.95
+# The negative range absorbs a short stall without a skip.
+_MIN_LEVEL, _MAX_LEVEL = -0.5, 0.95
 
 
 def get_scene_index(timestamp_s: float) -> int:
@@ -40,14 +42,18 @@ class LoadShedder:
 
     def __init__(self, table: FaultTable, host_frame_rate: float, network: NetworkSettings) -> None:
         slack_s = REPLY_TIMEOUT_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
-        self._target_delay_s = max(slack_s / _SLACK_PER_TARGET_DELAY, _MIN_TARGET_DELAY_S)
+        self._slack_s = max(slack_s, _MIN_SLACK_S)
         self._table = table
         self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
 
     def decide_skip(self, delay_s: float) -> bool:
         """Take the delay of one capture. An update that another process overwrites is merely lost."""
-        excess = min(delay_s / self._target_delay_s - 1, _MAX_EXCESS)
-        level = min(max(self._table.overload_level + self._gain * excess, _MIN_LEVEL), _MAX_LEVEL)
+        level, slack_fraction = self._table.overload_level, delay_s / self._slack_s
+        if level > 0:
+            excess = min(slack_fraction / _TARGET_SLACK_FRACTION - 1, _MAX_EXCESS)
+        else:
+            excess = _MAX_EXCESS * ((slack_fraction > _ONSET_SLACK_FRACTION) - _ONSET_CAPTURE_FRACTION)
+        level = min(max(level + self._gain * excess, _MIN_LEVEL), _MAX_LEVEL)
         self._table.overload_level = level
         return random.random() < level
 

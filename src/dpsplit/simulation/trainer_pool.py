@@ -1,6 +1,6 @@
 """Low-priority processes that compute the gradients of all of a host's simulated devices.
 
-A camera forks a child for each gradient. On one machine, a fork and its page faults cost three times the gradient
+A camera forks a child for each gradient. On one machine, a fork and its page faults cost several times the gradient
 itself (journal/simulated-training.md). The pool runs the same function on the same inputs; the device still adds the
 noise, masks, pays and sends. It is part of the simulated device, and its CPU time is counted as the devices'.
 """

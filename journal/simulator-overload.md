@@ -1,0 +1,43 @@
+# A fleet that is too large for its machine
+
+## Problem
+
+2,500 device processes at 5 frames/s on a quiet 32-core machine offloaded 0.2% of their frames and committed no version.
+No safety condition was violated, but the run tested almost nothing. The devices used 30.6 cores.
+
+A process that runs for a few milliseconds five times a second finds every cache and TLB cold. Per offloaded frame:
+
+| Part | Microseconds |
+| --- | --- |
+| Encoder and local head | 1,040 |
+| Fusion and box decoding | 670 |
+| Projection, noise and quantiser | 490 |
+| Event loop, timers, datagrams and the rest of the device | about 900 |
+| Camera, recorder and canary scan | about 300 |
+
+That is 3.4 ms, and 12,500 frames/s on 32 cores leave about 1.9 ms after servers and training. By library: the
+interpreter 38%, ONNX Runtime 26%, the kernel 11%, libc 9%, NumPy 8%. No change to the simulator closes that gap.
+
+The result was 0.2%, and not the 55% that the CPU could serve, because the scheduler shares the shortage evenly: every
+frame does its expensive work, waits for a core several times, and misses its deadline.
+
+## Options
+
+420 device processes at 5 frames/s on five cores of a busy machine, so about three times their capacity. One run each.
+
+| A frame is skipped | Frames captured per second | Of those, offloaded | Round |
+| --- | --- | --- | --- |
+| At random, to hold the mean timer delay at 8 ms | 710 to 1,030 | 31 to 61% | committed |
+| The same at 4.5 ms | 470 to 820 | 90 to 96% after the first 5 s | committed |
+| The same at 3 ms | 310 to 710 | over 99% after the first 5 s | committed |
+
+The target is an eighteenth of the time that the deadline leaves after the round trip: 3.9 ms in this scenario.
+
+A mean of 4 ms is also normal for a busy process of many devices that misses no deadline, so the mean alone must not
+start the shedding. Controlling the tail instead (10% of the captures later than 17 ms) was too lax: with 1,200 devices
+on 20 busy cores, only half of the captured frames were offloaded. So the tail starts the shedding, and the mean
+regulates it. A fixed threshold on each frame's own delay was not built, because it would also skip frames
+after a single short stall on an idle machine.
+
+Skipping changes no figure in the fleet's favour but one. A skipped frame counts as eligible and not offloaded, but it
+has no result, so it is not late. The count of late results therefore means little in a run that skipped many frames.

@@ -1,0 +1,59 @@
+import time
+
+import numpy as np
+import pytest
+
+from dpsplit.data.frame_bank import CameraKind, FrameBank, build_frame_bank
+from dpsplit.simulation.fault_table import FaultTable
+from dpsplit.simulation.scenario import NetworkSettings
+from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera
+
+HOST_FRAME_RATE = 1000
+
+
+class ListRecorder:
+    def __init__(self):
+        self.skipped_indexes = []
+
+    def record_capture(self, frame, ignore_regions):
+        pass
+
+    def record_skipped_frames(self, first_index, count):
+        self.skipped_indexes += range(first_index, first_index + count)
+
+
+@pytest.fixture
+def shedder(tmp_path):
+    return LoadShedder(FaultTable.create(tmp_path / "table", 1), HOST_FRAME_RATE, NetworkSettings())
+
+
+def count_skips(shedder, *, delay_s, duration_s):
+    return sum(shedder.decide_skip(delay_s) for _ in range(round(duration_s * HOST_FRAME_RATE)))
+
+
+def test_only_sustained_delay_causes_skips(shedder):
+    assert count_skips(shedder, delay_s=0.02, duration_s=5) == 0
+    assert count_skips(shedder, delay_s=0.1, duration_s=0.1) == 0
+    assert count_skips(shedder, delay_s=0.1, duration_s=2) > HOST_FRAME_RATE
+    count_skips(shedder, delay_s=0.002, duration_s=10)
+    assert count_skips(shedder, delay_s=0.002, duration_s=5) == 0
+
+
+async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedder):
+    build_frame_bank(tmp_path / "bank", [CameraKind()], seed=0, frame_count=40)
+    scene, recorder, frames = FrameBank(tmp_path / "bank").open_camera(0, 0), ListRecorder(), []
+
+    def submit_frame(frame):
+        assert time.monotonic() >= frame.captured_at_s
+        frames.append(frame)
+        if len(frames) == 1:
+            time.sleep(1)
+
+    camera = SimulatedCamera(scene, recorder, submit_frame, shedder, phase_s=0.1, fps=5)
+    start_s = time.monotonic() + 0.5
+    await camera.capture_frames(start_s, 2)
+    assert recorder.skipped_indexes
+    assert sorted([frame.index for frame in frames] + recorder.skipped_indexes) == list(range(10))
+    for frame in frames:
+        assert frame.captured_at_s == pytest.approx(start_s + 0.1 + frame.index / 5, abs=1e-6)
+        assert np.array_equal(frame.pixels, scene.get_frame(round(frame.timestamp_s * 15)))

@@ -1,0 +1,45 @@
+import multiprocessing
+
+import numpy as np
+import pytest
+
+from dpsplit.data.frame_bank import CameraKind, FrameBank, build_frame_bank
+from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.device.frames import Frame
+from dpsplit.device.training_data import UpdateSource, compute_update_in_child
+from dpsplit.privacy.update_mechanism import UpdateMechanism
+from dpsplit.simulation.simulated_camera import get_scene_index
+from dpsplit.simulation.trainer_pool import TrainerPool
+
+
+@pytest.mark.parametrize(("is_moving", "has_labels"), [(False, True), (True, False)])
+async def test_pool_returns_the_update_that_a_camera_computes(tmp_path, is_moving, has_labels):
+    build_frame_bank(tmp_path / "bank", [CameraKind(is_moving=is_moving)], seed=0, frame_count=40)
+    scene, graphs = FrameBank(tmp_path / "bank").open_camera(0, 0), load_graphs()
+    frames = []
+    for index, timestamp_s in enumerate([0.1, 0.7, 1.3, 1.9]):
+        scene_index = get_scene_index(timestamp_s)
+        labels = scene.get_labels(scene_index) if has_labels else None
+        frames.append(Frame(index, timestamp_s, 0, scene.get_frame(scene_index), labels))
+    source = UpdateSource(
+        graphs=graphs,
+        reference=scene.reference,
+        mask=None,
+        label_directory=None,
+        letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
+        use_teacher_labels=False,
+    )
+    mechanism = UpdateMechanism(clip_norm=1e-3, noise_multiplier=2, planned_count=200)
+    arguments = (source, load_packaged_model("balanced"), frames, mechanism, 300)
+    pool = TrainerPool(graphs, lambda device_index: scene, tmp_path / "models")
+    trainer = multiprocessing.get_context("fork").Process(target=pool.serve_jobs, daemon=True)
+    trainer.start()
+    try:
+        update = await pool.compute_update(0, *arguments)
+    finally:
+        trainer.kill()
+        trainer.join()
+    assert update.any()
+    assert np.array_equal(update, await compute_update_in_child(*arguments))
