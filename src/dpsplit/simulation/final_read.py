@@ -73,7 +73,10 @@ def load_final_state(history_directory: Path) -> FinalState:
 async def _read_final_state(runtime: Runtime, device_ids: list[str], history_directory: Path) -> FinalState:
     read_at_s, registry = time.monotonic(), RegistryClient(runtime)
     async with open_operator_client(runtime) as client:
-        accounts = await client.read_accounts()
+        try:
+            accounts = await client.read_accounts(device_ids)
+        except InvalidInputError:  # The checker reports the account that was lost.
+            accounts = await client.read_accounts()
     outcomes = await registry.list_outcomes()
     entries, versions = await registry.list_versions(), []
     for index, (statement, summary) in enumerate(entries):

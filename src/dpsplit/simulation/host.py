@@ -179,7 +179,8 @@ class Host:
         self._is_supervising = False
         devices = [process for process in self._launcher.processes.values() if process.role is Role.DEVICE]
         await self._launcher.stop_processes(devices, _DEVICE_STOP_TIMEOUT_S)
-        await self._hosts.publish_value("state", encode_message(self._state))
+        shared_state = HostState(injected_faults=self._state.injected_faults, crashes=self._state.crashes)
+        await self._hosts.publish_value("state", encode_message(shared_state))
         values = await self._hosts.wait_for_all_values("state")
         states = [
             decode_message(value, HostState) for index, value in values.items() if index != self._hosts.host_index

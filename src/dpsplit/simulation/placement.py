@@ -35,7 +35,7 @@ class Placement:
     """A role's processes go in turn to its hosts, by default to all. Without `ports`, free ports are chosen."""
 
     addresses: tuple[str, ...] = field(default_factory=lambda: (_draw_loopback_address(),))
-    hosts_by_role: dict[Role, range] = field(default_factory=dict)
+    hosts_by_role: dict[Role, tuple[int, ...]] = field(default_factory=dict)
     ports: range | None = None
     host_index: int = 0
     listen_host: str | None = None
@@ -49,10 +49,14 @@ class Placement:
             raise InvalidInputError(f"--host-index {host_index}: must be below the {len(addresses)} of --hosts")
         hosts_by_role = {}
         for entry in filter(str.strip, placement.split(",")):
-            role_name, _, host_range = map(str.strip, entry.partition("="))
+            role_name, _, host_ranges = map(str.strip, entry.partition("="))
             if role_name not in SIMULATED_ROLES or role_name in hosts_by_role:
                 raise InvalidInputError(f"--placement: {entry!r} must name, once, one of {', '.join(SIMULATED_ROLES)}")
-            hosts_by_role[Role(role_name)] = _parse_range(host_range, f"--placement {role_name}", len(addresses))
+            hosts_by_role[Role(role_name)] = tuple(
+                index
+                for host_range in host_ranges.split("+")
+                for index in _parse_range(host_range, f"--placement {role_name}", len(addresses))
+            )
         try:
             listen_host = socket.gethostbyname(listen_host or addresses[host_index])
         except (OSError, UnicodeError) as error:
