@@ -1,3 +1,4 @@
+import asyncio
 import multiprocessing
 
 import numpy as np
@@ -37,9 +38,10 @@ async def test_pool_returns_the_update_that_a_camera_computes(tmp_path, is_movin
     trainer = multiprocessing.get_context("fork").Process(target=pool.serve_jobs, daemon=True)
     trainer.start()
     try:
-        update = await pool.compute_update(0, *arguments)
+        updates = await asyncio.gather(*(pool.compute_update(index, *arguments) for index in range(8)))
     finally:
         trainer.kill()
         trainer.join()
-    assert update.any()
-    assert np.array_equal(update, await compute_update_in_child(*arguments))
+    expected_update = await compute_update_in_child(*arguments)
+    assert expected_update.any()
+    assert all(np.array_equal(update, expected_update) for update in updates)

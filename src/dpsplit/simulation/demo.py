@@ -8,6 +8,7 @@ _MAX_DEVICE_COUNT = 800
 _DEVICES_PER_CORE = 20
 _FRAMES_PER_CORE_S = 100
 _MIN_FPS, _MAX_FPS = 0.5, 5
+_MIN_LATENCY_CORE_COUNT = 4  # On fewer cores, waiting for a core already takes that long.
 _DEVICE_MEMORY_BYTES = 40 * 2**20
 
 
@@ -27,7 +28,7 @@ def build_demo_scenario(*, core_count: int, memory_bytes: int) -> Scenario:
                 "conditions": ["day", "night", "rain", "fog"],
                 "low_budget_fraction": 0.02,
             },
-            "network": {"round_trip_ms": 20, "jitter_ms": 10},
+            "network": {"round_trip_ms": 20, "jitter_ms": 10} if core_count >= _MIN_LATENCY_CORE_COUNT else {},
             "faults": [
                 # An edge dies during a round, and its whole district retries.
                 {"at_s": 14, "action": "kill", "role": "edge", "index": 0, "duration_s": 8},

@@ -82,7 +82,9 @@ class TrainerPool:
         """With `device_index` bound, this is an `UpdateRunner`."""
         loop, deadline_s = asyncio.get_running_loop(), time.monotonic() + timeout_s
         if not (model_path := self._model_directory / model.digest.hex()).exists():
-            await asyncio.to_thread(write_file_atomically, model_path, model.content)
+            own_path = self._model_directory / str(device_index)  # Other devices may be writing the same model.
+            await asyncio.to_thread(write_file_atomically, own_path, model.content)
+            own_path.replace(model_path)
         rows = [(frame.timestamp_s, None if frame.labels is None else frame.labels.tobytes()) for frame in frames]
         job = _Job(
             device_index,
