@@ -19,7 +19,7 @@ from dpsplit.protocol.errors import (
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.network import Network
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
-from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
+from dpsplit.store.interface import LATEST_VERSION_KEY, MIN_VERSION_KEY, Transaction
 from tests.support.accountant import SMALL_PLAN, DeviceRun, enroll_devices, open_operator
 from tests.support.deployment import run_role
 from tests.support.store import serve_store
@@ -83,6 +83,9 @@ async def test_open_incarnation_names_the_latest_committed_version(deployment, d
         await operator.store.commit_transaction(Transaction({}, {LATEST_VERSION_KEY: encode_message(signed)}))
         response = await device_run.open_incarnation()
         assert (response.incarnation, response.latest_version) == (1, version)
+    for min_version, expected_version in ((1, 2), (40, 40)):
+        await operator.store.commit_transaction(Transaction({}, {MIN_VERSION_KEY: encode_message(min_version)}))
+        assert (await device_run.open_incarnation()).latest_version == expected_version
 
 
 async def test_racing_replicas_charge_each_grant_once(device_run, operator):

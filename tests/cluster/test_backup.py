@@ -306,3 +306,42 @@ async def test_running_device_and_edge_continue_after_a_restore(tmp_path):
             assert (await cluster.read_account()).incarnation == restored_account.incarnation + 1
     versions = [item.model_version for item in device.results if item.model_version]
     assert versions == sorted(versions)
+
+
+async def test_device_is_offered_no_version_below_the_lost_ones_before_a_coordinator_starts(deployment, backup_path):
+    async with serve_roles(deployment):
+        lost_version = await RegistryClient(deployment.build_runtime(Role.OPERATOR)).commit_model(source_version=1)
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment), run_role(run_accountant, deployment.build_runtime(Role.ACCOUNTANT)):
+        response = await DeviceRun(deployment.build_runtime(Role.DEVICE, "a")).open_incarnation()
+    assert response.latest_version >= lost_version.version
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_restore_keeps_a_revocation_by_an_operator_with_a_slow_clock(deployment, backup_path, is_replaced):
+    raised_plan = BudgetPlan(feature_budget=10**16, training_budget=0, planned_frame_count=0)
+    runtime = deployment.build_runtime(Role.OPERATOR, get_wall_time_s=lambda: time.time() - 30)
+    async with serve_store(deployment), open_operator(deployment) as first, open_operator_client(runtime) as second:
+        await first.raise_budgets({"a": raised_plan})
+        await second.revoke_devices(["a"])
+        if is_replaced:
+            await second.enroll_devices({"a": Enrollment(bytes(32), raised_plan)}, replace_keys=True)
+        expected = (await first.read_accounts())["a"]
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        account = (await operator.read_accounts())["a"]
+    assert (account.is_revoked, account.key_digest) == (expected.is_revoked, expected.key_digest)
+    assert account.feature_budget == raised_plan.feature_budget
+
+
+async def test_restore_repeats_no_change_that_the_backup_holds(deployment, tmp_path):
+    async with serve_roles(deployment), open_operator(deployment) as operator:
+        await operator.set_training_paused(True)
+        log_path = operator.runtime.data_directory / "changes.jsonl"
+        first_log = log_path.read_bytes()
+        await operator.set_offloading_stopped(True)
+        log_path.write_bytes(first_log)  # as if another operator, whose log is absent, had stopped offloading
+        path = await create_backup(deployment, tmp_path / "backup")
+    await replace_store(deployment, path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_switches()).is_offloading_stopped

@@ -1,7 +1,7 @@
 """Turns the accounts of a backup into accounts that cover whatever the devices can have released since. No I/O."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -37,13 +37,28 @@ class LostPeriod:
 
 
 def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dict[str, bytes]:
-    """Return `values` after `changes`, in order. No spend, budget or number of an account decreases."""
+    """Return `values` after those `changes` whose log entry it lacks, in order.
+
+    No spend, budget or number of an account decreases, and no revoked key returns, in whichever order the operators'
+    clocks put the changes.
+    """
     merged = dict(values)
+    changes = [
+        change
+        for change in changes
+        if not any(key.startswith(records.ACTION_PREFIX) and key in values for key in change.puts)
+    ]
+    revoked_key_digests = {
+        value
+        for entries in (values, *(change.puts for change in changes))
+        for key, value in entries.items()
+        if key.startswith(records.REVOKED_KEY_PREFIX)
+    }
     for change in changes:
         for key, value in change.puts.items():
             if key.startswith(records.ACCOUNT_PREFIX) and key in merged:
                 earlier, later = (records.decode_record(key, item, Account) for item in (merged[key], value))
-                value = encode_message(_merge_accounts(earlier, later))
+                value = encode_message(_merge_accounts(earlier, later, revoked_key_digests))
             merged[key] = value
     return merged
 
@@ -78,7 +93,14 @@ def _restore_account(account: Account, period: LostPeriod, frame_cap: int) -> Ac
     )
 
 
-def _merge_accounts(earlier: Account, later: Account) -> Account:
+def _merge_accounts(earlier: Account, later: Account, revoked_key_digests: Container[bytes]) -> Account:
     """The operator may have read `later` before the backup's snapshot, so each counter takes the larger value."""
     counters = {name: max(getattr(earlier, name), getattr(later, name)) for name in _COUNTER_NAMES}
-    return replace(later, frame_limits={**earlier.frame_limits, **later.frame_limits}, **counters)
+    key_digest = earlier.key_digest if later.key_digest in revoked_key_digests else later.key_digest
+    return replace(
+        later,
+        key_digest=key_digest,
+        is_revoked=key_digest in revoked_key_digests,
+        frame_limits={**earlier.frame_limits, **later.frame_limits},
+        **counters,
+    )

@@ -22,7 +22,7 @@ from dpsplit.protocol.rpc_server import Handlers, serve_methods
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
 from dpsplit.store.client import connect_store
-from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Entry, Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, MIN_VERSION_KEY, Entry, Store, Transaction
 
 _MAX_COMMIT_ATTEMPT_COUNT = 16
 # At the default of 700, scans of thousands of open connections take 12% of the CPU (journal/fleet-start.md).
@@ -61,15 +61,17 @@ class _Accountant:
     async def open_incarnation(
         self, caller: Identity, request: messages.OpenIncarnationRequest
     ) -> messages.OpenIncarnationResponse:
-        account, entry = await asyncio.gather(
+        account, entry, min_entry = await asyncio.gather(
             self._update_account(caller, lambda account, _: ledger.open_incarnation(account, request)),
             self._store.get_entry(LATEST_VERSION_KEY),
+            self._store.get_entry(MIN_VERSION_KEY),
         )
         latest = entry and decode_message(decode_message(entry.value, Signed).body, messages.ModelVersion)
+        min_version = decode_message(min_entry.value, int) if min_entry else 0
         return messages.OpenIncarnationResponse(
             is_opened=account.nonce == request.nonce,
             incarnation=account.incarnation,
-            latest_version=latest.version if latest else 0,
+            latest_version=max(latest.version if latest else 0, min_version),
             frame_limit=account.frame_limits.get(request.source_id or b"", 0),
         )
 

@@ -29,7 +29,7 @@ from dpsplit.store.server import is_member_running, reset_store
 
 # The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
 CLOCK_MARGIN_S = 60
-_OPERATOR_PREFIXES = (records.ACCOUNT_PREFIX, records.ACTION_PREFIX)
+_OPERATOR_PREFIXES = (records.ACCOUNT_PREFIX, records.ACTION_PREFIX, records.REVOKED_KEY_PREFIX)
 _CONCURRENT_KEY_COUNT = 4096
 
 

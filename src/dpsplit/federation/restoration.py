@@ -8,7 +8,7 @@ from dpsplit.federation.round_log import RoundLog
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import ModelVersion
 from dpsplit.protocol.signatures import Signed
-from dpsplit.store.interface import LATEST_VERSION_KEY, Store, Transaction
+from dpsplit.store.interface import LATEST_VERSION_KEY, MIN_VERSION_KEY, Store, Transaction
 
 # Rounds are at least 5 s apart. A jump grows faster than that, so a second restore, of any backup, passes the first.
 _NUMBERS_PER_S = 1
@@ -34,6 +34,6 @@ async def skip_lost_numbers(store: Store, *, elapsed_s: float) -> RestoreMarker:
         + skipped_count,
     )
     answer = AnswerRecord(marker.min_round_number - 1, manifest_digest=b"", answer_digest=b"")
-    puts = {RESTORE_KEY: encode_message(marker), ANSWER_KEY: encode_message(answer)}
-    await store.commit_transaction(Transaction({}, puts))
+    values = {RESTORE_KEY: marker, ANSWER_KEY: answer, MIN_VERSION_KEY: marker.min_version}
+    await store.commit_transaction(Transaction({}, {key: encode_message(value) for key, value in values.items()}))
     return marker
