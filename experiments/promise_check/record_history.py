@@ -1,0 +1,254 @@
+"""Run a cluster under seeded, overlapping faults: `python record_history.py OUTPUT_DIRECTORY SEED [DURATION_S]`."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import random
+import shutil
+import signal
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+from recording import FPS, TRIGGER_EVENTS, CheckProgram, Log, RecordedNetwork
+
+from dpsplit.accountant.client import open_operator_client
+from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.cluster.authority import Authority
+from dpsplit.cluster.enrollment import build_default_plan, enroll_local_devices
+from dpsplit.cluster.initialization import initialize_deployment
+from dpsplit.cluster.launcher import Launcher
+from dpsplit.cluster.local_configuration import build_local_table, generate_free_ports
+from dpsplit.cluster.roles import SERVER_ROLES
+from dpsplit.federation.registry_client import RegistryClient
+from dpsplit.protocol.errors import DpsplitError, UnavailableError
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.runtime import Runtime
+from dpsplit.simulation.fault_table import FaultTable
+
+ROUND_INTERVAL_S = 25
+STEADY_PROCESS_COUNT, DEVICES_PER_PROCESS, CRASH_LOOP_COUNT = 28, 8, 6
+
+
+def build_processes():
+    """Process `clone` runs the device of `loop-0` too, as a second machine with a copy of its key would."""
+    indexes = iter(range(1000))
+
+    def plan_device(is_recorded=False):
+        index = next(indexes)
+        return {"name": f"camera-{index}", "index": index, "is_recorded": is_recorded}
+
+    processes = {f"loop-{index}": [plan_device(index % 2 == 0)] for index in range(CRASH_LOOP_COUNT)}
+    processes["clone"] = processes["loop-0"]
+    for index in range(STEADY_PROCESS_COUNT):
+        processes[f"steady-{index}"] = [plan_device() for _ in range(DEVICES_PER_PROCESS)]
+    return processes
+
+
+class Driver:
+    def __init__(self, directory, seed, duration_s):
+        self.directory, self.seed, self.duration_s = directory, seed, duration_s
+        table = build_local_table(edge_count=3, accountant_count=2, store_kind="etcd")
+        for member, port in zip(table["store"]["members"], generate_free_ports(), strict=False):
+            member["peer_listen_port"] = port
+        table |= {"fleet": {"fps": FPS}, "rounds": {"interval_s": ROUND_INTERVAL_S}}
+        self.configuration = initialize_deployment(directory, table)
+        self.processes = build_processes()
+        self.roles = {each.name: role for role in SERVER_ROLES for each in self.configuration.get_endpoints(role)}
+        self.roles |= dict.fromkeys(self.processes, Role.DEVICE)
+        self.rows = {name: row for row, name in enumerate([*self.roles, "operator"])}
+        plan = {"seed": seed, "duration_s": duration_s, "processes": self.processes, "rows": self.rows}
+        (directory / "plan.json").write_bytes(msgspec.json.encode(plan))
+        (directory / "history").mkdir()
+        self.table = FaultTable.create(directory / "faults", len(self.rows))
+        self.log = Log(directory, "operator", "operator")
+        network = RecordedNetwork(self.log, self.table, self.rows["operator"], self.rows)
+        self.runtime = Runtime(self.configuration, Role.OPERATOR, "operator", network)
+        self.launcher = Launcher(CheckProgram, [str(directory)], directory / "logs", self.observe_notification)
+        self.locks = {name: asyncio.Lock() for name in self.roles}
+        self.store_disk_lock = asyncio.Lock()
+        self.leader_name, self.tasks = "coordinator-0", set()
+
+    def get_process(self, name):
+        return self.launcher.processes[self.roles[name], name]
+
+    def start_task(self, coroutine):
+        self.tasks.add(asyncio.create_task(coroutine))
+
+    def observe_notification(self, process, kind, values):
+        if kind == "leadership_acquired":
+            self.leader_name = process.name
+        elif kind == "failed":
+            self.log.append_record("crash", name=process.name, message=values["message"])
+        elif kind == "triggered":
+            action = ("pause" if values["is_pause"] else "kill") + " at " + values["event_name"]
+            self.log.append_record("fault", name=process.name, role=process.role, action=action)
+            asyncio.get_running_loop().call_later(6, process.send_signal, signal.SIGCONT)
+
+    async def restart_exited_processes(self):
+        while True:
+            await asyncio.sleep(0.5)
+            for (role, name), process in list(self.launcher.processes.items()):
+                if process.exit_code is not None and not self.locks[name].locked():
+                    async with self.locks[name]:
+                        if self.get_process(name).exit_code is not None:
+                            await self.launcher.start_process(role, name)
+
+    async def copy_disk(self, name):
+        data_directory, snapshot = self.directory / "data" / self.roles[name] / name, self.directory / "copies" / name
+        async with self.locks[name]:
+            self.get_process(name).send_signal(signal.SIGSTOP)
+            shutil.rmtree(snapshot, ignore_errors=True)
+            with contextlib.suppress(shutil.Error, FileNotFoundError):  # sockets; a role without a directory
+                await asyncio.to_thread(shutil.copytree, data_directory, snapshot)
+            self.get_process(name).send_signal(signal.SIGCONT)
+
+    async def inject_fault(self, name, action, duration_s):
+        role, row = self.roles[name], self.rows[name]
+        if role is Role.STORE and action.endswith("_disk"):  # etcd tolerates one lost disk at a time
+            if self.store_disk_lock.locked():
+                return
+            async with self.store_disk_lock:
+                await self.interrupt_process(name, action, duration_s)
+                while not (self.get_process(name).is_ready and self.get_process(name).exit_code is None):  # noqa: ASYNC110
+                    await asyncio.sleep(0.2)
+        elif action in ("partition", "drop_replies", "clock_step"):
+            columns = {"partition": self.table.partition_counts, "drop_replies": self.table.drop_counts}
+            column, amount = (columns[action], 1) if action in columns else (self.table.clock_offsets_s, -3600)
+            self.log.append_record("fault", name=name, role=role, action=action)
+            column[row] += amount
+            await asyncio.sleep(duration_s)
+            column[row] -= amount
+        else:
+            await self.interrupt_process(name, action, duration_s)
+
+    async def interrupt_process(self, name, action, duration_s):
+        role = self.roles[name]
+        async with self.locks[name]:
+            process = self.get_process(name)
+            self.log.append_record("fault", name=name, role=role, action=action)
+            if action == "pause":
+                process.send_signal(signal.SIGSTOP)
+                await asyncio.sleep(duration_s)
+                process.send_signal(signal.SIGCONT)
+                return
+            await process.kill()
+            data_directory, snapshot = self.directory / "data" / role / name, self.directory / "copies" / name
+            if action != "kill":
+                shutil.rmtree(data_directory, ignore_errors=True)
+                if action == "rollback_disk" and snapshot.exists():
+                    await asyncio.to_thread(shutil.copytree, snapshot, data_directory)
+                data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            await asyncio.sleep(duration_s)
+            await self.launcher.start_process(role, name)
+
+    async def inject_role_faults(self, role, names, mean_gap_s, max_duration_s):
+        """Each call draws its own schedule, so faults overlap across roles and within one."""
+        generator = random.Random(f"{self.seed}/{names[0]}")
+        actions = ["kill", "pause", "partition", "wipe_disk", "rollback_disk", "drop_replies", "clock_step"]
+        actions = actions[:5] if role is Role.DEVICE else actions[:6] if role is Role.STORE else actions
+        actions += ["trigger"] * 2 if role in TRIGGER_EVENTS else []
+        while True:
+            for action in generator.sample(actions, len(actions)):
+                await asyncio.sleep(generator.uniform(0.1, 1.9) * mean_gap_s)
+                name, duration_s = generator.choice(names), generator.uniform(0.1, 1) * max_duration_s
+                if role is Role.COORDINATOR:
+                    name = self.leader_name
+                if action == "trigger":
+                    self.table.trigger_indexes[self.rows[name]] = generator.randrange(2 * len(TRIGGER_EVENTS[role]))
+                else:
+                    self.start_task(self.inject_fault(name, action, duration_s))
+
+    async def inject_compound_faults(self):
+        """Add what independent draws rarely give: a lost quorum, a dropout, and a failure inside a round's close."""
+        generator = random.Random(self.seed)
+        for pass_index in itertools.count():
+            for event_name in ("sum_unmasked", "manifest_fixed"):
+                trigger_index = 2 * TRIGGER_EVENTS["coordinator"].index(event_name) + generator.randrange(2)
+                self.table.trigger_indexes[self.rows[self.leader_name]] = trigger_index
+                await asyncio.sleep(ROUND_INTERVAL_S * generator.uniform(0.9, 1.3))
+            for index in range(3):
+                self.start_task(self.inject_fault(f"steady-{index}", "partition", ROUND_INTERVAL_S))
+            actions = [("wipe_disk", "rollback_disk")[pass_index % 2], "kill", generator.choice(["kill", "pause"])]
+            for index, action in enumerate(generator.sample(actions, 3)):
+                self.start_task(self.inject_fault(f"store-{index}", action, generator.uniform(1, 4)))
+
+    async def run_operator(self):
+        registry, rollback_at_s = RegistryClient(self.runtime), 0.6 * self.duration_s
+        async with open_operator_client(self.runtime) as client:
+            while True:
+                await asyncio.sleep(0.5)
+                with contextlib.suppress(DpsplitError):
+                    await client.read_accounts([f"camera-{index}" for index in range(16)])
+                    latest = await registry.get_version()
+                    if self.table.get_time_s() > rollback_at_s:
+                        rollback_at_s = float("inf")
+                        await registry.commit_model(source_version=max(1, latest.version - 1))
+
+    async def read_final_state(self):
+        registry = RegistryClient(self.runtime)
+        async with open_operator_client(self.runtime) as client:
+            accounts = await client.read_accounts()
+        versions = [statement for statement, _ in await registry.list_versions()]
+        manifests = {each.version: await registry.get_manifest(each) for each in versions if each.manifest_digest}
+        for statement in versions[-16:]:
+            await registry.get_content(statement)
+        outcomes = await registry.list_outcomes()
+        self.log.append_record("final", accounts=accounts, versions=versions, manifests=manifests, outcomes=outcomes)
+        await self.runtime.client.close()
+
+    async def enroll_devices(self):
+        default_plan, cap = build_default_plan(self.configuration), self.configuration.privacy.build_profile().cap
+        plans = {plan["name"]: default_plan for plans in self.processes.values() for plan in plans}
+        for index in (4, 5, *range(10, len(plans), 10)):
+            plans[f"camera-{index}"] = BudgetPlan(
+                feature_budget=cap * (200 if index < 10 else 30),
+                training_budget=default_plan.training_budget,
+                planned_frame_count=60,
+            )
+        await enroll_local_devices(self.runtime, Authority(self.directory / "authority"), plans)
+        shutil.copytree(self.directory / "credentials/device/camera-0", self.directory / "cloned/device/camera-0")
+
+    async def run_cluster(self):
+        async with self.launcher:
+            await self.launcher.start_servers(self.configuration)
+            await self.enroll_devices()
+            for name in self.processes:
+                await self.launcher.start_process(Role.DEVICE, name)
+            await asyncio.sleep(15)
+            await asyncio.gather(*map(self.copy_disk, self.roles))
+            self.table.start_monotonic_s = time.monotonic()
+            gaps_s = {Role.STORE: 16, Role.ACCOUNTANT: 8, Role.COORDINATOR: 12, Role.EDGE: 14}
+            schedules = [
+                (role, [name for name in self.roles if self.roles[name] is role], gaps_s.get(role, 16), 7)
+                for role in SERVER_ROLES
+            ]
+            schedules.append((Role.DEVICE, [name for name in self.processes if name.startswith("steady")], 8, 4))
+            schedules += [(Role.DEVICE, [name], 4, 1) for name in self.processes if not name.startswith("steady")]
+            supervisor = asyncio.create_task(self.restart_exited_processes())
+            tasks = [asyncio.create_task(self.inject_role_faults(*schedule)) for schedule in schedules]
+            tasks += map(asyncio.create_task, (self.run_operator(), self.inject_compound_faults()))
+            await asyncio.sleep(self.duration_s - 8)
+            for task in tasks:
+                task.cancel()
+            for row in self.rows.values():
+                self.table.trigger_indexes[row] = -1
+            await asyncio.wait_for(asyncio.gather(*self.tasks), 120)
+            self.log.append_record("faults_ended")
+            await asyncio.sleep(20)
+            supervisor.cancel()
+            await asyncio.gather(*(self.get_process(name).kill() for name in self.processes))
+            self.log.append_record("devices_stopped")
+            async with asyncio.timeout(120):
+                while True:
+                    with contextlib.suppress(UnavailableError):
+                        return await self.read_final_state()
+                    await asyncio.sleep(1)
+
+
+if __name__ == "__main__":
+    os.environ["PYTHONPATH"] = os.pathsep.join([str(Path(__file__).resolve().parent), os.getenv("PYTHONPATH", "")])
+    arguments = [*sys.argv[1:], "200"]
+    asyncio.run(Driver(Path(arguments[0]).resolve(), int(arguments[1]), float(arguments[2])).run_cluster())
