@@ -75,6 +75,9 @@ The whole benchmark on an otherwise idle 32-core AMD EPYC virtual machine, with 
 
 The two slowest runs of the first row coincided with CPU contention on the host, so the threshold's gain is nearer 4% than 22%.
 
+The certificate change, with both versions side by side on the loaded machine (one accountant, 13,333 devices, one run):
+39.4 s before and 33.4 s after, and 2.95 against 2.48 ms of the accountant's CPU per device.
+
 ## Not built
 
 Worker processes inside one accountant would use more cores. Accountants are stateless, so listing two on one host in the
