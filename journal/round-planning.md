@@ -23,6 +23,8 @@ Figures are for the default budget, rho 8, with every device in every round. The
 
 The chosen one spends most where the model has most to learn. `planned_round_count` gives the constant schedule when the end is known. In a fleet larger than a round, n counts a device's expected uploads, not rounds. An earlier draft divided the horizon by the invited fraction instead, which would have had a 40,000-device fleet spend most of its budget in its first days.
 
+The horizon has since become 128 + n, because 17 rounds within the first rho leave room for the unpreconditioned first step (see [federated-learning.md](federated-learning.md)). Run through `plan_round`, z is 2.83 in round 1 and 18.8 in round 721, and the budget ends after 5,626 rounds.
+
 ## Registry size
 
 A model is 0.7 MB, so keeping every version costs 37 GB a year at ten-minute rounds. Keeping the last 32 leaves an operator five hours to notice a bad version. Storing only the trainable vector is 15 times smaller, and still linear. The registry keeps version v for 16 times the largest power of two that divides v: about 110 versions after a year, with a rollback target near any date. The rule needs no index, and a commit reads only log2(v) records to find what expires.

@@ -23,6 +23,8 @@ The wrong guess was that a lower priority protects the frame loop. ONNX Runtime 
 
 The child costs 3 to 4 ms in the parent for the fork, and about 12 ms more CPU for page faults. It can also be killed when it is late, which a thread cannot. Its risk is a lock that another thread holds at the fork. The child then hangs until its deadline and the update is zero, so the risk is one lost update. It closes every inherited descriptor, or a killed device could not retake the lock on its data directory.
 
+This measurement missed one cost. A fork write-protects the parent's pages, so its next frames take page faults. That is negligible once in ten minutes, but not for 240 simulated devices on two cores with 20 s rounds; simulated-training.md has the figures and the remedy.
+
 ## When to send
 
 A send time that follows the end of the computation would depend on the labels. So the time is drawn first, and a late gradient becomes a zero update. A second, later send time for slow devices was rejected: it leaks one bit per round. The price showed at a load average of 233 on 32 cores, when 271 gradients in two rounds were late. Each is logged on the device.
