@@ -75,7 +75,8 @@ async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, fault
         transmissions = running.network.transmissions
         await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-0")
         running.network.silent_edge_names.add("edge-0")
-        assert (await running.detect_until(lambda result: result.sequence)).source == "local"
+        unanswered = await running.detect_until(lambda result: result.sequence)
+        assert unanswered.source == "local" and unanswered.reason in (Reason.TIMEOUT, Reason.EDGE_UNREACHABLE)
         await asyncio.gather(
             running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-1"),
             *([cluster.stop_server("edge-0")] if fault == "stop" else []),
@@ -145,8 +146,12 @@ async def test_recorded_frames_are_released_by_one_run_only(cluster):
     assert max(released_indexes[0]) < min(released_indexes[1])
 
 
-async def test_second_process_cannot_use_the_data_directory(cluster):
+@pytest.mark.parametrize("is_disk_wiped", [False, True])
+async def test_second_process_cannot_run_the_device(cluster, is_disk_wiped):
+    """A fenced run spends the rest of its grant, so both processes would release the frames of one live source."""
     async with cluster.run_device():
+        if is_disk_wiped:
+            shutil.rmtree(cluster.configuration.get_data_directory(Role.DEVICE, "camera"))
         with pytest.raises(ConflictError, match="another process"):
             async with cluster.run_device():
                 pass

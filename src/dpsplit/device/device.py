@@ -25,7 +25,6 @@ from dpsplit.protocol.messages import ModelVersion
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.protocol.tasks import run_concurrently
 
-_LOCK_FILE_NAME = "lock"
 _POLL_INTERVAL_S = 0.02
 _MAX_CAPACITY_WAIT_S = 10.0
 
@@ -101,11 +100,13 @@ class Device:
         A device that is revoked, or fenced by a later run, logs the cause and goes on with local results.
         """
         self._runtime.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with (self._runtime.data_directory / _LOCK_FILE_NAME).open("a") as lock_file:
+        # The key identifies the device. A lock in the data directory would not outlast a wipe or another directory.
+        key_path = self._runtime.credentials.key_path
+        with key_path.open("rb") as lock_file:
             try:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
-                raise ConflictError(f"{self._runtime.data_directory}: another process runs this device") from None
+                raise ConflictError(f"{key_path}: another process runs this device") from None
             self._started_at_s = time.monotonic()
             self._runtime.report_event(READY_EVENT)
             try:
