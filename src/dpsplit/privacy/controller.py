@@ -12,11 +12,11 @@ from dpsplit.privacy.profiles import Profile
 class ControllerSettings(NamedTuple):
     """Levels are indexes into `Profile.levels`. journal/noise-controller.md has the sweep behind the defaults."""
 
-    min_priority_score: float = 0.45
+    min_priority_score: float = 0.35
     min_object_score: float = 0.4
     alert_frame_count: int = 6
     idle_level: int = 1
-    object_level: int = 2
+    object_level: int = 3
 
 
 class NoiseController:
