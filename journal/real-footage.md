@@ -1,0 +1,39 @@
+# Real footage
+
+## Problem
+
+Every accuracy figure came from synthetic scenes. PETS and CamVid test whether the design carries over.
+
+## What was tried
+
+| Step | Result (mAP50) |
+| --- | --- |
+| The packaged model, untrained on real images | PETS: edge 0.000, fused 0.000. CamVid video: 0.000, 0.005. |
+| 134 steps on PETS, first architecture | Edge 0.15, fused 0.73. The local head adapts far sooner than the edge. |
+| 2,720 steps on PETS | Edge 0.52, 0.54, 0.51 in three evaluations; fused 0.89; local-only 0.89. |
+| 3,000 steps on CamVid, `balanced` | Edge 0.01 to 0.02 on video and on stills. |
+
+On CamVid the `balanced` model scored 0.01 even when run without noise, which looked like a fault in the quantised head.
+It was not: models trained for `accurate` and for no noise reach 0.19 and 0.34 through the same path. At epsilon 8 the
+head learns almost nothing there. Likely causes, not separated by an experiment: a region of 36 cells, objects not much
+larger than that region, no reference image, and training motion that is only a pan across a still.
+
+It follows that running a noisy model without noise is a poor `noise_free` baseline (0.01 against 0.34). `evaluate` uses
+it only when no better one is given, and the reported figures all use a model trained without noise.
+
+The training images score little better than the test images (`accurate`: fused 0.28 against 0.22), so CamVid is limited
+by training time or capacity more than by overfitting.
+
+## Training speed
+
+The first run made 134 steps in 4 minutes on six contended cores. One PyTorch thread instead of six gave 55 steps in 42
+seconds. Each step also decoded 120 full-size JPEG images, which are now cached per worker. With the cache and the second
+architecture (not timed separately), two profiles together made 2,720 steps in 42 minutes.
+
+## Choices
+
+- Video is declared in a separate `sequences.toml`, because neither format has a standard field for a reference image, and
+  guessing sequences from file names would join unrelated stills.
+- Classes are matched by name, never by index: an index match silently scores one class against another.
+- With `--data` and `--model`, the packaged local-only model is not used as the baseline. It scores 0.001 on PETS, and would
+  turn no gain into one of 0.89.
