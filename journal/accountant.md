@@ -56,3 +56,18 @@ Seven faults were planted by hand: no comparison of the account or of the switch
 list, a reservation without an open run, a second upload in a round, and no comparison in the operator's transaction.
 The last one survived. Its test raced ten raises against ten reservations, and the reservations, being cumulative,
 repaired the lost charge. The test now commits one charge exactly between the operator's read and write.
+
+## Commands on 40,000 devices
+
+One run each, on etcd, with a load average above 100 on 32 cores.
+
+| Command | Seconds |
+| --- | --- |
+| `enroll sign --csv` | 28 |
+| `enroll local --csv` | 42 |
+| `enroll renew` | 23 |
+| `revoke --csv` | 12 |
+| `budget raise --all` | 8.5 |
+| `privacy-report` | 5.4 |
+| `budget show`, `status` | 2.3 |
+| `revoke` of one device, `offloading stop` | 1.0 to 1.3 |

@@ -78,6 +78,11 @@ The two slowest runs of the first row coincided with CPU contention on the host,
 The certificate change, with both versions side by side on the loaded machine (one accountant, 13,333 devices, one run):
 39.4 s before and 33.4 s after, and 2.95 against 2.48 ms of the accountant's CPU per device.
 
+On a fresh machine of the same kind, the final code took 33.3, 36.8 and 39.4 s, so **the target is missed**. Those runs did
+not alternate with the earlier ones, and the slower two again met contention on the host, so they do not confirm the
+certificate change's gain. Every run granted all 40,000 and charged each exactly once. Each accountant's core is busy
+throughout, at 2.4 to 2.9 ms per device. By that figure four or five accountants would meet 30 s; this was not measured.
+
 ## Not built
 
 Worker processes inside one accountant would use more cores. Accountants are stateless, so listing two on one host in the
