@@ -165,7 +165,7 @@ def test_time_in_the_socket_queue_counts_against_the_deadline(worker):
 
 
 def test_batch_beyond_the_time_limit_is_refused_explicitly(worker, monkeypatch):
-    monkeypatch.setattr(detection, "_MAX_BATCH_DURATION_S", -1)
+    monkeypatch.setattr(detection, "_MAX_BATCH_DURATION_S", 0)
     assert worker.exchange(worker.add_client(), 1)[0].status == Status.OVERLOADED
 
 
@@ -250,6 +250,12 @@ def test_chunks_keep_each_session_in_order_and_serve_the_own_district_first(requ
         assert [index for index in order if session_ids[index] == session_id] == np.flatnonzero(
             session_ids == session_id
         ).tolist()
+
+
+def test_overload_keeps_the_own_district_and_then_the_newest_releases():
+    table = SessionTable()
+    table.is_guest[[1, 3, 4]] = True
+    assert np.flatnonzero(admission.select_releases(table, np.arange(5), max_count=3)).tolist() == [0, 2, 4]
 
 
 @given(st.lists(st.integers(0, 200) | st.integers(0, 2**63 - 1)))

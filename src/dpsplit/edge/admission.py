@@ -38,6 +38,14 @@ def check_requests(
     return statuses
 
 
+def select_releases(table: SessionTable, session_ids: NDArray[np.intp], *, max_count: int) -> NDArray[np.bool_]:
+    """Select `max_count` releases of an overload: the edge's own district first, then the newest, with most time left."""
+    order = np.lexsort((-np.arange(len(session_ids)), table.is_guest[session_ids]))
+    is_selected = np.zeros(len(session_ids), np.bool_)
+    is_selected[order[:max_count]] = True
+    return is_selected
+
+
 def split_into_chunks(
     table: SessionTable, session_ids: NDArray[np.intp], head_numbers: NDArray[np.int64], *, max_chunk_size: int
 ) -> list[NDArray[np.intp]]:

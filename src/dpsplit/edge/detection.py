@@ -19,8 +19,9 @@ from dpsplit.protocol.signatures import Signed, verify_statement
 
 HOLD_BUCKET_COUNT = 256
 _MAX_CHUNK_SIZE = 128
-# What is left of a batch after this long is refused: the socket then holds releases with more time left.
-_MAX_BATCH_DURATION_S = 0.05
+# A batch admits as many releases as the head can run in this time, and refuses the others at once.
+_MAX_BATCH_DURATION_S = 0.06
+_MAX_FRAME_DURATION_S = 0.005
 _DEADLINE_MARGIN_S = 0.002
 _MAX_MISSING_PREFIX_COUNT = 16
 
@@ -31,7 +32,7 @@ class DetectionService:
         self._table = table
         self._inference = inference
         self._trust = trust
-        self._frame_duration_s = 0.0
+        self._frame_duration_s = 1e-4
         self.latest_version = 0
         self.is_stopped = False
         self.missing_digest_prefixes: set[int] = set()
@@ -85,35 +86,32 @@ class DetectionService:
         self.flooding_session_ids.update(requests.session_ids[is_flooding].tolist())
 
     def _run_releases(self, requests: Requests, indexes: NDArray[np.intp], head_numbers: NDArray[np.int64]) -> None:
+        max_count = int(_MAX_BATCH_DURATION_S / self._frame_duration_s)
+        if len(indexes) > max_count:
+            is_served = admission.select_releases(self._table, requests.session_ids[indexes], max_count=max_count)
+            self._send_replies(requests, indexes[~is_served], Status.OVERLOADED)
+            indexes = indexes[is_served]
         remaining_ms = np.minimum(requests.headers["remaining_ms"], DEADLINE_MS)
         deadlines_s = requests.arrival_times_s + remaining_ms / 1000 - _DEADLINE_MARGIN_S
-        chunks = admission.split_into_chunks(
+        for chunk in admission.split_into_chunks(
             self._table, requests.session_ids[indexes], head_numbers[indexes], max_chunk_size=_MAX_CHUNK_SIZE
-        )
-        batch_end_s = time.monotonic() + _MAX_BATCH_DURATION_S
-        for chunk_index, chunk in enumerate(chunks):
-            start_s = time.monotonic()
-            if start_s > batch_end_s:
-                self._send_replies(requests, indexes[np.concatenate(chunks[chunk_index:])], Status.OVERLOADED)
-                return
+        ):
             chunk = indexes[chunk]
-            is_late = deadlines_s[chunk] < start_s + len(chunk) * self._frame_duration_s
+            is_late = deadlines_s[chunk] < time.monotonic() + len(chunk) * self._frame_duration_s
             if is_late.any():
                 self._send_replies(requests, chunk[is_late], Status.DEADLINE)
                 chunk = chunk[~is_late]
             if len(chunk):
-                payloads = requests.bodies[chunk, : self._inference.payload_size]
-                replies = self._inference.run_head(
-                    int(head_numbers[chunk[0]]), requests.session_ids[chunk], requests.headers[chunk], payloads
-                )
-                self._send_replies(requests, chunk, Status.OK, replies)
-            self._record_duration(time.monotonic() - start_s, len(chunk))
+                self._run_chunk(requests, chunk, int(head_numbers[chunk[0]]))
 
-    def _record_duration(self, duration_s: float, frame_count: int) -> None:
-        """Update the estimate by frames. It is capped and decays, so that one stall cannot refuse every later chunk."""
-        frame_duration_s = min(duration_s, _MAX_BATCH_DURATION_S) / max(frame_count, 1)
-        weight = max(frame_count, 1) / (4 * _MAX_CHUNK_SIZE)
-        self._frame_duration_s += weight * (frame_duration_s - self._frame_duration_s)
+    def _run_chunk(self, requests: Requests, chunk: NDArray[np.intp], head_number: int) -> None:
+        """The estimate of a frame's duration takes CPU time, so that one stall does not refuse later releases."""
+        start_s = time.thread_time()
+        payloads = requests.bodies[chunk, : self._inference.payload_size]
+        replies = self._inference.run_head(head_number, requests.session_ids[chunk], requests.headers[chunk], payloads)
+        self._send_replies(requests, chunk, Status.OK, replies)
+        frame_duration_s = min((time.thread_time() - start_s) / len(chunk), _MAX_FRAME_DURATION_S)
+        self._frame_duration_s += len(chunk) / (4 * _MAX_CHUNK_SIZE) * (frame_duration_s - self._frame_duration_s)
 
     def _send_replies(
         self,

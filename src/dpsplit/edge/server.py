@@ -15,7 +15,7 @@ from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, EdgeStatus
 from dpsplit.protocol.errors import PermissionDeniedError, UnavailableError
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.rpc_client import ReplicaClient
-from dpsplit.protocol.rpc_server import serve_methods
+from dpsplit.protocol.rpc_server import Handlers, serve_methods
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.protocol.signatures import verify_statement
 from dpsplit.protocol.tasks import run_concurrently
@@ -48,7 +48,7 @@ class _Edge:
     async def run(self) -> None:
         registry = prometheus_client.CollectorRegistry()
         registry.register(EdgeCollector(self._pool.get_status))
-        handlers = {
+        handlers: Handlers = {
             messages.OPEN_SESSION: self._open_session,
             GET_EDGE_STATUS: self._get_status,
             **self._federation.handlers,

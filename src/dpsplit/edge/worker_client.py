@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import heapq
+import os
 import socket
 import sys
 from collections.abc import AsyncIterator
@@ -15,6 +16,9 @@ from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.edge.worker_messages import LENGTH_STRUCT, Command, Start
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.errors import DpsplitError, UnavailableError
+
+# glibc would return each chunk's arrays to the kernel, and the next chunk would fault their pages in again.
+_MALLOC_ENVIRONMENT = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**27)}
 
 
 class WorkerClient:
@@ -70,7 +74,12 @@ async def spawn_worker() -> AsyncIterator[WorkerClient]:
     control_socket, worker_socket = socket.socketpair()
     with worker_socket:
         process = await asyncio.create_subprocess_exec(
-            sys.executable, "-P", "-m", "dpsplit.edge.worker", stdin=worker_socket.fileno()
+            sys.executable,
+            "-P",
+            "-m",
+            "dpsplit.edge.worker",
+            stdin=worker_socket.fileno(),
+            env=_MALLOC_ENVIRONMENT | os.environ,
         )
     reader, writer = await asyncio.open_connection(sock=control_socket)
     try:

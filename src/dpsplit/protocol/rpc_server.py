@@ -22,6 +22,8 @@ Handler = Callable[[Identity, Any], Awaitable[Any]]
 Handlers = Mapping[Method[Any, Any], Handler]
 
 _BODY_TIMEOUT_S = 60
+# An open connection keeps TLS buffers of twice its largest response, and thousands of devices download each model.
+_MAX_KEEPALIVE_RESPONSE_BYTES = 2**16
 _KEEPALIVE_TIMEOUT_S = 30
 
 
@@ -87,7 +89,10 @@ class _Router:
             if caller.role not in method.callers:
                 raise PermissionDeniedError(f"the role {caller.role} may not call {method.name}")
             message = decode_message(await _read_body(request, method), method.request_type)
-            response, code = web.Response(body=encode_message(await handler(caller, message))), "OK"
+            body, code = encode_message(await handler(caller, message)), "OK"
+            response = web.Response(body=body)
+            if caller.role is Role.DEVICE and len(body) > _MAX_KEEPALIVE_RESPONSE_BYTES:
+                response.force_close()
         except DpsplitError as error:
             body, code = str(error).encode()[:MAX_ERROR_BYTES], error.code
             response = web.Response(status=error.http_status, body=body, headers={ERROR_CODE_HEADER: code})
