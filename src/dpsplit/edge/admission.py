@@ -39,7 +39,7 @@ def check_requests(
 
 
 def select_releases(table: SessionTable, session_ids: NDArray[np.intp], *, max_count: int) -> NDArray[np.bool_]:
-    """Select `max_count` releases of an overload: the edge's own district first, then the newest, with most time left."""
+    """Select `max_count` releases of an overload: the edge's own district first, then the newest."""
     order = np.lexsort((-np.arange(len(session_ids)), table.is_guest[session_ids]))
     is_selected = np.zeros(len(session_ids), np.bool_)
     is_selected[order[:max_count]] = True
