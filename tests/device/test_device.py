@@ -264,3 +264,14 @@ async def test_frames_of_an_earlier_run_of_a_recording_add_no_tokens(cluster):
         assert running.network.transmissions[0][1].cost <= (frame_index - first_frame_index + 1) * PROFILE.rate
         (first_frame_index,) = (await cluster.read_account()).frame_limits.values()
         assert first_frame_index > 0
+
+
+async def test_unexpected_exception_in_an_accountant_does_not_end_offloading(cluster, monkeypatch):
+    def fail_once(*arguments, **options):
+        monkeypatch.undo()
+        raise MemoryError
+
+    monkeypatch.setattr(ledger, "reserve_budget", fail_once)
+    async with cluster.run_device() as running:
+        await running.device.wait_until_online()
+        await running.detect_until_offloaded()

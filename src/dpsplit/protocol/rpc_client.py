@@ -80,7 +80,9 @@ class RpcClient:
                 )
             content = await response.read()
         if not response.ok:
-            raise build_error(response.headers.get(ERROR_CODE_HEADER, ""), content.decode(errors="replace"))
+            # A response without a code reports an unexpected exception, so the outcome of the request is unknown.
+            code = response.headers.get(ERROR_CODE_HEADER, UnavailableError.code)
+            raise build_error(code, content.decode(errors="replace"))
         return content
 
 
