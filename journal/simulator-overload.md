@@ -36,7 +36,11 @@ The target is an eighteenth of the time that the deadline leaves after the round
 A mean of 4 ms is also normal for a busy process of many devices that misses no deadline, so the mean alone must not
 start the shedding. Controlling the tail instead (10% of the captures later than 17 ms) was too lax: with 1,200 devices
 on 20 busy cores, only half of the captured frames were offloaded. So the tail starts the shedding, and the mean
-regulates it. A fixed threshold on each frame's own delay was not built, because it would also skip frames
+regulates it. A process's own handshakes and model loads also delay its timers, so the level can rise only while
+the cores are at least 85% busy. (The run that prompted this guard skipped 90% of its frames on under half of five
+cores. The guess that the controller had latched was wrong: another job was using those cores.)
+
+A fixed threshold on each frame's own delay was not built, because it would also skip frames
 after a single short stall on an idle machine.
 
 Skipping changes no figure in the fleet's favour but one. A skipped frame counts as eligible and not offloaded, but it

@@ -39,6 +39,12 @@ def test_only_sustained_delay_causes_skips(shedder):
     assert count_skips(shedder, delay_s=0.002, duration_s=5) == 0
 
 
+def test_no_frame_is_skipped_while_cores_are_idle(tmp_path):
+    table = FaultTable.create(tmp_path / "table", 1)
+    table.idle_fraction = 0.5
+    assert count_skips(LoadShedder(table, HOST_FRAME_RATE, NetworkSettings()), delay_s=0.1, duration_s=5) == 0
+
+
 async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedder):
     build_frame_bank(tmp_path / "bank", [CameraKind()], seed=0, frame_count=40)
     scene, recorder, frames = FrameBank(tmp_path / "bank").open_camera(0, 0), ListRecorder(), []

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 NO_TRIGGER = -1
-_HEADER_SIZE = 2
+_HEADER_SIZE = 3
 _COLUMN_COUNT = 7
 _VALUE_BYTES = 8
 # The simulated wall time while time 0 is not yet chosen. It is negative, so the coordinator opens no round.
@@ -51,6 +51,15 @@ class FaultTable:
     @overload_level.setter
     def overload_level(self, value: float) -> None:
         self._values[1] = value
+
+    @property
+    def idle_fraction(self) -> float:
+        """The recent idle share of the cores that the simulation may use."""
+        return self._values[2]
+
+    @idle_fraction.setter
+    def idle_fraction(self, value: float) -> None:
+        self._values[2] = value
 
     def get_time_s(self) -> float:
         """Return the scenario's time, which no fault affects."""

@@ -150,6 +150,7 @@ class Host:
         start_cpu_seconds = await asyncio.to_thread(self._launcher.measure_cpu_seconds)
         tasks = [
             self._start_task(self._injector.run_faults()),
+            self._start_task(monitor.follow_idle_time(self._table)),
             self._start_task(monitor.sample_resources(self._launcher, self._table, store_directories, *samples)),
         ]
         while (remaining_s := self._scenario.duration_s + _LAST_RESULT_DELAY_S - self._table.get_time_s()) > 0:

@@ -20,6 +20,7 @@ from dpsplit.simulation.rendezvous import HostGroup
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX
 
 _PROGRESS_INTERVAL_S = 1
+_IDLE_INTERVAL_S = 0.2
 _SAMPLE_INTERVAL_S = 10
 # Reading one process's PSS walks its page tables, so a sample covers evenly spaced devices and not all.
 _MAX_SAMPLED_PROCESS_COUNT = 48
@@ -55,6 +56,14 @@ async def follow_progress(
             counts = list(map(sum, zip(*(decode_message(value, list[int]) for value in values), strict=True)))
         display.show_progress(Progress(table.get_time_s(), *counts))
         await asyncio.sleep(_PROGRESS_INTERVAL_S)
+
+
+async def follow_idle_time(table: FaultTable) -> NoReturn:
+    cores = os.sched_getaffinity(0)
+    while True:
+        await asyncio.sleep(_IDLE_INTERVAL_S)
+        percentages = [value for core, value in enumerate(psutil.cpu_percent(percpu=True)) if core in cores]
+        table.idle_fraction = 1 - sum(percentages) / 100 / max(1, len(percentages))
 
 
 async def sample_resources(

@@ -21,6 +21,8 @@ _TIMER_RESOLUTION_S = 0.001
 _ONSET_SLACK_FRACTION, _ONSET_CAPTURE_FRACTION = 1 / 4, 0.1
 # It then holds the mean wait at this share of the slack.
 _TARGET_SLACK_FRACTION = 1 / 18
+# While more than this share of the cores is idle, skipping would not shorten a wait.
+_MAX_IDLE_FRACTION = 0.15
 _MIN_SLACK_S = 0.06
 _MAX_EXCESS = 3
 _LEVEL_CHANGE_PER_S = 0.5
@@ -49,7 +51,9 @@ class LoadShedder:
     def decide_skip(self, delay_s: float) -> bool:
         """Take the delay of one capture. An update that another process overwrites is merely lost."""
         level, slack_fraction = self._table.overload_level, delay_s / self._slack_s
-        if level > 0:
+        if self._table.idle_fraction > _MAX_IDLE_FRACTION:
+            excess = -1.0
+        elif level > 0:
             excess = min(slack_fraction / _TARGET_SLACK_FRACTION - 1, _MAX_EXCESS)
         else:
             excess = _MAX_EXCESS * ((slack_fraction > _ONSET_SLACK_FRACTION) - _ONSET_CAPTURE_FRACTION)
