@@ -21,6 +21,8 @@ from dpsplit.protocol.rpc_client import generate_backoff_delays
 from dpsplit.protocol.runtime import Runtime
 
 MAX_MISSED_HEARTBEAT_COUNT = 4
+# A host limits its rate of "port unreachable" errors, so most devices detect a killed edge by heartbeats alone.
+_HEARTBEAT_RETRY_S = 0.25
 _FAILOVER_JITTER_S = 0.4
 _CONNECT_TIMEOUT_S = 2.5
 _RETURN_INTERVAL_S = 4.0
@@ -175,9 +177,10 @@ class EdgeLink:
             self._close_session(self._session_number)
         elif self._silent_interval_count or self._covered_total < self._budget.granted_total:
             self.send_heartbeat()
+        interval_s = _HEARTBEAT_RETRY_S if self._silent_interval_count else datagrams.HEARTBEAT_INTERVAL_S
         self._silent_interval_count += 1
         if self._channel is not None:
-            self._heartbeat_timer = self._loop.call_later(datagrams.HEARTBEAT_INTERVAL_S, self._check_heartbeat)
+            self._heartbeat_timer = self._loop.call_later(interval_s, self._check_heartbeat)
 
     def _receive_message(self, session_number: int, plaintext: bytes) -> None:
         if len(plaintext) < datagrams.REPLY_STRUCT.size:
