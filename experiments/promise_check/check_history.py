@@ -26,12 +26,19 @@ REQUEST, REPLY = struct.Struct("<BQQQQQB"), struct.Struct("<BQBBQII")
 RELEASE_KIND, NOISE_SIGMA_STEPS = 1, 2048
 
 
+# A restore overcharges, loses versions and skips numbers (docs/storage.md), and restarts the store's revisions.
+RESTORE_EXEMPTIONS = ("B5 ", "B6 ", "M3", "M4 one chain", "L2 every", "store:", "B1 an account")
+
+
 class Findings:
     def __init__(self):
+        self.has_restore = False
         self.check_counts, self.violations = collections.Counter(), collections.defaultdict(list)
         self.figures = collections.Counter()
 
     def require(self, condition, holds, *detail):
+        if self.has_restore and condition.startswith(RESTORE_EXEMPTIONS):
+            return
         self.check_counts[condition] += 1
         if not holds:
             self.violations[condition].append(detail)
@@ -60,7 +67,7 @@ def measure_noise(payload, clean_values, cost):
 
 def check_run(run, digests_by_version, findings):
     """Check one process run of one device, and return what the checks across runs need."""
-    require, granted_total, incarnation = findings.require, 0, None
+    require, granted_total, incarnation_spend, incarnation = findings.require, 0, 0, None
     captures, result_count, clean_values, releases, replies = [], 0, {}, {}, collections.defaultdict(set)
     summary = SimpleNamespace(spend=0, costs=[], frames=[], versions=[], noises=[], grants={}, requested={})
     summary.opened, summary.exhausted_at_s, transmission_counts = [], None, collections.Counter()
@@ -75,12 +82,17 @@ def check_run(run, digests_by_version, findings):
             summary.requested[request["incarnation"]] = max(earlier_total, request["cumulative_total"])
         elif record.kind == "response" and record.method == "open_incarnation":
             if (response := decode(record.response))["is_opened"] and response["incarnation"] not in summary.opened:
-                incarnation = response["incarnation"]
+                incarnation, granted_total, incarnation_spend = response["incarnation"], 0, 0
                 summary.opened.append(incarnation)
         elif record.kind == "response" and record.method == "reserve_budget":
             grant = decode_statement(decode(record.response)["grant"])
-            require("B3 grant is the run's own", (grant["device_id"], grant["incarnation"]) == (run.name, incarnation))
-            granted_total = summary.grants[incarnation] = max(granted_total, grant["cumulative_total"])
+            require(
+                "B3 grant is the run's own", grant["device_id"] == run.name and grant["incarnation"] in summary.opened
+            )
+            total = summary.grants[grant["incarnation"]] = max(
+                summary.grants.get(grant["incarnation"], 0), grant["cumulative_total"]
+            )
+            granted_total = total if grant["incarnation"] == incarnation else granted_total
         elif record.kind == "sent" and record.message[0] == RELEASE_KIND:
             _, sequence, prefix, cost, cumulative_spend, timestamp_ms, _ = REQUEST.unpack_from(record.message)
             release = (prefix, cost, cumulative_spend, timestamp_ms, record.message[REQUEST.size :])
@@ -91,8 +103,9 @@ def check_run(run, digests_by_version, findings):
                 continue
             releases[sequence] = release
             summary.spend += cost
+            incarnation_spend += cost
             summary.frames.append(timestamp_ms)
-            require("B3 charged before it leaves", summary.spend <= cumulative_spend <= granted_total, run.name)
+            require("B3 charged before it leaves", incarnation_spend <= cumulative_spend <= granted_total, run.name)
             require("B2 cap", 0 < cost <= PROFILE.cap, run.name, cost)
             noise, is_unsaturated = measure_noise(release[-1], clean_values[sequence], cost)
             deviation = math.sqrt(np.mean(noise[is_unsaturated] ** 2))
@@ -190,8 +203,8 @@ def check_device(name, runs, account, digests_by_version, findings):
             is_charged = receipts.get(request["round_number"], [None])[0] == digest
             require("B3, B4 an upload has a receipt", is_charged, name, request["round_number"])
     acknowledged_spend = sum(cost for _, cost, _ in receipts.values())
-    is_exact = acknowledged_spend <= account["training_spend"] <= sum(charged_rounds.values())
-    require("B1, B5 training spend", is_exact, name, acknowledged_spend, account["training_spend"])
+    require("B1 all receipts are stored", acknowledged_spend <= account["training_spend"], name)
+    require("B5 one charge per round", account["training_spend"] <= sum(charged_rounds.values()), name)
     return [noise for summary in summaries for noise in summary.noises[:3]]
 
 
@@ -200,6 +213,12 @@ def check_history(directory, runs):
     records = [record for run in runs for record in run.records]
     [final] = [record for record in records if record.kind == "final"]
     digests_by_version = {statement["version"]: statement["digest"] for statement in final.versions}
+    findings.has_restore = any(record.kind == "store_lost" for record in records)
+    for record in records:
+        if findings.has_restore and record.kind == "download":
+            statement = decode_statement(record.statement)
+            digest = digests_by_version.setdefault(statement["version"], statement["digest"])
+            findings.require("M4 a number has one digest across a restore", digest == statement["digest"])
     runs_by_device = collections.defaultdict(list)
     for run in runs:
         if run.role == "device":

@@ -155,7 +155,8 @@ def check_rounds(runs, final, helper_key, findings):
         if round_number in unmasked_sums:
             other_noise = np.frombuffer(unmasked_sums[round_number], "<u4") - clean_sum - helper_noise
             ratio = measure_deviation(other_noise) / FULL_SIGMA_STEPS
-            require("M2, M7 shares and dropout noise", abs(ratio - 1) < tolerance, round_number, ratio)
+            expected_ratio = math.sqrt(max(1, len(headers) / parameters["planned_count"]))
+            require("M2, M7 shares and dropout noise", abs(ratio / expected_ratio - 1) < tolerance, round_number, ratio)
             description = f"round {round_number}: {len(headers)} of {parameters['planned_count']}, noise per mille"
             findings.figures[description] = round(1000 * ratio)
     round_numbers = [statement["round_number"] for statement in final.versions if statement["origin"] == "round"]

@@ -1,4 +1,7 @@
-"""Run a cluster under seeded, overlapping faults: `python record_history.py OUTPUT_DIRECTORY SEED [DURATION_S]`."""
+"""Record a cluster under seeded faults: `python record_history.py OUTPUT_DIRECTORY SEED DURATION_S [restore]`.
+
+With `restore`, the whole store is replaced by a backup halfway through, while edges and devices keep running.
+"""
 
 import asyncio
 import contextlib
@@ -14,9 +17,11 @@ from pathlib import Path
 import msgspec
 from recording import FPS, TRIGGER_EVENTS, CheckProgram, Log, RecordedNetwork
 
-from dpsplit.accountant.client import open_operator_client
+from dpsplit.accountant.client import open_operator_client, retry_unavailable
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.cluster.authority import Authority
+from dpsplit.cluster.backup_file import write_backup
+from dpsplit.cluster.backup_restore import plan_restore, restore_backup
 from dpsplit.cluster.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.cluster.initialization import initialize_deployment
 from dpsplit.cluster.launcher import Launcher
@@ -27,6 +32,8 @@ from dpsplit.protocol.errors import DpsplitError, UnavailableError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.simulation.fault_table import FaultTable
+from dpsplit.store.client import connect_store
+from dpsplit.store.server import reset_store
 
 ROUND_INTERVAL_S = 25
 STEADY_PROCESS_COUNT, DEVICES_PER_PROCESS, CRASH_LOOP_COUNT = 28, 8, 6
@@ -48,8 +55,8 @@ def build_processes():
 
 
 class Driver:
-    def __init__(self, directory, seed, duration_s):
-        self.directory, self.seed, self.duration_s = directory, seed, duration_s
+    def __init__(self, directory, seed, duration_s, has_restore):
+        self.directory, self.seed, self.duration_s, self.has_restore = directory, seed, duration_s, has_restore
         table = build_local_table(edge_count=3, accountant_count=2, store_kind="etcd")
         for member, port in zip(table["store"]["members"], generate_free_ports(), strict=False):
             member["peer_listen_port"] = port
@@ -102,8 +109,15 @@ class Driver:
             self.get_process(name).send_signal(signal.SIGSTOP)
             shutil.rmtree(snapshot, ignore_errors=True)
             with contextlib.suppress(shutil.Error, FileNotFoundError):  # sockets; a role without a directory
-                await asyncio.to_thread(shutil.copytree, data_directory, snapshot)
+                shutil.copytree(data_directory, snapshot)
             self.get_process(name).send_signal(signal.SIGCONT)
+
+    async def copy_disk_with_model(self, name):
+        """A device stores no file for the first version, so its first copy would make a rollback equal to a wipe."""
+        while not any((self.directory / "copies" / name).rglob("model.msgpack")):
+            await asyncio.sleep(2)
+            if any((self.directory / "data" / "device" / name).rglob("model.msgpack")):
+                await self.copy_disk(name)
 
     async def inject_fault(self, name, action, duration_s):
         role, row = self.roles[name], self.rows[name]
@@ -175,6 +189,28 @@ class Driver:
             for index, action in enumerate(generator.sample(actions, 3)):
                 self.start_task(self.inject_fault(f"store-{index}", action, generator.uniform(1, 4)))
 
+    async def restore_store(self):
+        """Follow the documented steps for several machines. The coordinators start last, 15 s after the accountants."""
+        runtime, path = Runtime(self.configuration, Role.OPERATOR, "operator"), self.directory / "backup"
+        await asyncio.sleep(0.2 * self.duration_s)
+        await retry_unavailable(lambda: write_backup(runtime, connect_store(runtime), path))
+        await asyncio.sleep(0.3 * self.duration_s)
+        names = [name for name, role in self.roles.items() if role in (Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR)]
+        for name in names:
+            await self.locks[name].acquire()
+        await asyncio.gather(*(self.get_process(name).kill() for name in names))
+        self.log.append_record("store_lost")
+        for name in names:
+            if self.roles[name] is Role.STORE:
+                reset_store(self.configuration, name)
+        await self.launcher.start_servers(self.configuration, lambda role, name: role is Role.STORE)
+        await restore_backup(runtime, plan_restore(runtime, path, max_fps=60, stopped_at_s=None, reason=""))
+        for role in (Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR):
+            await asyncio.sleep(15 * (role is Role.COORDINATOR))
+            for name in names:
+                if self.roles[name] is role:
+                    self.locks[name].release()
+
     async def run_operator(self):
         registry, rollback_at_s = RegistryClient(self.runtime), 0.6 * self.duration_s
         async with open_operator_client(self.runtime) as client:
@@ -193,8 +229,9 @@ class Driver:
             accounts = await client.read_accounts()
         versions = [statement for statement, _ in await registry.list_versions()]
         manifests = {each.version: await registry.get_manifest(each) for each in versions if each.manifest_digest}
-        for statement in versions[-16:]:
-            await registry.get_content(statement)
+        for statement in versions:
+            if statement.version > versions[-1].version - 16:
+                await registry.get_content(statement)
         outcomes = await registry.list_outcomes()
         self.log.append_record("final", accounts=accounts, versions=versions, manifests=manifests, outcomes=outcomes)
         await self.runtime.client.close()
@@ -227,9 +264,14 @@ class Driver:
             ]
             schedules.append((Role.DEVICE, [name for name in self.processes if name.startswith("steady")], 8, 4))
             schedules += [(Role.DEVICE, [name], 4, 1) for name in self.processes if not name.startswith("steady")]
+            if self.has_restore:
+                schedules = [schedule for schedule in schedules if schedule[0] is not Role.STORE]
+                self.start_task(self.restore_store())
             supervisor = asyncio.create_task(self.restart_exited_processes())
             tasks = [asyncio.create_task(self.inject_role_faults(*schedule)) for schedule in schedules]
-            tasks += map(asyncio.create_task, (self.run_operator(), self.inject_compound_faults()))
+            if not self.has_restore:
+                tasks += map(asyncio.create_task, (self.run_operator(), self.inject_compound_faults()))
+            tasks += [asyncio.create_task(self.copy_disk_with_model(name)) for name in self.processes]
             await asyncio.sleep(self.duration_s - 8)
             for task in tasks:
                 task.cancel()
@@ -250,5 +292,5 @@ class Driver:
 
 if __name__ == "__main__":
     os.environ["PYTHONPATH"] = os.pathsep.join([str(Path(__file__).resolve().parent), os.getenv("PYTHONPATH", "")])
-    arguments = [*sys.argv[1:], "200"]
-    asyncio.run(Driver(Path(arguments[0]).resolve(), int(arguments[1]), float(arguments[2])).run_cluster())
+    driver = Driver(Path(sys.argv[1]).resolve(), int(sys.argv[2]), float(sys.argv[3]), "restore" in sys.argv[4:])
+    asyncio.run(driver.run_cluster())
