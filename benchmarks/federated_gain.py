@@ -71,7 +71,7 @@ def build_scenario_table(options, *, has_labels):
         "fleet": {
             "device_count": options.device_count,
             "devices_per_process": 5,
-            "fps": 2,
+            "fps": 1,
             "conditions": FLEET_CONDITIONS,
             "clip_count": options.device_count // DEVICES_PER_CLIP,
             "has_labels": has_labels,
@@ -167,7 +167,7 @@ def main():
     )
     parser.add_argument("--device-count", type=int, default=1500)
     parser.add_argument("--round-count", type=int, default=17, help="17 default rounds charge just under rho 1")
-    parser.add_argument("--interval-s", type=float, default=16, help="raise it on a machine with fewer cores")
+    parser.add_argument("--interval-s", type=float, default=26, help="raise it on a machine with fewer cores")
     parser.add_argument("--clip-count", type=int, default=256, help="evaluation clips for each condition")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="federated-gain-") as directory:

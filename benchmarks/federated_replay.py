@@ -24,7 +24,7 @@ from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.configuration import Configuration
 
-FRAME_STRIDE = 8  # the spacing of a device's training frames in the cluster run
+FRAME_STRIDE = 8  # a device's training frames are about half a second apart
 
 
 @dataclass(frozen=True, kw_only=True)
