@@ -1,11 +1,10 @@
-"""The outputs of a camera. They derive from clean frames, so only their owner can read a new file."""
+"""The outputs of a camera. They derive from clean frames, so only their owner can read the files."""
 
 import contextlib
 import dataclasses
 import fractions
 import functools
 import json
-import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -27,7 +26,8 @@ def open_result_lines(path: Path, *, append: bool) -> Iterator[Callable[[FrameRe
     def write_result(result: FrameResult, image: Pixels) -> None:
         file.write(json.dumps(dataclasses.asdict(result) | {"boxes": [box._asdict() for box in result.boxes]}) + "\n")
 
-    with open(path, "a" if append else "w", buffering=1, opener=functools.partial(os.open, mode=0o600)) as file:
+    _create_private_file(path)
+    with path.open("a" if append else "w", buffering=1) as file:
         yield write_result
 
 
@@ -49,13 +49,13 @@ def open_annotated_video(
 
     if path.suffix.lower() not in (".mp4", ".mkv", ".mov"):
         raise InvalidInputError(f"{path}: an annotated video's name ends in .mp4, .mkv or .mov")
-    path.touch(mode=0o600)
+    _create_private_file(path)
     try:
         with av.open(f"file:{path}", "w") as container:
             rate = fractions.Fraction(fps).limit_denominator(1001)
             stream = container.add_stream("libx264", rate, options={"preset": "veryfast"}, time_base=_TIME_BASE)
             # 4:2:0 chroma needs even sides.
-            stream.width, stream.height = (
+            stream.codec_context.width, stream.codec_context.height = (
                 size + size % 2 for size in (letterbox.source_width, letterbox.source_height)
             )
             stream.codec_context.sample_aspect_ratio = fractions.Fraction(
@@ -67,6 +67,14 @@ def open_annotated_video(
                 container.mux(stream.encode())
     except av.FFmpegError as error:
         raise DpsplitError(f"{path}: {error.strerror}") from error
+
+
+def _create_private_file(path: Path) -> None:
+    """An existing regular file keeps its content and gets mode 0600. A pipe or a device is left unchanged."""
+    if not path.exists():
+        path.touch(mode=0o600)
+    if path.is_file():
+        path.chmod(0o600)
 
 
 def _draw_result(result: FrameResult, pixels: Pixels) -> Image.Image:
