@@ -26,7 +26,7 @@ _OPTIONS = {
     # A playlist must not make the decoder open a network address.
     "file": {"protocol_whitelist": "file"},
     # Over UDP, a lost packet would smear one frame's pixels across later frames.
-    "rtsp": {"rtsp_transport": "tcp", "allowed_media_types": "video", "analyzeduration": "200000"},
+    "rtsp": {"rtsp_transport": "tcp", "allowed_media_types": "video", "analyzeduration": "200000", "tls_verify": "1"},
     "v4l2": {},
 }
 
