@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from dpsplit.data import sprites
-from dpsplit.data.frames import Letterbox, letterbox_image
+from dpsplit.data.frames import Letterbox
 from dpsplit.data.scenes import SceneSettings, build_scene, compute_labels, render_clip
 
 
@@ -70,7 +70,8 @@ def test_letterbox_maps_boxes_with_their_pixels(size):
     box = np.array([[width // 4, height // 4, width // 2, height // 2]], np.float32)
     image = np.zeros((height, width, 3), np.uint8)
     image[height // 4 : height // 2, width // 4 : width // 2] = 255
-    frame, letterbox = letterbox_image(image)
+    letterbox = Letterbox(width, height)
+    frame = letterbox.resize_image(image)
     rows, columns = np.nonzero(frame[..., 0] > 127)
     input_box = letterbox.map_boxes_to_input(box)
     assert input_box[0] == pytest.approx([columns.min(), rows.min(), columns.max() + 1, rows.max() + 1], abs=1)

@@ -87,9 +87,3 @@ class Letterbox:
         """Convert [n, 4] rows (x0, y0, x1, y1) from input pixels to source pixels, clipped to the image."""
         fractions = np.clip((boxes - self.offset * 2) / (self.content_size * 2), 0, 1)
         return (fractions * ((self.source_width, self.source_height) * 2)).astype(np.float32)
-
-
-def letterbox_image(image: Pixels) -> tuple[Pixels, Letterbox]:
-    """Return the input frame of an RGB `image` of any size, and the mapping for its boxes."""
-    letterbox = Letterbox(source_width=image.shape[1], source_height=image.shape[0])
-    return letterbox.resize_image(image), letterbox

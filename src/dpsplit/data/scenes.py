@@ -4,7 +4,7 @@ import functools
 import math
 import random
 from dataclasses import dataclass, replace
-from typing import Literal, TypeAlias, get_args
+from typing import Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +17,6 @@ from dpsplit.data.sprites import render_sprite
 from dpsplit.data.tracks import SCORED_MARGIN, Track, TrackSampler
 
 Condition: TypeAlias = Literal["day", "night", "rain", "fog"]
-CONDITIONS: tuple[Condition, ...] = get_args(Condition)
 FIRST_UNSEEN_SEED = 2**40
 MAX_CAMERA_SPEED = 6.0
 REFERENCE_DRIFT, STALE_REFERENCE_DRIFT = 0.15, 0.4

@@ -41,10 +41,6 @@ class Certificate:
     l2_bound: float
     output_count: int
 
-    def compute_sensitivity(self, *, divisor: int) -> float:
-        """Return the L2 bound after floor division of each output, which adds less than 1 to each difference."""
-        return self.l2_bound / divisor + math.sqrt(self.output_count)
-
 
 def certify_projection(projection: Projection, region: Region) -> Certificate:
     """Bound the L2 distance between the projections of two frames that differ only inside `region`.

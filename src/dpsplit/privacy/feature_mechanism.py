@@ -90,7 +90,10 @@ def _build_certified_projection(
 
 @functools.lru_cache(maxsize=64)
 def _calibrate_grid(certificate: Certificate, cost: int) -> tuple[int, int]:
-    """Return the divisor that brings the sensitivity down to what `cost` pays for, and the width of a wire code."""
+    """Return the divisor that brings the sensitivity down to what `cost` pays for, and the width of a wire code.
+
+    Floor division adds less than 1 to each difference, so the sensitivity is l2_bound / divisor + sqrt(output_count).
+    """
     # The margin covers the floating-point error of this function.
     max_sensitivity = float(quantizer.compute_sensitivity_steps(max(cost, 0))) * (1 - 1e-9)
     signal_steps = max_sensitivity - math.sqrt(certificate.output_count)
