@@ -1,7 +1,7 @@
 # The accountant and the operator's changes
 
 The ledger must never lose a charge or count one twice, whichever accountant or store member fails. These are the choices
-that the design left open. Unless a figure is given, an option was rejected by argument and not built.
+made for it. Unless a figure is given, an option was rejected by argument and not built.
 
 ## No cache of accounts
 

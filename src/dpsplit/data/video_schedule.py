@@ -8,7 +8,7 @@ from dpsplit.protocol.errors import UnavailableError
 STALL_TIMEOUT_S = 5.0
 # A server may begin a connection with cached frames, which an earlier connection or run has already released.
 WARM_UP_S = 1.0
-# Transfer and decoding take a time that depends on the picture. Frames wait out this allowance, which hides that time.
+# Transfer and decoding take a time that depends on the pixels. Frames are delayed by this allowance to hide it.
 JITTER_ALLOWANCE_S = 0.04
 _ANCHOR_STEP_S = 0.02
 _MAX_LEAD_S = 0.25

@@ -1,4 +1,4 @@
-"""The seam through which a process's outgoing traffic passes as plaintext. A simulation passes in a subclass."""
+"""The interface through which a process's outgoing traffic passes as plaintext. A simulation passes in a subclass."""
 
 from collections.abc import Awaitable, Callable
 from typing import Protocol
