@@ -78,9 +78,9 @@ def train_models(
     settings: TrainingSettings,
     report_progress: Callable[[float, list[float]], None] = lambda *_: None,
 ) -> None:
-    """Train all `jobs` side by side on the same clips, and write each one's model. On a CPU, the seed and the
-    number of processes fix the result.
+    """Train all `jobs` side by side on the same clips, and write each one's model.
 
+    On a CPU, the seed and the number of processes fix the result.
     `report_progress` receives the progress and each network's recent loss.
     """
     has_gpu = torch.cuda.is_available() and settings.process_count is None and "RANK" not in os.environ
