@@ -9,7 +9,7 @@ Runs, all from the packaged `balanced` model:
   *_offline               Only with --runs: the same rounds offline, with noise, for a machine with few cores.
 
 Each last version is evaluated as `dpsplit evaluate` does, on scenes that no device and no coordinator has seen.
-A gain is the change in fused mAP50, averaged over the three conditions. Needs 32 cores and 40 GiB.
+A gain is the change in fused mAP50, averaged over the three conditions. Needs 32 cores, and 16 GiB for the scenes.
 """
 
 import argparse
