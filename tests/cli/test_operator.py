@@ -4,12 +4,19 @@ import json
 import shutil
 import sys
 
+import numpy as np
 import pytest
 from cryptography import x509
 
 from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
 from dpsplit.cluster.roles import run_server
+from dpsplit.detector.device_network import DeviceNetwork
+from dpsplit.detector.geometry import FRAME_SHAPE
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_packaged_model
 from dpsplit.privacy.accounting import compute_epsilon
+from dpsplit.privacy.certificate import FACE_REGION, FRAME_REGION
+from dpsplit.privacy.guarantees import PLATE_REGION
 from dpsplit.protocol.configuration import load_configuration
 from dpsplit.protocol.errors import PermissionDeniedError
 from dpsplit.protocol.identity import Role
@@ -128,6 +135,19 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
     assert (status["is_training_paused"], status["is_offloading_stopped"]) == (True, False)
     rows = (await run_command(operator_directory, "budget", "show", "--json"))["devices"]
     assert [(row["device_id"], row["state"]) for row in rows] == [("bus-2", "exhausted"), ("bus-1", "active")]
+
+
+@pytest.mark.parametrize("profile_name", ["strict", "balanced", "accurate"])
+async def test_plan_states_the_weaker_guarantee_of_fixed_and_moving_cameras(tmp_path, profile_name):
+    plan = await run_command(tmp_path, "budget", "plan", "--profile", profile_name, "--json")
+    model, guarantees = load_packaged_model(profile_name), plan["guarantees"]
+    mechanisms = [
+        DeviceNetwork(load_graphs(None), model, reference).build_mechanism(FACE_REGION)
+        for reference in (None, np.zeros(FRAME_SHAPE, np.uint8))
+    ]
+    for name, region in (("plate", PLATE_REGION), ("whole_frame", FRAME_REGION)):
+        expected_factor = max(mechanism.compute_cost_factor(region) for mechanism in mechanisms)
+        assert guarantees[name]["rho"] == pytest.approx(guarantees["frame"]["rho"] * expected_factor)
 
 
 async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path):

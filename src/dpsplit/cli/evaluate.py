@@ -74,25 +74,19 @@ def load_detector(model: Path | str, graph_directory: Path | None, region: "Regi
 
 def describe_guarantees(detector: "SplitDetector", profile: Profile) -> dict[str, dict[str, Any]]:
     """Return each unit's feature guarantee at the default budget, for the camera type that has the weaker one."""
-    import numpy as np
-
-    from dpsplit.detector.evaluation_pipeline import CameraPipeline
-    from dpsplit.detector.geometry import FRAME_SHAPE
+    from dpsplit.detector.device_network import build_camera_mechanisms
     from dpsplit.privacy.guarantees import compute_guarantees
     from dpsplit.protocol.configuration import FleetSettings
 
     fleet = FleetSettings()
-    moving, fixed = (
-        compute_guarantees(
-            profile,
-            CameraPipeline(detector, reference).mechanism,
-            fps=fleet.fps,
-            feature_budget=profile.rate * fleet.planned_frame_count,
-            training_budget=0,
-        )
-        for reference in (None, np.zeros(FRAME_SHAPE, np.uint8))
+    guarantees = compute_guarantees(
+        profile,
+        build_camera_mechanisms(detector.graphs, detector.model, detector.region),
+        fps=fleet.fps,
+        feature_budget=profile.rate * fleet.planned_frame_count,
+        training_budget=0,
     )
-    return {name: max(moving[name], fixed[name])._asdict() for name in fixed if name != "training"}
+    return {name: guarantee._asdict() for name, guarantee in guarantees.items() if name != "training"}
 
 
 def print_guarantees(guarantees: dict[str, dict[str, Any]]) -> None:

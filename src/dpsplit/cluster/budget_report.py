@@ -3,7 +3,7 @@
 from typing import Any
 
 from dpsplit.cluster.budget_options import BudgetOptions
-from dpsplit.detector.device_network import DeviceNetwork
+from dpsplit.detector.device_network import build_camera_mechanisms
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, load_model, load_packaged_model
 from dpsplit.detector.replies import REPLY_SIZE
@@ -23,11 +23,11 @@ def load_initial_model(configuration: Configuration, profile_name: str | None = 
     return load_model(path) if path else load_packaged_model(profile_name or configuration.privacy.profile)
 
 
-def build_mechanism(configuration: Configuration, model: Model, region_size: int | None) -> FeatureMechanism:
+def build_mechanisms(configuration: Configuration, model: Model, region_size: int | None) -> list[FeatureMechanism]:
     graphs = load_graphs(configuration.model.graph_directory)
     graphs.check_model(model)
     region = Region(region_size, region_size) if region_size else FACE_REGION
-    return DeviceNetwork(graphs, model, None).build_mechanism(region, None)
+    return build_camera_mechanisms(graphs, model, region)
 
 
 def describe_plan(configuration: Configuration, options: BudgetOptions, region_size: int | None) -> dict[str, Any]:
@@ -35,10 +35,10 @@ def describe_plan(configuration: Configuration, options: BudgetOptions, region_s
     fleet = options.build_fleet_settings(configuration.fleet)
     plan = options.build_plan(configuration.privacy, configuration.fleet)
     model = load_initial_model(configuration, options.profile)
-    mechanism = build_mechanism(configuration, model, region_size)
+    mechanisms = build_mechanisms(configuration, model, region_size)
     guarantees = compute_guarantees(
         options.build_profile(configuration.privacy),
-        mechanism,
+        mechanisms,
         fps=fleet.fps,
         feature_budget=plan.feature_budget,
         training_budget=plan.training_budget,
@@ -46,6 +46,7 @@ def describe_plan(configuration: Configuration, options: BudgetOptions, region_s
     monthly_duration_s = 3600 * fleet.hours_per_day * _DAYS_PER_MONTH
     frame_count = monthly_duration_s * fleet.fps
     version_count = monthly_duration_s / configuration.rounds.interval_s if configuration.rounds.enabled else 0
+    payload_size = max(mechanism.payload_size for mechanism in mechanisms)
     overhead_bytes = _IPV4_AND_UDP_HEADER_BYTES + datagrams.ENVELOPE_STRUCT.size + datagrams.TAG_BYTES
     return {
         "profile": options.profile or configuration.privacy.profile,
@@ -56,7 +57,7 @@ def describe_plan(configuration: Configuration, options: BudgetOptions, region_s
         "delta": DEFAULT_DELTA,
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},
         "monthly_bytes": {
-            "releases": round(frame_count * (overhead_bytes + datagrams.REQUEST_STRUCT.size + mechanism.payload_size)),
+            "releases": round(frame_count * (overhead_bytes + datagrams.REQUEST_STRUCT.size + payload_size)),
             "replies": round(frame_count * (overhead_bytes + datagrams.REPLY_STRUCT.size + REPLY_SIZE)),
             "models": round(version_count * len(model.content)),
         },

@@ -6,7 +6,7 @@ import msgspec
 
 from dpsplit.accountant.client import OperatorClient
 from dpsplit.accountant.summary import summarize_fleet
-from dpsplit.cluster.budget_report import build_mechanism
+from dpsplit.cluster.budget_report import build_mechanisms
 from dpsplit.detector.model import parse_model
 from dpsplit.federation.registry_client import RegistryClient
 from dpsplit.privacy.accounting import DEFAULT_DELTA, compute_epsilon, convert_cost_to_rho
@@ -35,10 +35,10 @@ async def build_privacy_report(client: OperatorClient, region_size: int | None) 
     accounts = (await client.read_accounts()).values()
     versions = await registry.list_versions()
     latest_version = await registry.get_version()
-    mechanism = build_mechanism(configuration, parse_model(await registry.get_content(latest_version)), region_size)
+    mechanisms = build_mechanisms(configuration, parse_model(await registry.get_content(latest_version)), region_size)
     guarantees = compute_guarantees(
         configuration.privacy.build_profile(),
-        mechanism,
+        mechanisms,
         fps=configuration.fleet.fps,
         feature_budget=max((account.feature_budget for account in accounts), default=0),
         training_budget=max((account.training_budget for account in accounts), default=0),

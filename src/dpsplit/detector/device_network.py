@@ -26,6 +26,12 @@ class Encoding(NamedTuple):
     local_features: NDArray[np.float32]
 
 
+def build_camera_mechanisms(graphs: Graphs, model: Model, region: Region) -> list[FeatureMechanism]:
+    """Return the mechanisms of a moving and of a fixed camera, without masks."""
+    references = (None, np.zeros(FRAME_SHAPE, np.uint8))
+    return [DeviceNetwork(graphs, model, reference).build_mechanism(region) for reference in references]
+
+
 class DeviceNetwork:
     """One model version for one camera: a fixed one if it has a `reference` image, otherwise a moving one."""
 

@@ -1,6 +1,7 @@
 """Every epsilon that a report states. Each comes from an enforced bound, never from realised spend."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from dpsplit.privacy.accounting import compute_epsilon, convert_cost_to_rho
@@ -22,26 +23,30 @@ class Guarantee(NamedTuple):
 
 def compute_guarantees(
     profile: Profile,
-    mechanism: FeatureMechanism,
+    mechanisms: Sequence[FeatureMechanism],
     *,
     fps: float,
     feature_budget: int,
     training_budget: int,
     plate_region: Region = PLATE_REGION,
 ) -> dict[str, Guarantee]:
-    """Return the guarantee for each unit. Only `plate` and `whole_frame` depend on the mechanism's weights."""
-    face, plate = (f"{region.width} x {region.height} pixels" for region in (mechanism.region, plate_region))
+    """Return the weakest guarantee for each unit among `mechanisms`, which protect the same region.
+
+    Only `plate` and `whole_frame` depend on the weights, which differ between fixed and moving cameras.
+    """
+    face, plate = (f"{region.width} x {region.height} pixels" for region in (mechanisms[0].region, plate_region))
+    plate_cost, whole_frame_cost = (
+        profile.cap * max(mechanism.compute_cost_factor(region) for mechanism in mechanisms)
+        for region in (plate_region, FRAME_REGION)
+    )
     costs_and_units = {
         "frame": (profile.cap, f"a face-sized region ({face}) of one frame"),
-        "plate": (
-            profile.cap * mechanism.compute_cost_factor(plate_region),
-            f"a plate-sized region ({plate}) of one frame",
-        ),
+        "plate": (plate_cost, f"a plate-sized region ({plate}) of one frame"),
         "appearance": (
             profile.compute_appearance_cost(math.ceil(APPEARANCE_DURATION_S * fps)),
             f"a face-sized region of every frame for {APPEARANCE_DURATION_S} s",
         ),
-        "whole_frame": (profile.cap * mechanism.compute_cost_factor(FRAME_REGION), "all of one frame"),
+        "whole_frame": (whole_frame_cost, "all of one frame"),
         "lifetime": (feature_budget, "a face-sized region of every frame that a device ever releases"),
         "training": (training_budget, "all updates that a device ever contributes"),
     }

@@ -147,15 +147,14 @@ def _describe_privacy(checked_run: CheckedRun) -> dict[str, Any]:
     """Each guarantee is the weaker of the two camera types', for the latest weights that were sampled."""
     summary, run_record = checked_run.summary, checked_run.run_record
     guarantees: dict[str, Guarantee] = {}
-    for projection in summary.get_samples("fixed_projection") + summary.get_samples("moving_projection"):
-        candidates = compute_guarantees(
+    if projections := summary.get_samples("fixed_projection") + summary.get_samples("moving_projection"):
+        guarantees = compute_guarantees(
             run_record.profile,
-            FeatureMechanism(projection["weights"], stride=projection["stride"]),
+            [FeatureMechanism(projection["weights"], stride=projection["stride"]) for projection in projections],
             fps=run_record.fps,
             feature_budget=int(summary.maxima["feature_budget"]),
             training_budget=int(summary.maxima["training_budget"]),
         )
-        guarantees = {name: max(item, guarantees.get(name, item)) for name, item in candidates.items()}
     return {
         "delta": DEFAULT_DELTA,
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},
