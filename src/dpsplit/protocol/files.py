@@ -51,6 +51,7 @@ def describe_validation_error(error: pydantic.ValidationError) -> str:
 def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], None] = lambda: None) -> None:
     """Replace `path` durably with a file that only its owner can read. A path has one writer at a time.
 
+    If root replaces a file of the directory's owner, that user keeps it.
     `on_written` is called before the content is synchronised.
     """
     with open_file_atomically(path) as file:
@@ -66,6 +67,8 @@ def open_file_atomically(path: Path) -> Iterator[BinaryIO]:
     descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600)
     try:
         with os.fdopen(descriptor, "wb") as file:
+            if path.exists() and path.stat().st_uid == path.parent.stat().st_uid:
+                inherit_directory_owner(temporary_path)
             yield file
             file.flush()
             os.fsync(descriptor)
@@ -73,6 +76,13 @@ def open_file_atomically(path: Path) -> Iterator[BinaryIO]:
     finally:
         temporary_path.unlink(missing_ok=True)
     synchronize_directory(path.parent)
+
+
+def inherit_directory_owner(path: Path) -> None:
+    """If this process is root, give `path` to its directory's owner, so that a service's user can still open it."""
+    directory_status = path.parent.stat()
+    if os.geteuid() == 0 and directory_status.st_uid != 0:
+        os.chown(path, directory_status.st_uid, directory_status.st_gid, follow_symlinks=False)
 
 
 def synchronize_directory(path: Path) -> None:

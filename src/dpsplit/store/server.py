@@ -8,7 +8,7 @@ from pathlib import Path
 
 from dpsplit.protocol.configuration import Configuration, Endpoint
 from dpsplit.protocol.errors import ConflictError, DpsplitError, InvalidInputError
-from dpsplit.protocol.files import synchronize_directory
+from dpsplit.protocol.files import inherit_directory_owner, synchronize_directory
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.listener import open_listener
 from dpsplit.protocol.rpc_server import serve_methods
@@ -33,6 +33,8 @@ def initialize_store(configuration: Configuration, name: str, *, awaits_restore:
         MemberDirectory(directory).write_state(is_new=True, awaits_restore=awaits_restore)
     else:
         create_database(directory / DATABASE_FILE_NAME, awaits_restore=awaits_restore)
+    for path in _list_state_paths(directory):
+        inherit_directory_owner(path)
 
 
 def reset_store(configuration: Configuration, name: str) -> Path | None:
