@@ -99,6 +99,17 @@ async def test_replica_client_skips_a_server_that_is_down(deployment, endpoint, 
     assert await replicas.call_method(ECHO, b"", timeout_s=30) == b"camera"
 
 
+async def test_replica_client_reports_an_outage_with_the_same_text_each_time(deployment, client):
+    stopped_endpoint = deployment.configuration.edges[0]
+    replicas = ReplicaClient(client, [stopped_endpoint.model_copy(update={"name": name}) for name in ("a", "b")])
+    error_texts = set()
+    for _ in range(2):
+        with pytest.raises(UnavailableError) as error:
+            await replicas.call_method(ECHO, b"", timeout_s=30)
+        error_texts.add(str(error.value))
+    assert len(error_texts) == 1
+
+
 @pytest.mark.parametrize(("role", "expected_status"), [(Role.MONITOR, 200), (Role.DEVICE, 403)])
 async def test_only_monitors_read_metrics_and_health(deployment, endpoint, role, expected_status):
     context = deployment.build_runtime(role).credentials.client_context

@@ -105,7 +105,7 @@ class ReplicaClient:
                 return await self._client.call_method(self._endpoints[index], method, request, timeout_s=timeout_s)
             except UnavailableError as error:
                 messages.append(str(error))
-        raise UnavailableError("; ".join(messages))
+        raise UnavailableError("; ".join(sorted(messages)))  # a stable text lets callers log an outage once
 
     async def call_until_answered(
         self, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = DEFAULT_TIMEOUT_S
