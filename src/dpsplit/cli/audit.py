@@ -50,9 +50,7 @@ def audit_model(
     With --data, the synthetic faces and plates are placed in the data set's images.
     """
     if importlib.util.find_spec("torch") is None:
-        raise DpsplitError(
-            "the audit needs PyTorch: run `pip install 'dpsplit[train]'`, or `make install` in a checkout"
-        )
+        raise DpsplitError("the audit needs PyTorch: run `pip install '.[train]'` or `make install` in a checkout")
     if picture and not (picture.suffix.lower() == ".png" and picture.parent.is_dir()):
         raise InvalidInputError(f"--picture = {picture}: expected a .png file in an existing directory")
     from dpsplit.audit.appearances import AppearanceSampler

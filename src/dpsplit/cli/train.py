@@ -125,7 +125,7 @@ def export_model_graphs(
 
 def _require_module(name: str) -> None:
     if importlib.util.find_spec(name) is None:
-        raise DpsplitError(f"this command needs the package {name}: pip install 'dpsplit[train]'")
+        raise DpsplitError(f"this command needs the package {name}: run `pip install '.[train]'` in a checkout")
 
 
 def _build_job(profile_name: str, output: Path, init: Path | None, *, resume: bool) -> "Job":
