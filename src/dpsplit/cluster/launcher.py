@@ -22,6 +22,7 @@ from dpsplit.protocol.configuration import Configuration, load_configuration
 from dpsplit.protocol.errors import DpsplitError, build_error
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import READY_EVENT
+from dpsplit.protocol.tasks import wait_with_timeout
 
 START_TIMEOUT_S = 180
 STOP_TIMEOUT_S = 10
@@ -52,8 +53,7 @@ class Process:
 
     async def wait_until_ready(self, timeout_s: float = START_TIMEOUT_S) -> None:
         """Raise the process's own error if it exits first."""
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._wait_until(lambda: self.is_ready), timeout_s)
+        await wait_with_timeout(self._wait_until(lambda: self.is_ready), timeout_s)
         if self.exit_code is not None:
             raise self.build_exit_error()
         if not self.is_ready:
@@ -72,8 +72,7 @@ class Process:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.process_id, signal.SIGTERM)
         self.send_signal(signal.SIGCONT)
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self.wait_until_exited(), timeout_s)
+        await wait_with_timeout(self.wait_until_exited(), timeout_s)
         await self.kill()
 
     def build_exit_error(self) -> DpsplitError:

@@ -16,7 +16,7 @@ from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.runtime import Runtime
-from dpsplit.protocol.tasks import run_concurrently
+from dpsplit.protocol.tasks import run_concurrently, wait_with_timeout
 
 _ONLINE_TIMEOUT_S = 20
 
@@ -103,9 +103,7 @@ class CameraDevice:
 
     async def wait_until_online(self) -> None:
         """Return after a timeout too, because frames can get local results. Raise if the accountant refuses."""
-        try:
-            await asyncio.wait_for(self._device.wait_until_online(), _ONLINE_TIMEOUT_S)
-        except TimeoutError:
+        if not await wait_with_timeout(self._device.wait_until_online(), _ONLINE_TIMEOUT_S):
             _logger.warning("no accountant or no edge has answered in %d s; results are local", _ONLINE_TIMEOUT_S)
 
     async def submit_frame(

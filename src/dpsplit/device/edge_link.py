@@ -1,7 +1,6 @@
 """The device's session with one edge at a time: heartbeats, round-trip estimates, failover and return."""
 
 import asyncio
-import contextlib
 import functools
 import hashlib
 import logging
@@ -19,6 +18,7 @@ from dpsplit.protocol.errors import DpsplitError
 from dpsplit.protocol.network import Channel
 from dpsplit.protocol.rpc_client import generate_backoff_delays
 from dpsplit.protocol.runtime import Runtime
+from dpsplit.protocol.tasks import wait_with_timeout
 
 MAX_MISSED_HEARTBEAT_COUNT = 4
 # A host limits its rate of "port unreachable" errors, so most devices detect a killed edge by heartbeats alone.
@@ -132,9 +132,7 @@ class EdgeLink:
             await asyncio.sleep(next(delays_s))
 
     async def _wait_until_broken(self, timeout_s: float) -> bool:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self._is_broken.wait()
+        await wait_with_timeout(self._is_broken.wait(), timeout_s)
         return self._is_broken.is_set()
 
     async def _open_session(self, edge: Endpoint) -> bool:

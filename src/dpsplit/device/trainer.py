@@ -37,6 +37,7 @@ from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD, Upload, Uplo
 from dpsplit.protocol.rpc_client import ReplicaClient, generate_backoff_delays
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.signatures import Signed
+from dpsplit.protocol.tasks import wait_with_timeout
 
 UPLOAD_FILE_NAME = "upload.msgpack"
 _POLL_INTERVAL_S = 0.1
@@ -234,8 +235,7 @@ class Trainer:
         self._capture_start_s, self._frame_spacing_s = time.monotonic(), timeout_s / self._settings.training_frame_count
         self._has_all_frames.clear()
         try:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._has_all_frames.wait(), timeout_s)
+            await wait_with_timeout(self._has_all_frames.wait(), timeout_s)
         finally:
             self._frames = None
         return frames

@@ -1,7 +1,6 @@
 """An edge's copy of the committed models."""
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
@@ -12,6 +11,7 @@ from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import GetModelRequest, GetModelResponse, ModelVersion
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.signatures import Signed
+from dpsplit.protocol.tasks import wait_with_timeout
 
 MODEL_POLL_INTERVAL_S = 2.0
 _MODEL_FETCH_INTERVAL_S = 0.1
@@ -66,8 +66,7 @@ class ModelCache:
                 last_error = str(error)
             await asyncio.sleep(_MODEL_FETCH_INTERVAL_S)
             if self._latest and not self._requested_prefixes:
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._is_outdated.wait(), MODEL_POLL_INTERVAL_S)
+                await wait_with_timeout(self._is_outdated.wait(), MODEL_POLL_INTERVAL_S)
 
     async def _load_latest_model(self) -> None:
         signed = await self._registry.get_signed_version()

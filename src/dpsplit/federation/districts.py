@@ -1,7 +1,6 @@
 """The leader's connection to the edges: it announces rounds, and learns who is online and who has uploaded."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
@@ -14,7 +13,7 @@ from dpsplit.protocol.configuration import Endpoint
 from dpsplit.protocol.errors import DpsplitError
 from dpsplit.protocol.round_messages import SYNC_EDGE, RoundAnnouncement, SyncEdgeRequest
 from dpsplit.protocol.runtime import Runtime
-from dpsplit.protocol.tasks import run_concurrently
+from dpsplit.protocol.tasks import run_concurrently, wait_with_timeout
 
 _logger = logging.getLogger(__name__)
 
@@ -92,9 +91,9 @@ class Districts:
             change_event.clear()
             async with self._locks[edge.name]:
                 await self._sync_edge(edge)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(compute_poll_interval(self._runtime.configuration.rounds.interval_s)):
-                    await change_event.wait()
+            await wait_with_timeout(
+                change_event.wait(), compute_poll_interval(self._runtime.configuration.rounds.interval_s)
+            )
 
     async def _sync_edge(self, edge: Endpoint) -> None:
         open_round = self._open_round
