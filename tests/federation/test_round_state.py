@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from hypothesis import settings
 from hypothesis import strategies as st
-from hypothesis.stateful import RuleBasedStateMachine, invariant, rule, run_state_machine_as_test
+from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule, run_state_machine_as_test
 
 from dpsplit.federation import round_state
 from dpsplit.federation.round_state import FixedSum, UploadTable
@@ -54,6 +54,12 @@ class RoundMachine(RuleBasedStateMachine):
                 self.views[index] = CoordinatorView(record)
                 return True
         return False
+
+    @initialize(upload_count=st.sampled_from([200, 200, 199, 0]))
+    def open_first_round(self, upload_count):
+        """Without this, few examples collect the 200 uploads that the states "fixed" and "committed" require."""
+        self.open_round(0, 1)
+        self.receive_uploads("a", 0, upload_count, VALID)
 
     @rule(index=coordinators)
     def restart_coordinator(self, index):
@@ -141,7 +147,7 @@ class RoundMachine(RuleBasedStateMachine):
 def test_no_interleaving_counts_a_device_twice_or_fixes_a_second_sum():
     reached_states = set()
     run_state_machine_as_test(
-        lambda: RoundMachine(reached_states), settings=settings(max_examples=40, stateful_step_count=40)
+        lambda: RoundMachine(reached_states), settings=settings(max_examples=300, stateful_step_count=40)
     )
     assert reached_states == {"open", "fixed", "committed", "aborted"}
 
