@@ -10,14 +10,23 @@ from dpsplit.protocol.configuration import LOOPBACK_HOST, Configuration
 
 # Below Linux's ephemeral range, so that no outgoing connection takes a server's port while the server restarts.
 _PORT_RANGE = range(10_000, 32_000)
+# A chosen port is not bound until its server starts. An abstract socket named after it keeps other processes from it.
+_reservations: list[socket.socket] = []
+_MAX_RESERVATION_COUNT = 128
 
 
 def generate_free_ports() -> Iterator[int]:
     for port in random.SystemRandom().sample(_PORT_RANGE, len(_PORT_RANGE)):
+        reservation = socket.socket(socket.AF_UNIX)
         try:
+            reservation.bind(f"\0dpsplit-port-{port}")
             socket.create_server((LOOPBACK_HOST, port)).close()
         except OSError:
+            reservation.close()
             continue
+        _reservations.append(reservation)
+        if len(_reservations) > _MAX_RESERVATION_COUNT:
+            _reservations.pop(0).close()
         yield port
 
 
