@@ -1,0 +1,115 @@
+# An independent check of the promises
+
+The simulator's checker was written together with the system, so the two can share a blind spot. This check was made
+without having written either. It has its own recorder, fault schedule and checks, in `experiments/promise_check/`. From
+the simulator it takes only the shared fault table and the relay that cuts etcd's peer links.
+
+```sh
+python experiments/promise_check/record_history.py OUTPUT_DIRECTORY SEED DURATION_S [restore]
+python experiments/promise_check/check_history.py OUTPUT_DIRECTORY
+```
+
+## What is promised
+
+Identifiers are those of `docs/promises.md`.
+
+| Promise | Where | Checked from the record |
+| --- | --- | --- |
+| No raw frame or clean feature is sent (P1 to P4) | privacy | A random 24-pixel canary, in four layouts, in every request and datagram. Payload minus clean value for **every** release. Correlation between the first releases of all runs. Heartbeats hold at most a grant. |
+| A release is charged before it leaves (B3) | architecture | The sum of distinct releases is within the grant that had arrived. An upload follows its receipt. |
+| Charges survive, and spend stays within the budget (B1, B2, B7) | storage | Every state of an account that any client saw, in revision order. The sum of all grants against the final account. Cap and token bucket. |
+| A repeated request charges nothing; a restart forfeits a bounded amount (B5, B6) | failures | Stored spend against requested totals and against real spend. Exhaustion only when nothing fits. |
+| A frame or round has one payload (B4, B8) | architecture | Whole bytes across retries and edges. Frame indexes across runs, also of a file that every run reads from its start. One run per incarnation. |
+| The store is linearizable and durable | storage | Each key as a compare-and-swap register: no read below a completed read or write, one value per revision, one successor per revision. |
+| A version has 200 distinct devices, each once (M1, M2) | rounds | Manifests against the uploads on the wire. Each district sum is recomputed exactly. |
+| One sum per round is unmasked, with the declared noise (M6 to M8) | rounds, privacy | Every listed upload is unmasked again with the helper's key. The shares, the helper's noise and the total are measured apart. Repeats are compared bytewise. |
+| Versions survive, have one digest, and never decrease (M3 to M5, M9) | rounds | Commits, downloads, statements and results against the final chain, and across each device's restarts. |
+| Each frame has one truthful result (D1 to D4) | architecture | Order, the reply's bytes, the stated latency, a reason for each local result. |
+| Rounds end explicitly, devices resume, retries are bounded (L1, L2, L4) | failures | Outcomes against versions. Results from 10 s after the last fault. At most 3 transmissions. |
+| A restore gives back no budget and reuses no number | storage | The same checks across a restore, without B5, B6, M3 and the store's. |
+
+## Method
+
+Three etcd members, two accountants, two coordinators, the helper, three edges with 92, 92 and 46 devices, and a round
+every 25 s. 224 devices run at 1 frame/s, eight per process. Six have a process each and a fault every 4 s; three of
+those read a file at up to 20 frames/s, and one of them runs twice at once, with a copied key. 24 devices have a budget
+that ends during the run.
+
+Each role has its own seeded schedule, so faults overlap: kill, pause, partition, lost replies, a wiped disk, a
+rolled-back disk, a clock step of one hour, and a kill or pause at a protocol event. A tenth of all calls outside the
+store is sent again up to 8 s later, and 3% of datagrams are lost each way. An operator reads throughout and rolls the
+model back once. From seed 9103 on, all three store members also fail together about every 55 s, one of them with its
+disk, while 24 devices drop out of a round.
+
+The machine's load average was 90 to 270 on 32 cores, so only safety is judged.
+
+## Runs
+
+| Commit | Seed | Duration | Faults | Releases | Releases resent | Uploads resent | Rounds committed, aborted | Sums unmasked again | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 235653f | 9101 | 130 s | 241 | 27,180 | 2,289 | 445 | 2, 3 | 0 | 0 |
+| c004927 | 9102 | 300 s | 588 | 58,181 | 6,389 | 1,332 | 9, 3 | 3 | 0 |
+| 68023bc | 9103 | 300 s | 595 | 57,413 | 5,470 | 1,222 | 6, 4 | 5 | 0 |
+| 81ad8c9 | 9105 | 300 s | 589 | 60,622 | 6,918 | 1,025 | 7, 3 | 5 | 0 |
+| 63b206b | 9106 | 260 s, restore | | | | | | | Not checked: the final read failed (finding 7) |
+| e6f1468 | 9107 | 260 s, restore | 486 | 50,886 | 3,390 | 946 | 3, 2 | 1 | 0 |
+
+About four fifths of the faults hit devices. In the first run, 11 devices had not offloaded between 10 and 20 s after
+the last fault, at a load average of 267; their results were timeouts and deadline refusals. In the later runs every
+device with budget had.
+
+Between 2 and 17 `offloaded` results per run were recorded more than 150 ms after capture, at most 212 ms. Their stated
+latency was within 150 ms. Only the construction of the result lies between the two clock readings, so the process lost
+the CPU or the interpreter there; the record does not show which.
+
+## Can the checks fail?
+
+A copy of 68023bc got eight defects at once (seed 9104): a charge of 90%, no frame limit for files, no minimum version at
+a device's start, a helper that draws new noise for a repeat, no dropout noise, 75% of the feature noise, a payload byte
+that changes with a retry, and stale store reads.
+
+The first attempt caught seven. The version defect passed because of the harness: disks were copied before a device had
+stored a model, so a rollback was only a wipe. **Runs 9101 to 9103 have that gap.** With a later copy all eight fail. That
+attempt also showed a false alarm: with more contributors than planned, the sum rightly carries more noise. The other
+checks, the canary scan among them, have not been shown to fail.
+
+## Findings
+
+The recorded runs found no safety violation. Findings 1 to 5 came from reading the code, and each has a regression test
+that failed before its fix.
+
+| | Fault | Fix |
+| --- | --- | --- |
+| 1 | A restore repeated operators' changes in the order of their clocks. With one clock 30 s slow, within the stated tolerance, a budget raise undid a later revocation or board replacement in the account. | An account's key and revocation follow from the set of revoked keys, which only grows. |
+| 2 | A restore repeated the last minute before its backup. Without a second operator's log, that undid an `offloading stop` which the backup held. | A change is skipped if the backup holds its log entry. |
+| 3 | After a restore, and until a coordinator ran, accountants named the backup's version. A device with an old or empty disk could then use a version below one that it had seen (M5). | The restore stores the first new number where accountants read it. |
+| 4 | The device's lock was a file in its data directory. With that directory wiped, or another one configured, a second process started. The fenced run failed over to another edge and kept spending its grant: both released the same 297 live frames with independent noise (B4), until the test ended after 23 s. | The lock is on the key file. Ending a run on an edge's `FENCED` was rejected: any edge could then stop a device. |
+| 5 | One unexpected exception in an accountant's handler ended that device's offloading until its restart, and no other replica was tried. The exception was injected; no natural cause is known. | Such a reply counts as `UNAVAILABLE`. |
+| 6 | `docs/storage.md` said that a device's files are never released again after a restore. The backup knows only the files read before it. | The page says so. |
+| 7 | A restore's jump in version numbers ages all earlier versions, so weights among the last 16 were deleted. | The page says so. The backup file and the restored version keep the weights in use. |
+
+Limits that remain, all stated in the documents: a key copied to a second machine gives finding 4 again; a helper with
+its own store answers a round twice if that store is rolled back; and two operators' switches within a minute are
+ordered by their clocks in a restore.
+
+Suspicions that reading ruled out: a delayed `open_incarnation` of a dead run, a helper's handler cancelled while its
+thread adds masks, a stale leader that deletes live blobs, a repeated store transaction, and a replayed datagram after a
+session identifier is reused.
+
+## Three replaced tests
+
+| Change | Verdict |
+| --- | --- |
+| The failover test asserts the retransmission | Stricter in one respect: without the resend, its partition case fails and the old one passed. Weaker in another: with a wrong `reason`, both old cases failed and both new ones passed. The assertion on the reason is back. |
+| `send_signal` falls back to the process | Stricter. A signal sent before the process group existed used to be dropped. |
+| `replace_disk` ignores errors | Weaker: a wipe that left files behind would have passed. It now skips only an absent directory. |
+
+## Not covered
+
+- Timing: D5, L3, and recovery times. P5 and P6. Memory and store size.
+- Power loss, a full disk, several hosts, SQLite, and a helper with its own store.
+- Dropout beyond 12%, which needs more than 230 devices.
+- Real video sources, revocation and budget raises under faults, the feed, and hostile clients.
+- The canary scan reads requests and datagrams from their senders, above TLS, and knows no compressed or scaled encoding.
+- Clean values, clipped updates and the unmasked sum come from the product's event hook. Sensitivity is not bounded again
+  (B9), and which head an edge ran is not observed.
