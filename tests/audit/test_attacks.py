@@ -98,6 +98,11 @@ def test_ssim_is_one_for_equal_images_and_near_zero_for_independent_noise():
     assert compute_ssim(first, second).mean() == pytest.approx(0, abs=0.03)
 
 
+def test_audit_completes_with_a_single_training_batch():
+    report = json.loads(run_command("audit", "--json", "--training-count", 16, "--trial-count", 2).stdout)
+    assert 0 <= report["released"]["plate_character_rate"] <= 1
+
+
 def test_attack_reads_plates_from_the_control_and_not_from_blanked_scenes(tmp_path):
     data_path = write_synthetic_yolo_dataset(tmp_path, clip_count=2, frame_count=1)
     options = ("--training-count", 2000, "--trial-count", 16, "--picture", tmp_path / "audit.png", "--data", data_path)

@@ -16,6 +16,7 @@ _WIDTH = 256
 _BLOCK_COUNT = 3
 _BATCH_SIZE = 256
 _EPOCH_COUNT = 10
+_MIN_SCHEDULE_STEP_COUNT = 20  # OneCycleLR divides by zero if its warm-up, a tenth of the steps, is one step
 _LEARNING_RATE = 3e-3
 _RECONSTRUCTION_WEIGHT = 4.0
 _PIXEL_MEAN, _PIXEL_DEVIATION = 110.0, 50.0
@@ -78,7 +79,8 @@ def run_attack(
     example_count, generator = len(training["classes"]), np.random.default_rng(0)
     batch_count = math.ceil(example_count / _BATCH_SIZE)
     optimizer = torch.optim.AdamW(network.parameters(), _LEARNING_RATE, weight_decay=0.1, fused=True)
-    schedule = torch.optim.lr_scheduler.OneCycleLR(optimizer, _LEARNING_RATE, _EPOCH_COUNT * batch_count, pct_start=0.1)
+    step_count = max(_EPOCH_COUNT * batch_count, _MIN_SCHEDULE_STEP_COUNT)
+    schedule = torch.optim.lr_scheduler.OneCycleLR(optimizer, _LEARNING_RATE, step_count, pct_start=0.1)
     for _ in range(_EPOCH_COUNT):
         for rows in np.array_split(generator.permutation(example_count), batch_count):
             logits, patches = predict(training, rows, noise_sigma)
