@@ -9,6 +9,7 @@ from dpsplit.cluster.authority import generate_tls_key, write_private_file, writ
 from dpsplit.cluster.enrollment import check_name
 from dpsplit.protocol.credentials import ROLE_KEY_FILE_NAME
 from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.files import synchronize_tree
 from dpsplit.protocol.identity import Role
 from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
 
@@ -26,6 +27,7 @@ def initialize_helper(directory: Path, name: str) -> str:
     create_database(data_directory / DATABASE_FILE_NAME)
     write_tls_key(credentials_directory, tls_key)
     write_private_file(credentials_directory / ROLE_KEY_FILE_NAME, role_key.private_bytes_raw())
+    synchronize_tree(credentials_directory)
     tls_point = tls_key.public_key().public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
     return f"{role_key.public_key().public_bytes_raw().hex()}:{tls_point.hex()}"
 

@@ -18,7 +18,7 @@ from dpsplit.protocol.configuration import (
     RoundSettings,
 )
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import describe_validation_error, write_file_atomically
+from dpsplit.protocol.files import describe_validation_error, synchronize_tree, write_file_atomically
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import initialize_store
 
@@ -117,5 +117,7 @@ def initialize_deployment(
                 authority.issue_credentials(credentials_directory, role, endpoint.name, hosts)
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
+    synchronize_tree(authority_directory)
+    synchronize_tree(configuration.credentials_directory)
     write_file_atomically(configuration_path, file_content or format_configuration(table).encode())
     return configuration

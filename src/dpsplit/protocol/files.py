@@ -92,3 +92,9 @@ def synchronize_directory(path: Path) -> None:
         os.fsync(directory_descriptor)
     finally:
         os.close(directory_descriptor)
+
+
+def synchronize_tree(directory: Path) -> None:
+    """Make `directory` and everything below it durable. `fsync` takes a read-only descriptor of either kind."""
+    for path in (*directory.rglob("*"), directory, directory.parent):
+        synchronize_directory(path)
