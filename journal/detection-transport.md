@@ -1,0 +1,43 @@
+# Datagrams or TLS streams for detection
+
+## Problem
+
+An edge core has 100 microseconds per frame at 10,000 frames/s, and the head takes 55 to 85 of them. The prototype spent 50 to 86 per frame on TLS streams, and uneven assignment of connections to workers set its tail latency.
+
+## Roofline
+
+The head is about 10 MMAC. ONNX Runtime's int8 convolutions run it in 40 microseconds, about 250 GMAC/s, and the other nodes and the reply's encoding bring it to 55 to 85, depending on the machine's other tenants. A frame moves 1.5 KB over the network and 3 KB of state, which bounds nothing.
+
+## Options
+
+Both servers use the same batching and history code, and the same open-loop generator. `experiments/tls_stream/` holds the stream server, which omits grants and admission and so does less work.
+
+| | TLS streams on uvloop | AES-GCM datagrams, batched system calls |
+| --- | --- | --- |
+| Highest rate with 99.9% on time, one core of a very busy machine, alternating | 5,723, 5,719, 6,485 | 6,103, 10,678, 7,246 |
+| On time at 2% loss each way, 1,500 frames/s, no retry by the sender | 99.5, 99.8, 99.6% | 96.0, 95.6, 96.3% |
+| p99 latency at that loss | 108 ms | 9.5 ms |
+| The product's device at that loss, with its one retry | not built | 1,998 of 2,000 frames offloaded |
+
+We expected streams to lose under loss. Without delay they do not: TCP retransmits in time, though only just, and a real round trip of 30 to 100 ms would push that p99 past the deadline. We could not add delay to this test. Datagrams need the device's own retry to match, and they have it anyway for failover.
+
+Datagrams were chosen for the rate, and for three things that come with them: the control process picks each session's worker, the kernel's timestamp gives the time spent in the socket, and handshakes never run in a worker.
+
+## Where a worker's time goes
+
+Sampled at 11,000 frames/s offered: the head with its NumPy glue 72%, `sendmmsg` 10% (on loopback that includes waking the receiver), encryption 3%, decryption and the replay check 4%, `recvmmsg` 2%.
+
+## Overload
+
+The first policy served each batch in order of arrival for 50 ms. Under sustained overload it started with the releases that had least time left, refused them chunk by chunk, and counted that time in its estimate of the head's speed, so it refused still more. The second admits 60 ms of work, newest first, and refuses the rest in one call. The same commit raised glibc's trim and mmap thresholds in the workers; we did not time the two apart.
+
+| On-time frames/s at 20,000 offered, busy machine | Oldest first | Newest first |
+| --- | --- | --- |
+| First pair | 3,720 | 7,703 |
+| Second pair | 2,490 | 3,948 |
+
+A refusal still costs a receive, a decryption, an encryption and a send: about 18 microseconds against 95 for an answer. At twice the capacity that allows (95 - 36) / (95 - 18) = 77% of the peak, so the target of 90% would need refusals that are not sent one per release.
+
+## A wrong-answer scare
+
+The benchmark compares sampled replies byte for byte with the head run alone, and its first run found 24 of 852 different. The cause was the float32 head: a vectorised logarithm and its scalar tail differ in the last bit, so a reply depended on its position in the batch. No mismatch has appeared with the int8 head. The same check later failed for mosec, whose HTTP connections reorder a device's releases; it now follows the order of the server's history.
