@@ -19,7 +19,7 @@ Both servers use the same batching and history code, and the same open-loop gene
 | p99 latency at that loss | 108 ms | 9.5 ms |
 | The product's device at that loss, with its one retry | not built | 1,998 of 2,000 frames offloaded |
 
-We expected streams to lose under loss. Without delay they do not: TCP retransmits in time, though only just, and a real round trip of 30 to 100 ms would push that p99 past the deadline. We could not add delay to this test. Datagrams need the device's own retry to match, and they have it anyway for failover.
+We expected streams to lose under loss. Without delay they do not: TCP retransmits in time, though only just, and a real round trip of 30 to 100 ms would push that p99 past the deadline. We did not add delay to this test. Datagrams need the device's own retry to match, and they have it anyway for failover.
 
 Datagrams were chosen for the rate, and for three things that come with them: the control process picks each session's worker, the kernel's timestamp gives the time spent in the socket, and handshakes never run in a worker.
 
