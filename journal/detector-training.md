@@ -3,7 +3,7 @@
 ## Problem
 
 The head is recurrent, the encoder sits inside its feedback loop, and the encoder's gradient passes through noise that
-is larger than the signal. No GPU could be had, and one CPU core trains 300 frames/s.
+is larger than the signal. No GPU was available for a training run, and one CPU core trains 300 frames/s.
 
 ## Optimiser
 
@@ -48,4 +48,30 @@ The last row of the table gained more than any change of the head, so batch size
 
 The operations are too small for threads. Across hosts, each step waited for the network and for the slowest host.
 
-The GPU path captures a step as a CUDA graph, and runs several networks on separate streams. It has never been run.
+The GPU path captures a step as a CUDA graph, and runs several networks on separate streams. One network's steps
+ran on an H200 at 13.7 ms for 48 cameras, or 42,000 frames/s. The whole command has never run on a GPU.
+
+## The final runs
+
+Ten networks trained side by side for 34 minutes, on 1 to 6 hosts each. One evaluation seed, `balanced`:
+
+| Progress | Edge, fixed | Edge, moving | Fused | Best local-only |
+| --- | --- | --- | --- | --- |
+| 45%, before most of the learning rate's decay | 0.921 | 0.718 | 0.955 | 0.955 |
+| 100% | 0.950 | 0.757 | 0.959 | 0.963 |
+
+A model trained for epsilon 24 on one host per network scored 0.934 at the edge there, and the `accurate` model, with 2 and 3
+hosts, 0.940. So epsilons between the profiles use the next profile's model.
+
+**Missed: a fused result 0.03 above the local-only model at `accurate`, or 0.02 above at any epsilon.** The gain is 0.003.
+The training that lifted the edge also lifted the local-only model to 0.963, so 0.03 more means 0.993, and the split model
+reaches only 0.968 without any noise. `experiments/model/measure_occlusion.py` shows what remains:
+
+| Visible part of the object | Share of objects | Local-only recall |
+| --- | --- | --- |
+| Over 90% | 74.7% | 0.994 |
+| 50 to 90% | 18.4% | 0.954 |
+| Under 50% | 6.9% | 0.79 |
+
+**Still weak: a split model with no edge, outside daylight.** It scores 0.71 in fog, against 0.88 for the local-only model
+and 0.92 when fused. The likely cause is that its encoder normally gets the lighting from the context.
