@@ -228,8 +228,8 @@ def test_charge_follows_the_account_and_stops_at_its_budget():
         period,
         PrivacySettings(),
     )
-    frame_count = 15 * (600 + FIRST_BLOCK_S + MAX_BLOCK_S)
-    assert MAX_GRANT_S >= FIRST_BLOCK_S + MAX_BLOCK_S
+    frame_count = 15 * (600 + 2 * FIRST_BLOCK_S + MAX_BLOCK_S)
+    assert MAX_GRANT_S >= 2 * FIRST_BLOCK_S + MAX_BLOCK_S
     assert balanced.feature_spend >= frame_count * CAP
     assert CAP / 2 <= balanced.training_spend < DEFAULT_TRAINING_BUDGET
     assert accurate.feature_spend >= frame_count * get_profile("accurate").cap

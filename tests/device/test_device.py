@@ -120,7 +120,7 @@ async def test_unreachable_accountant_is_not_exhaustion_and_costs_nothing_within
 def test_forfeit_is_within_the_stated_bounds(spent_total, fps):
     first_block = budget.FIRST_BLOCK_S * fps * PROFILE.cap
     forfeit = budget.compute_reservation_total(spent_total=spent_total, first_block=first_block) - spent_total
-    assert 2 * first_block <= forfeit <= min(70 * fps * PROFILE.cap, spent_total + 2 * first_block)
+    assert 2 * first_block <= forfeit <= min(80 * fps * PROFILE.cap, spent_total + 2 * first_block)
 
 
 async def test_repeated_stale_and_overdue_frames_are_not_released(cluster):

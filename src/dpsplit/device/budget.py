@@ -19,12 +19,13 @@ _MAX_RETRY_DELAY_S = 30.0
 
 
 def compute_reservation_total(*, spent_total: int, first_block: int) -> int:
-    """Return the total to reserve: the spend, one first block to outlast a failover, and the next block.
+    """Return the total to reserve: the spend, two first blocks, and the spend again up to `MAX_BLOCK_S` seconds.
 
-    The part that a restart forfeits is therefore at most `FIRST_BLOCK_S + MAX_BLOCK_S` seconds of frames at the cap,
-    and at most the run's spend plus two first blocks.
+    The part that a restart forfeits is therefore at most `2 * FIRST_BLOCK_S + MAX_BLOCK_S` seconds of frames at the
+    cap, and at most the run's spend plus two first blocks. Smaller totals make a fleet that started together overload
+    its accountants (journal/real-machines.md).
     """
-    return spent_total + first_block + min(max(spent_total, first_block), first_block * MAX_BLOCK_S // FIRST_BLOCK_S)
+    return spent_total + 2 * first_block + min(spent_total, first_block * MAX_BLOCK_S // FIRST_BLOCK_S)
 
 
 class Budget:
