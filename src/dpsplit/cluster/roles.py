@@ -1,7 +1,6 @@
 """The entry point of each server role, and the set-up that every process of a cluster shares."""
 
 import asyncio
-import contextlib
 import logging
 import pkgutil
 import resource
@@ -13,10 +12,13 @@ from typing import Any, TypeVar
 import uvloop
 
 from dpsplit.protocol.configuration import load_configuration
+from dpsplit.protocol.errors import DpsplitError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 
 ResultT = TypeVar("ResultT")
+
+_logger = logging.getLogger(__name__)
 
 # Each stage needs only the stages before it.
 START_STAGES = (
@@ -65,15 +67,30 @@ class ServerProgram:
 
 
 def run_until_terminated(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT | None:
-    """Run `coroutine` on uvloop. The first SIGTERM or SIGINT cancels it, and the result is then None."""
+    """Run `coroutine` on uvloop. The first SIGTERM or SIGINT cancels it, and the result is then None.
+
+    Any other cancellation raises DpsplitError, so that a process never reports success after an unrequested stop.
+    """
+    received_signals: list[signal.Signals] = []
 
     async def run_coroutine() -> ResultT | None:
         task = asyncio.create_task(coroutine)
+
+        def cancel_task(signal_number: signal.Signals) -> None:
+            _logger.info("received %s, and stops", signal_number.name)
+            received_signals.append(signal_number)
+            if not task.cancelling():
+                task.cancel()
+
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
-        with contextlib.suppress(asyncio.CancelledError):
+            asyncio.get_running_loop().add_signal_handler(signal_number, cancel_task, signal_number)
+        try:
             return await task
-        return None
+        except asyncio.CancelledError as error:
+            if received_signals:
+                return None
+            _logger.exception("unexpected cancellation")
+            raise DpsplitError("the main task was cancelled without SIGTERM or SIGINT") from error
 
     raise_open_file_limit()
     return uvloop.run(run_coroutine())
