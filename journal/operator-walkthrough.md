@@ -1,0 +1,95 @@
+# Following the documents as an operator
+
+The question: can someone who wrote none of the code deploy and operate it from `docs/` alone? The run started on commit
+1940269, and its later steps used the fixes below.
+
+## Setup
+
+- Eleven network namespaces on one bridge, each with its own directory and a DNS name: the operator, three control hosts
+  (etcd, two accountants, two coordinators), an independent helper, two edges, Mosquitto and three boards. The
+  configuration was `deploy/dpsplit.toml` with one worker per edge, 5 frames/s and a feed.
+- The boards generated their keys and were signed from a CSV file. Two read a looped street video (768 x 432) over RTSP.
+  The third ran the file: 377 of 377 frames were offloaded.
+- 150 training steps on PETS gave edge mAP50 0.47 and fused 0.81. That model was imported, reached a running device, and
+  was rolled back.
+- Later steps ran behind nftables rules that allowed only the documented firewall table.
+
+## Restores
+
+One backup was restored three times while devices offloaded. Between the backup and the first restore came an import,
+a budget raise, a stop and a revocation. One device was restarted during that restore.
+
+| Observed through | Result |
+| --- | --- |
+| 254 answers of `budget show --json` | No feature spend, training spend or incarnation decreased |
+| `models list` | Versions 1 to 4, then 176, 707 and 872: no number was reused |
+| 10,700 result lines of the devices | No version decreased, and no frame had two results |
+| 2,303 feed messages | One device's frames were out of order once, between two edges after it changed edge. That is now documented. |
+
+The revocation and the raise survived, and so did a board replacement at the second restore. No round ran, because the
+fleet had three devices, so the only training spend was the restores' own charge.
+
+## What stopped the run, or was wrong
+
+| Finding | Fix |
+| --- | --- |
+| `privacy-report` and `budget plan` stated a whole-frame epsilon of 1,796, and `evaluate` 1,961 for the same model. The first two read only the moving cameras' network, so they understated. | `compute_guarantees` takes both networks for every report. The plate at `accurate` rose from 130 to 132. |
+| A renewal run as root left root-owned 0600 files, which the units' user cannot open at its next start. `reset-store` and a recalibration write files in the same way. | A file that root replaces keeps the directory's owner, and so does a reset store. Giving that owner every new file was rejected: it would expose previews and results. |
+| `audit --training-count 64` ended in a ZeroDivisionError | The schedule has at least 20 steps |
+| An edge without coordinators logged ten warnings a second. It compares error texts, and the replicas' order alternated. | The text is sorted |
+| The documented `mosquitto_sub -h 127.0.0.1` failed with a TLS error, Mosquitto could not read its key, and the firewall table blocked the feed's readers | Documents |
+| The installation did not put `dpsplit` on the path. Two messages named a package on an index instead of the checkout. | Documents and messages |
+| A device kept a rolled-back model for up to 44 s, which looked like a fault. Downloads are spread over 60 s. | Documents |
+| A revoked device reports `edge_unreachable`, where the documents said `offloading_stopped` | Documents |
+| The one-machine example runs a file on `bus-1`, and any later restore then exhausts `bus-1` | Stated beside the example. The charge itself is required by the guarantee. |
+
+## Open
+
+- **One RTSP device process ended without a log line**, 30 s after the second restore. Its exit status was not recorded,
+  and the kernel logged no crash. The first guess, a fenced reservation, was wrong: none was due, and a third restore did
+  not reproduce it. Another program on the shared machine may have signalled it. SIGTERM and a leaked `CancelledError`
+  both ended a service silently with status 0, so the first is now logged and the second is an error. The cause is unknown.
+- After a restore, `models list` can say `deleted` for weights that can still be exported.
+- A restore that repeats a board replacement overcharges that device: rho 67,501, against 50,326 for its neighbour.
+- The log of operator actions does not name the version of an import or a rollback.
+- Under load, `no_faults.toml` missed D5 (98.1%), and `replicated.toml --random-faults 7` missed L3. Neither violated a safety condition.
+
+## Input files
+
+Each sample was saved again in many forms (encodings, line ends, separators, title rows, damaged values) and given to the
+product's reader. None crashed or was misread.
+
+| Sample | Variants | Expected result | Refused with the cause | Different on purpose |
+| --- | --- | --- | --- | --- |
+| Scenario | 28 | 21 | 7 | |
+| Configuration | 29 | 14 | 15 | |
+| Enrolment CSV | 58 | 31 | 26 | An empty cell takes the default |
+| YOLO labels | 11 | 10 | | An empty file has no objects |
+
+## Wall times
+
+The machine was shared and heavily loaded, so these are no benchmark.
+
+| Command | Seconds |
+| --- | --- |
+| `python3 -m venv`; `pip install .` | 13; 57 |
+| `init-helper`; `init` | 1.0; 1.4 to 2.5 |
+| `enroll` (all), `revoke`, `budget show`, `budget raise`, `models` (all), `offloading`, `rounds`, `backup`, `reset-store` | 1.1 to 2.3 |
+| `status`; `budget plan`; `privacy-report` | 2.1 to 2.4; 3.3; 3.6 to 4.0 |
+| `restore`; from SQLite to etcd | 1.7 to 2.8; 4.6 |
+| `calibrate`; `detect` of 377 frames, enrolled; with a temporary cluster | 0.8 to 2.3; 10; 12.5 |
+| `train`, 150 steps on two processes; 2 steps; four profiles of 2 steps; under `torchrun` | 103; 11; 18; 14 |
+| `evaluate` on PETS; on 4 clips | 8; 4 |
+| `audit` with 64 appearances; `export-graphs` | 17; 24 |
+| `convert_real_footage.py`, PETS; CamVid | 12; 9 |
+| `detect_frames.py`; `custom_edge_head.py` | 5; 42 |
+| `simulate` of `no_faults.toml`; `check`; `replicated.toml`; 10 s on two hosts | 62; 8; 81; 24 |
+| `demo` on four cores | 93 |
+
+## Not run
+
+- The systemd units, `useradd` and `ssh`. The units were only parsed by `systemd-analyze verify`, and the processes ran as
+  root, so the ownership fix was checked by file owner and not by a start as another user.
+- V4L2, ARM64, `torchrun` on several hosts, the live page in a browser, and `models export --manifest` of a round's version.
+- `Detector` against a running deployment. The attempt stopped at a missing `device_id`, which is now documented.
+- The benchmarks, the README, and the pages on performance and scale, which were not written yet.
