@@ -43,5 +43,11 @@ cores. The guess that the controller had latched was wrong: another job was usin
 A fixed threshold on each frame's own delay was not built, because it would also skip frames
 after a single short stall on an idle machine.
 
+On the quiet 32-core machine, the 2,500 processes then offloaded 28% in place of 0.2%, committed five versions in place
+of none, and had 2.5% of their results late in place of 31%. Only about 60% of the captured frames were offloaded, so
+the regulation is still loose during rounds. Fifty devices per process raised the figure only to 45%: the guess that
+sharing an interpreter would remove most of the cost was wrong. One likely reason is that a device that skips frames
+sends heartbeats instead, so a skip does not save a whole frame's cost.
+
 Skipping changes no figure in the fleet's favour but one. A skipped frame counts as eligible and not offloaded, but it
 has no result, so it is not late. The count of late results therefore means little in a run that skipped many frames.

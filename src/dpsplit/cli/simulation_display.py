@@ -1,6 +1,7 @@
 """What `dpsplit simulate` and `dpsplit demo` print, during a run and after it."""
 
 import math
+import time
 from pathlib import Path
 from typing import Any
 
@@ -22,16 +23,19 @@ class ConsoleDisplay:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
         self._latest = self._logged = Progress(-1, 0, 0, 0, 0)
-        columns = (rich.progress.BarColumn(20), rich.progress.TextColumn("{task.description}", markup=False))
+        self._start_monotonic_s = math.inf
+        columns = (rich.progress.BarColumn(8), rich.progress.TextColumn("{task.description}", markup=False))
         self._bar = rich.progress.Progress(*columns, console=stderr_console, auto_refresh=False, transient=True)
         self._task_id = self._bar.add_task("")
 
     def print_message(self, message: str) -> None:
-        time_s = min(self._latest.time_s, self._scenario.duration_s)
+        time_s = min(time.monotonic() - self._start_monotonic_s, self._scenario.duration_s)
         stderr_console.print(f"{time_s:5.0f} s  {message}" if time_s >= 0 else message, soft_wrap=True)
 
     def show_progress(self, progress: Progress) -> None:
         previous, self._latest = self._latest, progress
+        if progress.time_s >= 0:
+            self._start_monotonic_s = time.monotonic() - progress.time_s
         device_count, duration_s = self._scenario.fleet.device_count, self._scenario.duration_s
         if progress.time_s > duration_s:
             self.close()
@@ -59,8 +63,8 @@ def _describe_rates(earlier: Progress, later: Progress) -> str:
     result_count = eligible_count + max(0, later.ineligible_count - earlier.ineligible_count)
     interval_s = max(later.time_s - max(earlier.time_s, 0), 1e-3)
     fraction = offloaded_count / max(eligible_count, 1)
-    text = f"{result_count / interval_s:,.0f} frames/s, {fraction:.1%} of the eligible ones offloaded"
-    return text + ("; CPU saturated, skipping frames" if later.shedding_host_count else "")
+    text = f"{result_count / interval_s:,.0f} frames/s, {fraction:.1%} of eligible offloaded"
+    return text + ("; CPU saturated" if later.shedding_host_count else "")
 
 
 def print_report(report: dict[str, Any], output_directory: Path, *, as_json: bool) -> None:
