@@ -186,7 +186,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=3)
     parser.add_argument("--camera-count", type=int, default=32)
-    parser.add_argument("--frame-count", type=int, default=1800)
+    parser.add_argument("--frame-count", type=int, default=1200)
     arguments = parser.parse_args()
     sizes = {"camera_count": arguments.camera_count, "frame_count": arguments.frame_count}
     policies, runs = build_constant_policies() | {"adaptive": AdaptivePolicy}, []
