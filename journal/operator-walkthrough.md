@@ -47,8 +47,9 @@ fleet had three devices, so the only training spend was the restores' own charge
 
 - **One RTSP device process ended without a log line**, 30 s after the second restore. Its exit status was not recorded,
   and the kernel logged no crash. The first guess, a fenced reservation, was wrong: none was due, and a third restore did
-  not reproduce it. Another program on the shared machine may have signalled it. SIGTERM and a leaked `CancelledError`
-  both ended a service silently with status 0, so the first is now logged and the second is an error. The cause is unknown.
+  not reproduce it. It was very probably our own doing: within seconds of its end, a clean-up on the shared machine sent
+  SIGTERM to every process whose command line held the name of a directory that this walkthrough also used. SIGTERM and a leaked `CancelledError`
+  both ended a service silently with status 0, so the first is now logged and the second is an error.
 - After a restore, `models list` can say `deleted` for weights that can still be exported.
 - A restore that repeats a board replacement overcharges that device: rho 67,501, against 50,326 for its neighbour.
 - The log of operator actions does not name the version of an import or a rollback.
