@@ -104,7 +104,9 @@ Not tried: temporal consistency of labels, and extra per-cell parameters.
 
 The final weights score 0.881 on the fleet and 0.959 by day, so a gain of 0.15 would need an mAP50 above 1. Starting from a weaker model would raise the figure and help no user. The current figures are in [docs/rounds.md](../docs/rounds.md#results).
 
-The first full benchmark ran both clusters at 2 frames/s with 16 s rounds. That saturated 32 cores: rounds had about 460 contributors instead of 1,050, and 3 of 34 rounds did not commit. It gained 0.039 with labels and 0.041 with the teacher, for rho 0.86. The benchmark now uses 1 frame/s and 26 s rounds.
+The first full benchmark ran both clusters at 2 frames/s with 16 s rounds. That saturated 32 cores: rounds had about 460 contributors instead of 1,050, and 3 of 34 rounds did not commit. It gained 0.039 with labels and 0.041 with the teacher, for rho 0.86. The benchmark now uses 1 frame/s and 26 s rounds, at which every round had 1,050 contributors. The offline rows in the documentation are from that first run; they do not depend on those two settings.
+
+The teacher beat the true labels in all five full-size pairs, by 0.001 to 0.005. I have not found out why. One candidate: a device's true labels omit objects at the border, so the loss treats those as background.
 
 Most of the gain comes from moving cameras. From C, a fleet of only moving cameras gained 0.034 over all evaluation clips, and one of only fixed cameras 0.002. In single sweeps, `strict` went from 0.863 to 0.938 and `accurate` from 0.927 to 0.950, each with a daylight loss of 0.003 or less.
 
