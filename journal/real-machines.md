@@ -3,7 +3,7 @@
 The question: do the promises hold when disks really lose unsynced writes and packets really cross a network, and does
 the reference fleet (40,000 devices, 15 frames/s, 24 edges) run? Current figures and the hardware are in
 [docs/scale.md](../docs/scale.md). Every figure here is from one run. The limits were 8 cores per machine, 2,048 cores in
-all, and about 630 core-hours.
+all, and about 650 core-hours.
 
 ## Power loss and partitions
 
@@ -75,8 +75,22 @@ Two things changed for the second run, so neither gain is known by itself. The a
 reservation now takes all that the crash-loop bound allows, the spend plus 20 s: renewals fall after 10, 30, 70 and 140 s, and a
 restart forfeits at most 80 s, up from 70 s, within the promised 90 s.
 
+In the second run 693 frames lacked budget, all in the first minute, and the fleet was online after about 45 s instead of
+about 110 s. To pay for that run, the devices ran on 149 machines instead of 194, with 34 per process instead of 26.
+
 Not built: a longer backoff, which conflicts with recovery within 10 s; and TLS session resumption or long-lived connections, which
 would remove most of a renewal's cost. The overload is still possible with starved accountants.
+
+## Why the worst district had 78.5%
+
+I sized edges at no more than 3,000 frames/s per core, from the 4,100 that one 8-core machine had served. That does not carry over to
+3 or 4 cores. With one worker per core, the tunnel (0.3 cores), the control process and the hypervisor (up to 0.2) compete with
+the workers, and workers at low load spend most of their time on the fixed cost of a batch: 8 workers used 3 cores for 4,800
+frames/s. Machines with the same load also differed: two 3-core edges at about 5,000 frames/s used 0.7 and 2.5 cores. Nearly all lost frames were
+deadline refusals and timeouts. These causes are inferred from samples of CPU use. One worker fewer than cores, or one
+more core, was not tried, because the budget was spent.
+
+The failover's 2.7 s, with 73 devices per surviving edge, includes the shorter heartbeat timeout.
 
 ## The simulator with hundreds of hosts
 
