@@ -41,7 +41,7 @@ store is sent again up to 8 s later, and 3% of datagrams are lost each way. An o
 model back once. From seed 9103 on, all three store members also fail together about every 55 s, one of them with its
 disk, while 24 devices drop out of a round.
 
-The machine's load average was 90 to 270 on 32 cores, so only safety is judged.
+The machine's load average was 30 to 270 on 32 cores, so only safety is judged.
 
 ## Runs
 
@@ -53,12 +53,17 @@ The machine's load average was 90 to 270 on 32 cores, so only safety is judged.
 | 81ad8c9 | 9105 | 300 s | 589 | 60,622 | 6,918 | 1,025 | 7, 3 | 5 | 0 |
 | 63b206b | 9106 | 260 s, restore | | | | | | | Not checked: the final read failed (finding 7) |
 | e6f1468 | 9107 | 260 s, restore | 486 | 50,886 | 3,390 | 946 | 3, 2 | 1 | 0 |
+| 7df79d9 | 9108 | 300 s | 624 | 59,805 | 6,116 | 1,657 | 8, 3 | 4 | 0 |
+| 7df79d9 | 9109 | 260 s, restore | 476 | 52,062 | 5,842 | 1,696 | 5, 1 | 1 | 0 |
+
+The last two runs repeat the check after all the fixes below. A run with a restore has no other store fault, no operator,
+and no planned dropout; its round counts leave out the rounds that the restore lost.
 
 About four fifths of the faults hit devices. In the first run, 11 devices had not offloaded between 10 and 20 s after
 the last fault, at a load average of 267; their results were timeouts and deadline refusals. In the later runs every
 device with budget had.
 
-Between 2 and 17 `offloaded` results per run were recorded more than 150 ms after capture, at most 212 ms. Their stated
+Up to 17 `offloaded` results per run were recorded more than 150 ms after capture, at most 212 ms. Their stated
 latency was within 150 ms. Only the construction of the result lies between the two clock readings, so the process lost
 the CPU or the interpreter there; the record does not show which.
 
@@ -76,7 +81,7 @@ checks, the canary scan among them, have not been shown to fail.
 ## Findings
 
 The recorded runs found no safety violation. Findings 1 to 5 came from reading the code, and each has a regression test
-that failed before its fix.
+that failed before its fix. Finding 6 is from reading alone, and 7 from run 9106.
 
 | | Fault | Fix |
 | --- | --- | --- |
@@ -108,7 +113,7 @@ session identifier is reused.
 
 - Timing: D5, L3, and recovery times. P5 and P6. Memory and store size.
 - Power loss, a full disk, several hosts, SQLite, and a helper with its own store.
-- Dropout beyond 12%, which needs more than 230 devices.
+- Dropout beyond 13%, which needs more than 230 devices.
 - Real video sources, revocation and budget raises under faults, the feed, and hostile clients.
 - The canary scan reads requests and datagrams from their senders, above TLS, and knows no compressed or scaled encoding.
 - Clean values, clipped updates and the unmasked sum come from the product's event hook. Sensitivity is not bounded again
