@@ -41,3 +41,14 @@ A refusal still costs a receive, a decryption, an encryption and a send: about 1
 ## A wrong-answer scare
 
 The benchmark compares sampled replies byte for byte with the head run alone, and its first run found 24 of 852 different. The cause was the float32 head: a vectorised logarithm and its scalar tail differ in the last bit, so a reply depended on its position in the batch. No mismatch has appeared with the int8 head. The same check later failed for mosec, whose HTTP connections reorder a device's releases; it now follows the order of the server's history.
+
+## Capacity runs before the final one
+
+On-time frames/s on one core, with the head's own rate in brackets. The pairs alternated.
+
+| Machine | Ours | Compared with |
+| --- | --- | --- |
+| Busy, real-time priority | 8,248 (10,997), 7,572 (12,620), 8,623 (12,319) | `v0.1.0`: 1,916 (2,395), 2,205 (3,392), 2,031 (2,257) |
+| Idle but slow; the run was cut off before its report, and the first of its three results was lost | 4,839 (about 6,100), 6,643 (about 8,400) | mosec: 5,053, 4,618 |
+
+Nearly all the gain over `v0.1.0` is the smaller int8 head. The final run, in docs/performance.md, gave 1.7 times mosec's rate. The head takes over 70% of our time, so a smaller head is the next step, not the transport. The 99.9% criterion also pays for every stall of a shared core: one overload trial sustained 13,348 frames/s right after a search had found 7,320.
