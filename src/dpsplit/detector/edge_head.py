@@ -13,6 +13,8 @@ from dpsplit.privacy.quantizer import decode_payloads, get_payload_size
 
 # The activations of this many releases fit in a core's L2 cache.
 _CHUNK_SIZE = 16
+# The gap that stands for no history, and the largest that a caller passes.
+MAX_GAP_MS = 60_000.0
 _OUTPUT_NAMES = ["predictions", "next_states", "next_contexts"]
 
 

@@ -6,14 +6,12 @@ import numpy as np
 
 from dpsplit.data.frames import FRAME_RATE_HZ, Boxes, Pixels
 from dpsplit.detector.device_network import DeviceNetwork, Encoding
-from dpsplit.detector.edge_head import EdgeHead
+from dpsplit.detector.edge_head import MAX_GAP_MS, EdgeHead
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import NOISE_FREE_COST as NOISE_FREE_COST
 from dpsplit.detector.model import Model
 from dpsplit.privacy.certificate import FACE_REGION, Region
 from dpsplit.privacy.feature_mechanism import Release
-
-_NO_HISTORY_GAP_MS = 60_000.0
 
 
 class SplitDetector:
@@ -41,11 +39,11 @@ class CameraPipeline:
         self._is_fixed = np.array([reference is not None])
         self._state = np.zeros((1, detector.head.state_size), np.uint8)
         self._frame_interval_ms = 1000 / frame_rate_hz
-        self._gap_ms = _NO_HISTORY_GAP_MS
+        self._gap_ms = MAX_GAP_MS
 
     def skip_frame(self) -> None:
         """Let one frame pass without a release."""
-        self._gap_ms = min(self._gap_ms + self._frame_interval_ms, _NO_HISTORY_GAP_MS)
+        self._gap_ms = min(self._gap_ms + self._frame_interval_ms, MAX_GAP_MS)
 
     def release_frame(self, frame: Pixels, cost: int) -> FrameOutcome:
         encoding = self.network.encode(frame, self.latest_reply)

@@ -2,19 +2,16 @@
 
 import functools
 import json
-import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
 
 import numpy as np
+import onnxruntime
 from numpy.typing import NDArray
 
 from dpsplit.detector.model import CAMERA_TYPES, PACKAGED_DIRECTORY, PRECONDITIONER_NAME, CameraType, Model
 from dpsplit.protocol.errors import InvalidInputError
-
-os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
-import onnxruntime
 
 Session: TypeAlias = onnxruntime.InferenceSession
 

@@ -5,14 +5,13 @@ import itertools
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.edge_head import EdgeHead, get_head_digest
+from dpsplit.detector.edge_head import MAX_GAP_MS, EdgeHead, get_head_digest
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.edge.sessions import MAX_SESSION_COUNT, SessionTable
 from dpsplit.protocol.datagrams import get_digest_prefix
 
 MAX_MODEL_COUNT = 16
-_MAX_GAP_MS = 60_000
 
 
 class Inference:
@@ -63,11 +62,11 @@ class Inference:
         states = self._states[session_ids]
         has_no_history = table.head_number[session_ids] != head_number
         states[has_no_history] = 0
-        gaps_ms[has_no_history] = _MAX_GAP_MS
+        gaps_ms[has_no_history] = MAX_GAP_MS
         replies, states = self._heads[head_number][1].run(
             payloads,
             headers["cost"].astype(np.int64),
-            np.minimum(gaps_ms, _MAX_GAP_MS).astype(np.float32),
+            np.minimum(gaps_ms, MAX_GAP_MS).astype(np.float32),
             table.is_fixed_camera[session_ids],
             states,
         )
