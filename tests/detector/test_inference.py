@@ -9,7 +9,8 @@ from dpsplit.detector.edge_head import EdgeHead
 from dpsplit.detector.geometry import POSITION_COUNT, assign_targets, decode_predictions
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_packaged_model
-from dpsplit.detector.replies import CONTEXT_SIZE, REPLY_SIZE, decode_reply, encode_replies, get_class_scores
+from dpsplit.detector.replies import CONTEXT_SIZE, REPLY_SIZE, decode_reply, get_class_scores
+from dpsplit.detector.reply_encoding import encode_replies
 
 MODEL = load_packaged_model("balanced")
 CLIP = render_clip(SceneSettings(seed=2**41, frame_count=1))

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 from dpsplit.detector.geometry import OUTPUT_SHAPE, POSITION_COUNT
 from dpsplit.detector.graphs import HEAD_FILE_NAME, Graphs, Session, create_session
 from dpsplit.detector.model import CAMERA_TYPES, CameraType, Model
-from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT, CONTEXT_SIZE, REPLY_SIZE, ZERO_CODE, encode_replies
+from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT, CONTEXT_SIZE, REPLY_SIZE
+from dpsplit.detector.reply_encoding import ZERO_CODE, encode_replies
 from dpsplit.privacy.quantizer import decode_payloads, get_payload_size
 
 # The activations of this many releases fit in a core's L2 cache.
