@@ -1,8 +1,10 @@
+import dataclasses
 import hashlib
 import math
 
 import pytest
 
+from dpsplit.federation.records import RESTORE_KEY, RestoreMarker
 from dpsplit.federation.registry import Candidate, Registry
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.errors import DpsplitError, NotFoundError
@@ -57,6 +59,17 @@ async def test_weights_grow_logarithmically_and_every_manifest_stays(registry, s
             assert await registry.read_content(record.statement) == build_candidate(version).content
     with pytest.raises(NotFoundError, match="no longer holds the weights of version 3"):
         await registry.read_content((await registry.read_version(3)).statement)
+
+
+async def test_listing_names_exactly_the_stored_weights_across_the_gap_of_a_restore(registry, store):
+    versions = [*range(1, 20), *range(100, 120)]
+    for index, (parent_version, version) in enumerate(zip([0, *versions], versions, strict=False)):
+        await store.commit_transaction(Transaction({}, {RESTORE_KEY: encode_message(RestoreMarker(version))}))
+        await registry.commit_version(dataclasses.replace(build_candidate(version), parent_version=parent_version), 0)
+        blobs = {entry.value for entry in (await store.scan_prefix("models/blobs/")).values()}
+        expected_flags = [build_candidate(number).content in blobs for number in versions[: index + 1]]
+        assert [summary.has_content for summary in await registry.list_versions(1)] == expected_flags
+    assert b"weights 19" in blobs and not {b"weights 3", b"weights 101"} & blobs
 
 
 async def test_version_number_has_one_digest_and_no_gap(registry):

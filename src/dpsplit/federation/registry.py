@@ -3,9 +3,11 @@
 Size: each version keeps its record (300 bytes) and its manifest (36 bytes plus the name for each contributor, who
 paid for that entry from a fixed training budget). Weights are kept for base models, for the last 16 versions, and for
 8 more in each doubling of age: 16 + 8 log2(n / 16) of n versions. Only the last two keep their optimiser state.
+A restore skips version numbers, and weights that would have expired at one of those stay.
 """
 
 import asyncio
+import contextlib
 import hashlib
 from dataclasses import dataclass
 from typing import Literal
@@ -56,10 +58,9 @@ class Candidate:
     source: VersionRecord | None = None
 
 
-def is_content_retained(statement: ModelVersion, latest_version: int) -> bool:
-    """A version stays for 16 times the largest power of two that divides its number."""
-    version = statement.version
-    return statement.origin == "base" or latest_version - version < RECENT_VERSION_COUNT * (version & -version)
+def compute_expiry_version(version: int) -> int:
+    """A version's weights stay for 16 times the largest power of two that divides its number."""
+    return version + RECENT_VERSION_COUNT * (version & -version)
 
 
 class Registry:
@@ -90,15 +91,18 @@ class Registry:
                 decode_record(key, entry.value, VersionRecord) for key, entry in entries.items() if key >= first_key
             ]
             first_version += 1000 - first_version % 1000
-        return [
-            VersionSummary(
-                record.signed_statement,
-                record.committed_at_s,
-                is_content_retained(record.statement, latest_version),
-                record.source_version,
-            )
-            for record in records
-        ]
+        superseded_versions = {record.statement.parent_version for record in records}
+
+        async def build_summary(record: VersionRecord) -> VersionSummary:
+            statement = record.statement
+            expiry_version = compute_expiry_version(statement.version)
+            has_content = statement.origin == "base" or latest_version < expiry_version
+            if not has_content and expiry_version not in superseded_versions:  # the deletion may not have run
+                with contextlib.suppress(NotFoundError):
+                    has_content = bool(await self.read_content(statement))
+            return VersionSummary(record.signed_statement, record.committed_at_s, has_content, record.source_version)
+
+        return [await build_summary(record) for record in records]
 
     async def read_versions(self, versions: range | list[int]) -> list[VersionRecord]:
         """Return the records of those `versions` that exist."""
@@ -214,7 +218,7 @@ class Registry:
             prefix = build_key(_BLOB_PREFIX, earlier.version)
             if record.optimizer_digest:
                 await delete_blob(self._store, prefix, record.optimizer_digest)
-            if not is_content_retained(earlier, version):
+            if earlier.origin != "base" and compute_expiry_version(earlier.version) == version:
                 await delete_blob(self._store, prefix, earlier.digest)
 
     async def _read_blob(self, version: int, digest: bytes) -> bytes:
