@@ -13,10 +13,11 @@ from msgspec.structs import replace
 from dpsplit.accountant.client import Enrollment, open_operator_client
 from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, create_account
 from dpsplit.accountant.records import read_revoked_key_digests
-from dpsplit.accountant.restoration import MAX_GRANT_S, LostPeriod, restore_accounts
+from dpsplit.accountant.restoration import MAX_GRANT_S, AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.accountant.server import run_accountant
 from dpsplit.cluster.backup_file import read_pages, verify_backup, write_backup
 from dpsplit.cluster.backup_restore import plan_restore, restore_backup
+from dpsplit.cluster.enrollment import build_default_plan
 from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
 from dpsplit.cluster.local_configuration import build_local_table
 from dpsplit.device.budget import FIRST_BLOCK_S, MAX_BLOCK_S
@@ -163,6 +164,25 @@ async def test_restore_repeats_later_operator_actions(deployment, backup_path):
             await DeviceRun(deployment.build_runtime(Role.DEVICE, "a")).open_incarnation()
 
 
+@pytest.mark.parametrize("fps", [60, 600])
+async def test_repeated_board_replacement_counts_earlier_spend_exactly_once(deployment, backup_path, fps):
+    runtime = deployment.build_runtime(Role.OPERATOR, get_wall_time_s=lambda: time.time() + 1800)
+    async with serve_roles(deployment), open_operator_client(runtime) as operator:
+        run = DeviceRun(deployment.build_runtime(Role.DEVICE, "a"))
+        await run.open_incarnation()
+        await run.reserve_budget(1800 * fps * CAP)
+        await run.charge_update(UploadFactory(deployment).build_round(1).signed_parameters, bytes(32))
+        plan = build_default_plan(deployment.configuration)
+        await operator.enroll_devices({"a": Enrollment(bytes(32), plan)}, replace_keys=True)
+        logged = (await operator.read_accounts())["a"]
+    await replace_store(deployment, backup_path, delay_s=3600)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        replaced, unchanged = (await operator.read_accounts()).values()
+    assert replaced.key_digest == bytes(32) and replaced.training_spend == logged.training_spend > 0
+    assert replaced.feature_spend >= logged.feature_spend + 1800 * 60 * CAP
+    assert (replaced.feature_spend == unchanged.feature_spend) == (fps == 60)
+
+
 async def test_time_after_the_store_stopped_is_not_charged_but_its_numbers_are_skipped(deployment, backup_path):
     stopped_at_s = verify_backup(backup_path).started_at_s + 100
     result = await replace_store(deployment, backup_path, delay_s=86_400, stopped_at_s=stopped_at_s)
@@ -223,11 +243,14 @@ def test_charge_follows_the_account_and_stops_at_its_budget():
 
     file_reader = replace(build_account("balanced"), frame_limits={b"source": 5})
     period = LostPeriod(elapsed_s=600, active_s=600, max_fps=15, round_count=2, last_round_number=9)
-    balanced, accurate, small, file_reader = restore_accounts(
-        [build_account("balanced"), build_account("accurate"), build_account("balanced", 100), file_reader],
-        period,
-        PrivacySettings(),
-    )
+    accounts = [
+        replace(account, device_id=str(index))
+        for index, account in enumerate(
+            [build_account("balanced"), build_account("accurate"), build_account("balanced", 100), file_reader]
+        )
+    ]
+    snapshots = map(AccountSnapshot, accounts)
+    balanced, accurate, small, file_reader = restore_accounts(accounts, snapshots, period, PrivacySettings())
     frame_count = 15 * (600 + 2 * FIRST_BLOCK_S + MAX_BLOCK_S)
     assert MAX_GRANT_S >= 2 * FIRST_BLOCK_S + MAX_BLOCK_S
     assert balanced.feature_spend >= frame_count * CAP

@@ -1,7 +1,8 @@
 """Turns the accounts of a backup into accounts that cover whatever the devices can have released since. No I/O."""
 
 import math
-from collections.abc import Container, Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -36,6 +37,20 @@ class LostPeriod:
     last_round_number: int
 
 
+@dataclass(frozen=True)
+class AccountSnapshot:
+    """An account in the backup, or in a logged change. A change's spend includes the `covered_period` before it."""
+
+    account: Account
+    covered_period: LostPeriod | None = None
+
+
+def decode_accounts(values: Mapping[str, bytes]) -> list[Account]:
+    return [
+        records.decode_record(key, values[key], Account) for key in values if key.startswith(records.ACCOUNT_PREFIX)
+    ]
+
+
 def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dict[str, bytes]:
     """Return `values` after those `changes` whose log entry it lacks, in order.
 
@@ -63,29 +78,52 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
     return merged
 
 
-def restore_accounts(accounts: Iterable[Account], period: LostPeriod, privacy: PrivacySettings) -> list[Account]:
+def restore_accounts(
+    accounts: Iterable[Account], snapshots: Iterable[AccountSnapshot], period: LostPeriod, privacy: PrivacySettings
+) -> list[Account]:
     """Fence each account, and charge every frame at the cap and every round at the most that a device accepts.
 
-    The cap is the configured one, or the larger one for which the account's budget was sized.
+    Each of an account's `snapshots` gives a bound: its spend, plus the charge for the rest of `period`. The largest
+    counts. The cap is the configured one, or the largest for which the account's budget was ever sized.
     """
     configured_cap = privacy.build_profile().cap
+    snapshots_by_device = defaultdict(list)
+    for snapshot in snapshots:
+        snapshots_by_device[snapshot.account.device_id].append(snapshot)
     restored_accounts = []
     for account in accounts:
-        planned_cap = math.ceil(account.feature_budget / max(account.planned_frame_count, 1) / privacy.rate_fraction)
-        restored_accounts.append(_restore_account(account, period, max(configured_cap, planned_cap)))
+        own_snapshots = snapshots_by_device[account.device_id]
+        rate = max(item.account.feature_budget / max(item.account.planned_frame_count, 1) for item in own_snapshots)
+        frame_cap = max(configured_cap, math.ceil(rate / privacy.rate_fraction))
+        restored_accounts.append(_restore_account(account, own_snapshots, period, frame_cap))
     return restored_accounts
 
 
-def _restore_account(account: Account, period: LostPeriod, frame_cap: int) -> Account:
-    feature_charge = frame_cap * math.ceil(period.max_fps * (period.active_s + MAX_GRANT_S))
-    if account.frame_limits:  # no frame rate bounds a device that reads files
-        feature_charge = account.unreserved_budget
+def _compute_charges(period: LostPeriod | None, frame_cap: int) -> tuple[int, int]:
+    """Return the largest feature spend and training spend of one device in `period`."""
+    if period is None:
+        return 0, 0
     # A device refuses a round in which a training frame, which costs four times the update, would exceed its cap.
     training_charge = math.ceil(frame_cap / 4) * period.round_count
+    return frame_cap * math.ceil(period.max_fps * (period.active_s + MAX_GRANT_S)), training_charge
+
+
+def _restore_account(
+    account: Account, snapshots: Sequence[AccountSnapshot], period: LostPeriod, frame_cap: int
+) -> Account:
+    feature_spend, training_spend = feature_charge, training_charge = _compute_charges(period, frame_cap)
+    for snapshot in snapshots:
+        covered_feature_charge, covered_training_charge = _compute_charges(snapshot.covered_period, frame_cap)
+        feature_spend = max(feature_spend, snapshot.account.feature_spend + feature_charge - covered_feature_charge)
+        training_spend = max(
+            training_spend, snapshot.account.training_spend + training_charge - covered_training_charge
+        )
+    if account.frame_limits:  # no frame rate bounds a device that reads files
+        feature_spend = account.feature_budget
     return replace(
         ledger.fence_incarnation(account, increment=math.ceil(_INCARNATIONS_PER_S * period.elapsed_s)),
-        feature_spend=min(account.feature_budget, account.feature_spend + feature_charge),
-        training_spend=min(account.training_budget, account.training_spend + training_charge),
+        feature_spend=min(account.feature_budget, feature_spend),
+        training_spend=min(account.training_budget, training_spend),
         frame_limits=dict.fromkeys(account.frame_limits, ledger.MAX_COUNT),
         last_round_number=max(account.last_round_number, period.last_round_number),
         last_parameters_digest=b"",

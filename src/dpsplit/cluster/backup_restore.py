@@ -10,8 +10,7 @@ from pathlib import Path
 from dpsplit.accountant import records
 from dpsplit.accountant.change_log import Change, list_change_logs, read_changes
 from dpsplit.accountant.client import OperatorClient, build_log_put, check_reason, retry_unavailable
-from dpsplit.accountant.ledger import Account
-from dpsplit.accountant.restoration import LostPeriod, merge_changes, restore_accounts
+from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, decode_accounts, merge_changes, restore_accounts
 from dpsplit.cluster.backup_file import BackupHeader, read_pages, verify_backup
 from dpsplit.cluster.launcher import Launcher, wait_until_all_ready
 from dpsplit.cluster.roles import ServerProgram
@@ -136,30 +135,35 @@ async def _load_backup(runtime: Runtime, store: StoreClient, plan: RestorePlan) 
     completion = {COMPLETE_KEY: values.pop(COMPLETE_KEY)}
     missing_keys = {key for change in plan.changes for key in change.puts if key not in values}
     action_ids = {key.split("/")[1] for key in missing_keys if key.startswith(records.ACTION_PREFIX)}
+    snapshots = [AccountSnapshot(account) for account in decode_accounts(values)]
     values = merge_changes(values, plan.changes)
     runtime.report_event("backup_loaded")
 
     configuration, now_s = runtime.configuration, runtime.get_wall_time_s()
-    interval_s = configuration.rounds.interval_s
-    elapsed_s = now_s - plan.header.started_at_s + CLOCK_MARGIN_S
-    active_s = elapsed_s - (now_s - plan.stopped_at_s if plan.stopped_at_s else 0)
+    start_s, end_s = plan.header.started_at_s - CLOCK_MARGIN_S, plan.stopped_at_s or now_s
     has_rounds = configuration.rounds.enabled or await store.get_entry(ROUND_KEY) is not None
-    marker = await skip_lost_numbers(store, elapsed_s=elapsed_s)
-    period = LostPeriod(
-        elapsed_s=elapsed_s,
-        active_s=active_s,
-        max_fps=plan.max_fps,
-        round_count=count_rounds(active_s, interval_s) if has_rounds else 0,
-        last_round_number=marker.min_round_number - 1,
-    )
-    account_keys = [key for key in values if key.startswith(records.ACCOUNT_PREFIX)]
-    earlier_accounts = [records.decode_record(key, values[key], Account) for key in account_keys]
-    accounts = restore_accounts(earlier_accounts, period, configuration.privacy)
-    await _write_values(store, values | dict(zip(account_keys, map(encode_message, accounts), strict=True)))
+    marker = await skip_lost_numbers(store, elapsed_s=now_s - start_s)
+
+    def build_period(until_s: float) -> LostPeriod:
+        return LostPeriod(
+            elapsed_s=now_s - start_s,
+            active_s=until_s - start_s,
+            max_fps=plan.max_fps,
+            round_count=count_rounds(until_s - start_s, configuration.rounds.interval_s) if has_rounds else 0,
+            last_round_number=marker.min_round_number - 1,
+        )
+
+    for change in plan.changes:
+        covered_period = build_period(min(change.time_s, end_s))
+        snapshots += [AccountSnapshot(account, covered_period) for account in decode_accounts(change.puts)]
+    earlier_accounts = decode_accounts(values)
+    accounts = restore_accounts(earlier_accounts, snapshots, build_period(end_s), configuration.privacy)
+    values |= {records.get_account_key(account.device_id): encode_message(account) for account in accounts}
+    await _write_values(store, values)
 
     pairs = list(zip(accounts, earlier_accounts, strict=True))
     result = RestoreResult(
-        charged_duration_s=active_s,
+        charged_duration_s=end_s - start_s,
         device_count=len(accounts),
         max_feature_charge=max((new.feature_spend - old.feature_spend for new, old in pairs), default=0),
         max_training_charge=max((new.training_spend - old.training_spend for new, old in pairs), default=0),
@@ -172,7 +176,7 @@ async def _load_backup(runtime: Runtime, store: StoreClient, plan: RestorePlan) 
     action = OperatorClient(runtime, store).build_action("restore", plan.reason)
     action.changes["store"] = {
         "backup_sha256": plan.header.sha256,
-        "charged_duration_s": round(active_s),
+        "charged_duration_s": round(result.charged_duration_s),
         "first_version": marker.min_version,
     }
     transaction = Transaction({}, completion | build_log_put(action))
