@@ -8,12 +8,14 @@ from typing import Self
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, x25519
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from dpsplit.protocol import credentials
 from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.files import write_files_atomically
 from dpsplit.protocol.identity import Role, build_subject
 
 CERTIFICATE_LIFETIME_DAYS = 2 * 365
@@ -43,15 +45,18 @@ def generate_tls_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
 
 
-def write_private_file(path: Path, content: bytes) -> None:
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    path.touch(mode=0o600)
-    path.write_bytes(content)
+def encode_tls_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
 
 
-def write_tls_key(directory: Path, key: ec.EllipticCurvePrivateKey) -> None:
-    content = key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    write_private_file(directory / credentials.KEY_FILE_NAME, content)
+def read_tls_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), None)
+    except (OSError, ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise InvalidInputError(f"{path}: cannot read the private key: {error}") from error
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise InvalidInputError(f"{path}: the key must be an ECDSA key on the curve P-256")
+    return key
 
 
 class Authority:
@@ -62,11 +67,9 @@ class Authority:
         try:
             self.certificate_pem = (directory / credentials.AUTHORITY_FILE_NAME).read_bytes()
             self.trust_json = (directory / credentials.TRUST_FILE_NAME).read_bytes()
-            key = serialization.load_pem_private_key((directory / credentials.KEY_FILE_NAME).read_bytes(), None)
         except (OSError, ValueError) as error:
             raise InvalidInputError(f"{directory}: cannot read the certificate authority: {error}") from error
-        assert isinstance(key, ec.EllipticCurvePrivateKey)
-        self._key = key
+        self._key = read_tls_key(directory / credentials.KEY_FILE_NAME)
         self._server_root_pem = x509.load_pem_x509_certificate(self.certificate_pem).public_bytes(_PEM)
 
     @classmethod
@@ -87,15 +90,15 @@ class Authority:
         }
         if helper_key is None:
             role_keys[Role.AGGREGATION_HELPER] = x25519.X25519PrivateKey.generate()
-        write_tls_key(directory, key)
-        for role, role_key in role_keys.items():
-            write_private_file(directory / f"{role}.key", role_key.private_bytes_raw())
         public_keys = {role: role_key.public_key().public_bytes_raw() for role, role_key in role_keys.items()}
         if helper_key is not None:
             public_keys[Role.AGGREGATION_HELPER] = helper_key
         trust = credentials.Trust(credentials.FORMAT_VERSION, public_keys)
-        (directory / credentials.TRUST_FILE_NAME).write_bytes(msgspec.json.encode(trust))
-        (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(b"".join(root.public_bytes(_PEM) for root in roots))
+        contents = {directory / f"{role}.key": role_key.private_bytes_raw() for role, role_key in role_keys.items()}
+        contents[directory / credentials.KEY_FILE_NAME] = encode_tls_key(key)
+        contents[directory / credentials.TRUST_FILE_NAME] = msgspec.json.encode(trust)
+        contents[directory / credentials.AUTHORITY_FILE_NAME] = b"".join(root.public_bytes(_PEM) for root in roots)
+        write_files_atomically(contents)
         return cls(directory)
 
     def sign_certificate(
@@ -120,25 +123,30 @@ class Authority:
     def get_trusted_roots(self, role: Role) -> bytes:
         return self._server_root_pem if role is Role.DEVICE else self.certificate_pem
 
-    def issue_certificate(
-        self, directory: Path, role: Role, name: str, public_key: ec.EllipticCurvePublicKey, hosts: Iterable[str] = ()
-    ) -> x509.Certificate:
-        """Write the public files of a credential directory."""
-        certificate = self.sign_certificate(role, name, public_key, hosts)
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        (directory / credentials.CERTIFICATE_FILE_NAME).write_bytes(self.encode_chain(role, certificate))
-        (directory / credentials.AUTHORITY_FILE_NAME).write_bytes(self.get_trusted_roots(role))
-        (directory / credentials.TRUST_FILE_NAME).write_bytes(self.trust_json)
-        return certificate
+    def build_public_files(self, directory: Path, role: Role, certificate: x509.Certificate) -> dict[Path, bytes]:
+        """Return the public files of a credential directory. The last, the trust file, marks it as complete."""
+        return {
+            directory / credentials.CERTIFICATE_FILE_NAME: self.encode_chain(role, certificate),
+            directory / credentials.AUTHORITY_FILE_NAME: self.get_trusted_roots(role),
+            directory / credentials.TRUST_FILE_NAME: self.trust_json,
+        }
+
+    def build_credentials(
+        self, directory: Path, role: Role, name: str, hosts: Iterable[str] = ()
+    ) -> tuple[x509.Certificate, dict[Path, bytes]]:
+        """Return a credential directory's files, with the role's key if the authority holds it. A TLS key is kept."""
+        key_path, role_key_path = directory / credentials.KEY_FILE_NAME, self.directory / f"{role}.key"
+        key = read_tls_key(key_path) if key_path.exists() else generate_tls_key()
+        contents = {key_path: encode_tls_key(key)}
+        if role_key_path.exists():
+            contents[directory / credentials.ROLE_KEY_FILE_NAME] = role_key_path.read_bytes()
+        certificate = self.sign_certificate(role, name, key.public_key(), hosts)
+        return certificate, contents | self.build_public_files(directory, role, certificate)
 
     def issue_credentials(self, directory: Path, role: Role, name: str, hosts: Iterable[str] = ()) -> x509.Certificate:
-        """Write a whole credential directory, with a new TLS key and the role's key if the authority holds it."""
-        key = generate_tls_key()
-        write_tls_key(directory, key)
-        role_key_path = self.directory / f"{role}.key"
-        if role_key_path.exists():
-            write_private_file(directory / credentials.ROLE_KEY_FILE_NAME, role_key_path.read_bytes())
-        return self.issue_certificate(directory, role, name, key.public_key(), hosts)
+        certificate, contents = self.build_credentials(directory, role, name, hosts)
+        write_files_atomically(contents)
+        return certificate
 
 
 def _start_certificate(

@@ -14,12 +14,12 @@ from cryptography.exceptions import InvalidSignature, InvalidTag, UnsupportedAlg
 from cryptography.hazmat.primitives import hashes, hpke, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from dpsplit.cluster.authority import Authority, generate_tls_key
+from dpsplit.cluster.authority import Authority, encode_tls_key, generate_tls_key, read_tls_key
 from dpsplit.cluster.enrollment import check_name
 from dpsplit.protocol import credentials
 from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import write_file_atomically
+from dpsplit.protocol.files import write_file_atomically, write_files_atomically
 from dpsplit.protocol.identity import Identity, Role, build_subject, read_identity
 
 REQUEST_SUFFIX = ".csr"
@@ -48,13 +48,11 @@ class Bundle(msgspec.Struct, frozen=True):
 def create_request(configuration: Configuration, role: Role, name: str) -> tuple[bytes, Identity]:
     """Return a request for the key in this host's credential directory, which is generated if it is missing."""
     directory = configuration.get_credentials_directory(role, check_name(name))
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     key_path = directory / credentials.KEY_FILE_NAME
     if not key_path.exists():
-        key_format = (_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-        write_file_atomically(key_path, generate_tls_key().private_bytes(*key_format))
+        write_files_atomically({key_path: encode_tls_key(generate_tls_key())})
     builder = x509.CertificateSigningRequestBuilder().subject_name(build_subject(role, name))
-    request = builder.sign(_read_private_key(key_path), hashes.SHA256())
+    request = builder.sign(read_tls_key(key_path), hashes.SHA256())
     return request.public_bytes(_PEM), read_identity(request)
 
 
@@ -94,7 +92,7 @@ def install_bundle(configuration: Configuration, path: Path) -> x509.Certificate
     bundle, certificate = _read_bundle(path)
     identity = _build_applicant(certificate, path).identity
     directory = configuration.get_credentials_directory(identity.role, identity.name)
-    key = _read_private_key(directory / credentials.KEY_FILE_NAME)
+    key = read_tls_key(directory / credentials.KEY_FILE_NAME)
     if key.public_key() != certificate.public_key():
         raise InvalidInputError(f"{path}: the certificate is not for the key in {directory}")
     authority_path = directory / credentials.AUTHORITY_FILE_NAME
@@ -112,8 +110,7 @@ def install_bundle(configuration: Configuration, path: Path) -> x509.Certificate
         except InvalidTag as error:
             raise InvalidInputError(f"{path}: sealed_role_key is damaged") from error
         contents = {credentials.ROLE_KEY_FILE_NAME: role_key} | contents
-    for file_name, content in contents.items():
-        write_file_atomically(directory / file_name, content)
+    write_files_atomically({directory / file_name: content for file_name, content in contents.items()})
     return certificate
 
 
@@ -191,16 +188,6 @@ def _verify_certificate(certificate: x509.Certificate, authority_pem: bytes, pat
         key.verify(certificate.signature, certificate.tbs_certificate_bytes, ec.ECDSA(hashes.SHA256()))
     except (*_PARSE_ERRORS, InvalidSignature) as error:
         raise InvalidInputError(f"{path}: the deployment's authority did not sign this certificate") from error
-
-
-def _read_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    try:
-        key = serialization.load_pem_private_key(_read_small_file(path), None)
-    except _PARSE_ERRORS as error:
-        raise InvalidInputError(f"{path}: cannot read the key of `dpsplit enroll request`: {error}") from error
-    if not isinstance(key, ec.EllipticCurvePrivateKey):
-        raise InvalidInputError(f"{path}: the key must be an ECDSA key on the curve P-256")
-    return key
 
 
 def _read_small_file(path: Path) -> bytes:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 
 from dpsplit.accountant.client import Enrollment, OperatorClient, open_operator_client
 from dpsplit.accountant.ledger import BudgetPlan
@@ -10,6 +11,7 @@ from dpsplit.cluster.budget_options import BudgetOptions
 from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.credentials import TRUST_FILE_NAME, Credentials
 from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.files import write_files_atomically
 from dpsplit.protocol.identity import NAME_PATTERN, Identity, Role, read_identity
 from dpsplit.protocol.runtime import Runtime
 
@@ -35,13 +37,17 @@ async def enroll_local_devices(
     `runtime` is an operator's, and the store must be running. Existing credentials and accounts stay as they are.
     """
     enrollments = {}
+    new_files: dict[Path, bytes] = {}
     for device_id, plan in plans.items():
         directory = runtime.configuration.get_credentials_directory(Role.DEVICE, check_name(device_id))
         if (directory / TRUST_FILE_NAME).exists():
             identity = Credentials(directory).identity
         else:
-            identity = read_identity(authority.issue_credentials(directory, Role.DEVICE, device_id))
+            certificate, contents = authority.build_credentials(directory, Role.DEVICE, device_id)
+            identity = read_identity(certificate)
+            new_files |= contents
         enrollments[device_id] = Enrollment(identity.key_digest, plan)
+    write_files_atomically(new_files)  # every key is durable before its account exists
     async with open_operator_client(runtime) as client:
         return await client.enroll_devices(enrollments, reason=reason)
 

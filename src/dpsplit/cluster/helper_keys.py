@@ -5,11 +5,11 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric import ec, x25519
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from dpsplit.cluster.authority import generate_tls_key, write_private_file, write_tls_key
+from dpsplit.cluster.authority import encode_tls_key, generate_tls_key
 from dpsplit.cluster.enrollment import check_name
-from dpsplit.protocol.credentials import ROLE_KEY_FILE_NAME
+from dpsplit.protocol.credentials import KEY_FILE_NAME, ROLE_KEY_FILE_NAME
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import synchronize_tree
+from dpsplit.protocol.files import create_private_directory, write_files_atomically
 from dpsplit.protocol.identity import Role
 from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
 
@@ -23,11 +23,10 @@ def initialize_helper(directory: Path, name: str) -> str:
         if path.exists():
             raise InvalidInputError(f"{path} exists; a new helper never replaces an existing one")
     tls_key, role_key = generate_tls_key(), x25519.X25519PrivateKey.generate()
-    data_directory.mkdir(mode=0o700, parents=True)
+    create_private_directory(data_directory)
     create_database(data_directory / DATABASE_FILE_NAME)
-    write_tls_key(credentials_directory, tls_key)
-    write_private_file(credentials_directory / ROLE_KEY_FILE_NAME, role_key.private_bytes_raw())
-    synchronize_tree(credentials_directory)
+    contents = {KEY_FILE_NAME: encode_tls_key(tls_key), ROLE_KEY_FILE_NAME: role_key.private_bytes_raw()}
+    write_files_atomically({credentials_directory / file_name: content for file_name, content in contents.items()})
     tls_point = tls_key.public_key().public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
     return f"{role_key.public_key().public_bytes_raw().hex()}:{tls_point.hex()}"
 

@@ -18,7 +18,7 @@ from dpsplit.protocol.configuration import (
     RoundSettings,
 )
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import describe_validation_error, synchronize_tree, write_file_atomically
+from dpsplit.protocol.files import describe_validation_error, write_file_atomically, write_files_atomically
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import initialize_store
 
@@ -112,12 +112,11 @@ def initialize_deployment(
         for endpoint in configuration.get_endpoints(role):
             credentials_directory, hosts = configuration.get_credentials_directory(role, endpoint.name), [endpoint.host]
             if role is Role.AGGREGATION_HELPER and helper_tls_key:
-                authority.issue_certificate(credentials_directory, role, endpoint.name, helper_tls_key, hosts)
+                certificate = authority.sign_certificate(role, endpoint.name, helper_tls_key, hosts)
+                write_files_atomically(authority.build_public_files(credentials_directory, role, certificate))
             else:
                 authority.issue_credentials(credentials_directory, role, endpoint.name, hosts)
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
-    synchronize_tree(authority_directory)
-    synchronize_tree(configuration.credentials_directory)
     write_file_atomically(configuration_path, file_content or format_configuration(table).encode())
     return configuration

@@ -1,9 +1,11 @@
 """Reading settings files, and writing files so that a crash leaves the old content or the new."""
 
 import contextlib
+import itertools
 import os
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
 
@@ -60,22 +62,41 @@ def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], N
         on_written()
 
 
+def write_files_atomically(contents: Mapping[Path, bytes]) -> None:
+    """`write_file_atomically` for each path, in order, in directories that are created if necessary.
+
+    Each step is taken for all files before the next, so that their `fsync` calls share the file system's commits.
+    """
+    directories = {path.parent for path in contents}
+    changed_directories = directories.union(*map(_create_directory, sorted(directories)))
+    for path, content in contents.items():
+        with _open_temporary_file(path) as file:
+            file.write(content)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(_synchronize_inode, map(_get_temporary_path, contents)))
+        for path in contents:
+            _get_temporary_path(path).replace(path)
+        list(executor.map(synchronize_directory, changed_directories))
+
+
 @contextlib.contextmanager
 def open_file_atomically(path: Path) -> Iterator[BinaryIO]:
     """The streaming form of `write_file_atomically`. `path` is replaced only if the block ends without an error."""
-    temporary_path = path.with_name(f".{path.name}.partial")  # one name, so that crashes leave at most one such file
-    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600)
     try:
-        with os.fdopen(descriptor, "wb") as file:
-            if path.exists() and path.stat().st_uid == path.parent.stat().st_uid:
-                inherit_directory_owner(temporary_path)
+        with _open_temporary_file(path) as file:
             yield file
             file.flush()
-            os.fsync(descriptor)
-        temporary_path.replace(path)
+            os.fsync(file.fileno())
+        _get_temporary_path(path).replace(path)
     finally:
-        temporary_path.unlink(missing_ok=True)
+        _get_temporary_path(path).unlink(missing_ok=True)
     synchronize_directory(path.parent)
+
+
+def create_private_directory(path: Path) -> None:
+    """Durably create `path` with mode 0700, and its parents, unless it exists."""
+    for directory in _create_directory(path):
+        synchronize_directory(directory)
 
 
 def inherit_directory_owner(path: Path) -> None:
@@ -87,14 +108,33 @@ def inherit_directory_owner(path: Path) -> None:
 
 def synchronize_directory(path: Path) -> None:
     """Make the creation, renaming and removal of the directory's entries durable."""
-    directory_descriptor = os.open(path, os.O_RDONLY)
+    _synchronize_inode(path)
+
+
+def _synchronize_inode(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
-        os.fsync(directory_descriptor)
+        os.fsync(descriptor)
     finally:
-        os.close(directory_descriptor)
+        os.close(descriptor)
 
 
-def synchronize_tree(directory: Path) -> None:
-    """Make `directory` and everything below it durable. `fsync` takes a read-only descriptor of either kind."""
-    for path in (*directory.rglob("*"), directory, directory.parent):
-        synchronize_directory(path)
+def _create_directory(path: Path) -> list[Path]:
+    """Return the directories that gained an entry."""
+    parents = [
+        directory.parent for directory in itertools.takewhile(lambda item: not item.exists(), (path, *path.parents))
+    ]
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return parents
+
+
+def _get_temporary_path(path: Path) -> Path:
+    return path.with_name(f".{path.name}.partial")  # one name, so that crashes leave at most one such file
+
+
+def _open_temporary_file(path: Path) -> BinaryIO:
+    temporary_path = _get_temporary_path(path)
+    file = os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600), "wb")
+    if path.exists() and path.stat().st_uid == path.parent.stat().st_uid:
+        inherit_directory_owner(temporary_path)
+    return file

@@ -9,7 +9,6 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from dpsplit.accountant.ledger import BudgetPlan
-from dpsplit.cluster.authority import write_private_file
 from dpsplit.cluster.enrollment import build_default_plan
 from dpsplit.cluster.initialization import format_configuration, initialize_deployment
 from dpsplit.detector.graphs import load_graphs
@@ -17,6 +16,7 @@ from dpsplit.detector.model import load_model
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, Configuration, load_configuration
 from dpsplit.protocol.errors import ConflictError, InvalidInputError
+from dpsplit.protocol.files import write_files_atomically
 from dpsplit.simulation.fleet import DevicePlan
 from dpsplit.simulation.layout import Layout
 from dpsplit.simulation.placement import Placement, build_cluster_table
@@ -81,9 +81,9 @@ async def prepare_deployment(
         archive = await hosts.broadcast_value("deployment", build_archive)
         if hosts.host_index:
             for name, content in decode_message(archive, dict[str, bytes]).items():
-                if not (directory / name).resolve().is_relative_to(directory):
+                if not (path := directory / name).resolve().is_relative_to(directory):
                     raise InvalidInputError(f"the first host sent the file {name!r}, which is outside {directory}")
-                write_private_file(directory / name, content)
+                write_files_atomically({path: content})
             (directory / CONFIGURATION_FILE_NAME).write_text(format_configuration(table))
         run_id_path.write_bytes(run_id)
     layout.scenario_path.write_text(scenario.model_dump_json())

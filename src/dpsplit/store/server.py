@@ -8,7 +8,7 @@ from pathlib import Path
 
 from dpsplit.protocol.configuration import Configuration, Endpoint
 from dpsplit.protocol.errors import ConflictError, DpsplitError, InvalidInputError
-from dpsplit.protocol.files import inherit_directory_owner, synchronize_directory
+from dpsplit.protocol.files import create_private_directory, inherit_directory_owner
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.listener import open_listener
 from dpsplit.protocol.rpc_server import serve_methods
@@ -25,10 +25,9 @@ def initialize_store(configuration: Configuration, name: str, *, awaits_restore:
     """Create the empty state of the member `name`. Existing state is never replaced."""
     configuration.get_endpoint(Role.STORE, name)
     directory = configuration.get_data_directory(Role.STORE, name)
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_private_directory(directory)
     if paths := _list_state_paths(directory):
         raise InvalidInputError(f"{paths[0]} exists; a new store needs an empty directory")
-    synchronize_directory(directory.parent)
     if configuration.store.kind == "etcd":
         MemberDirectory(directory).write_state(is_new=True, awaits_restore=awaits_restore)
     else:
