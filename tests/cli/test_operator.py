@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from cryptography import x509
 
+from dpsplit.cluster.certificate_requests import create_request
 from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
 from dpsplit.cluster.roles import run_server
 from dpsplit.detector.device_network import DeviceNetwork
@@ -18,6 +19,7 @@ from dpsplit.privacy.accounting import compute_epsilon
 from dpsplit.privacy.certificate import FACE_REGION, FRAME_REGION
 from dpsplit.privacy.guarantees import PLATE_REGION
 from dpsplit.protocol.configuration import load_configuration
+from dpsplit.protocol.credentials import Credentials
 from dpsplit.protocol.errors import PermissionDeniedError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
@@ -104,7 +106,9 @@ async def test_server_on_another_host_gets_its_role_key_sealed(operator_director
     role_key = (operator_directory / "authority/accountant.key").read_bytes()
     assert role_key not in base64.b64decode(json.loads(bundle_path.read_text())["sealed_role_key"])
     await run_command(host, "enroll", "install", bundle_path)
+    _, identity = create_request(load_configuration(operator_directory), Role.DEVICE, "bus-1")
     await run_command(operator_directory, "enroll", "local", "bus-1")
+    assert Credentials(operator_directory / "credentials/device/bus-1").identity == identity
     assert (await run_command(operator_directory, "enroll", "renew", "--json"))["renewed_count"] >= 6
     async with serve_role(host, Role.ACCOUNTANT):
         assert await reserve_budget(operator_directory, "bus-1", 5) == 5
@@ -122,15 +126,16 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
     await run_command(operator_directory, "offloading", "resume")
     async with serve_role(operator_directory, Role.ACCOUNTANT), serve_role(operator_directory, Role.COORDINATOR):
         await reserve_budget(operator_directory, "bus-2", 10**9)
+        await run_command(operator_directory, "models", "rollback", 1)
         report = await run_command(operator_directory, "privacy-report", "--json")
         text = await run_command(operator_directory, "privacy-report")
         status = await run_command(operator_directory, "status", "--json", exit_code=1)
     assert report["guarantees"]["lifetime"]["epsilon"] == compute_epsilon(rho=30)
     assert report["max_spend"]["features"]["rho"] == 30
     expected_actions = ["enroll", "raise_budget", "pause_rounds", "stop_offloading", "resume_offloading"]
-    assert [action["action"] for action in report["actions"]] == expected_actions
+    assert [action["action"] for action in report["actions"]] == [*expected_actions, "rollback_model"]
     assert report["actions"][1]["changes"] == {"bus-2": {"feature_budget": 30_000_000}}
-    assert "ticket 7" in text and "bus-2 (feature rho 30)" in text
+    assert "ticket 7" in text and "bus-2 (feature rho 30)" in text and "model (version 2, weights of version 1)" in text
     assert [server["name"] for server in status["servers"] if server["error"]] == ["edge-0"]
     assert (status["is_training_paused"], status["is_offloading_stopped"]) == (True, False)
     rows = (await run_command(operator_directory, "budget", "show", "--json"))["devices"]

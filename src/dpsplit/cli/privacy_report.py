@@ -14,6 +14,7 @@ from dpsplit.privacy.accounting import convert_cost_to_rho
 
 _MAX_SHOWN_SUBJECT_COUNT = 3
 _LINE_WIDTH = 100
+_VERSION_LABELS = {"version": "version", "source_version": "weights of version", "first_version": "first version"}
 
 
 def print_privacy_report(
@@ -80,11 +81,12 @@ def _format_time(time_s: float) -> str:
 def _format_changes(changes: dict[str, dict[str, Any]]) -> str:
     descriptions = []
     for subject, fields in itertools.islice(changes.items(), _MAX_SHOWN_SUBJECT_COUNT):
-        budgets = [
+        details = [
             f"{name.removesuffix('_budget')} rho {format_number(convert_cost_to_rho(cost))}"
             for name, cost in fields.items()
             if name.endswith("_budget")
         ]
-        descriptions.append(f"{subject} ({', '.join(budgets)})" if budgets else subject)
+        details += [f"{label} {fields[name]}" for name, label in _VERSION_LABELS.items() if fields.get(name)]
+        descriptions.append(f"{subject} ({', '.join(details)})" if details else subject)
     omitted_count = len(changes) - len(descriptions)
     return ", ".join(descriptions) + (f" and {omitted_count:,} more" if omitted_count else "")
