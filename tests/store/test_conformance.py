@@ -17,7 +17,7 @@ from dpsplit.protocol.errors import (
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.network import Network
 from dpsplit.store import blobs
-from dpsplit.store.backend import NEW_SNAPSHOT
+from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NEW_SNAPSHOT
 from dpsplit.store.interface import ABSENT_REVISION, MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Entry, Transaction
 from tests.support.deployment import Deployment
 from tests.support.store import open_store, serve_store
@@ -98,6 +98,16 @@ async def test_largest_transaction_commits(store):
     puts = {f"large/{index}": os.urandom(MAX_VALUE_BYTES) for index in range(MAX_TRANSACTION_KEY_COUNT)}
     assert await store.commit_transaction(Transaction(dict.fromkeys(puts, ABSENT_REVISION), puts))
     assert [entry.value for entry in await asyncio.gather(*map(store.get_entry, puts))] == list(puts.values())
+
+
+async def test_full_batch_of_the_largest_deletions_commits_and_adds_no_key(store):
+    keys = list(await store.scan_prefix(""))
+    transactions = [
+        Transaction({}, deletes=[f"absent/{batch_index}/{index}" for index in range(MAX_TRANSACTION_KEY_COUNT)])
+        for batch_index in range(MAX_BATCH_ITEM_COUNT)
+    ]
+    assert all(await asyncio.gather(*map(store.commit_transaction, transactions)))
+    assert list(await store.scan_prefix("")) == keys
 
 
 @pytest.mark.parametrize(

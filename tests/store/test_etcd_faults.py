@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from dpsplit.accountant.client import retry_unavailable
 from dpsplit.protocol.errors import DpsplitError, UnavailableError
 from dpsplit.protocol.identity import Role
 from dpsplit.store.client import find_leader_name
@@ -62,6 +63,19 @@ async def test_stale_and_lagging_members_form_no_quorum(members, store, tmp_path
         current.send_signal(signal.SIGCONT)
         await wait_until_ready(members)
         await load.wait_for_progress()
+
+
+async def test_reads_and_scans_are_committed_to_the_log(members, store):
+    def read_last_index():
+        logs = [raft_log.read_log_summary(MemberDirectory(member.directory).etcd_path) for member in members]
+        return max(log.last_index for log in logs)
+
+    await start_members(members)
+    first_index, repetition_count = read_last_index(), 10
+    for _ in range(repetition_count):
+        await retry_unavailable(lambda: store.get_entry("accounts/0"))
+        await retry_unavailable(lambda: store.scan_prefix("accounts/"))
+    assert read_last_index() >= first_index + 2 * repetition_count
 
 
 async def test_wiped_leader_rejoins_without_stopping_the_others(deployment, members, store):

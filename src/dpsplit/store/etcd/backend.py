@@ -1,4 +1,7 @@
-"""The store's operations on the local etcd member."""
+"""The store's operations on the local etcd member.
+
+They avoid two defects of released etcd versions, which journal/dependency-assumptions.md describes.
+"""
 
 from collections.abc import Callable
 from typing import Any
@@ -10,8 +13,8 @@ from dpsplit.store.backend import ENTRY_OVERHEAD_BYTES, NEW_SNAPSHOT, TARGET_BAT
 from dpsplit.store.etcd.process import EtcdProcess
 from dpsplit.store.interface import Entry, Transaction
 
-# No client can name this key. etcd answers a transaction without operations from local state, without a quorum.
-PROBE_KEY = "\0"
+# No client can name this key, and no scan includes it.
+PROBE_KEY = PREFIX_END.encode()
 # etcd limits a range by key count only, so a page starts with few keys and continues while their values are small.
 _RANGE_KEY_COUNTS = (8, 64, 512, 2048, 2048)
 
@@ -23,25 +26,27 @@ class EtcdBackend:
         self._get_process = get_process
 
     async def get_entries(self, keys: list[str]) -> list[Entry | None]:
-        request = rpc.TxnRequest()
-        for key in keys or [PROBE_KEY]:
-            request.success.add().request_range.key = key.encode()
-        process = self._get_process()
-        response = await process.call_method(process.key_value_stub.Txn, request)
-        matches = [result.response_range.kvs for result in response.responses[: len(keys)]]
+        response = await read_through_log(self._get_process(), keys)
+        matches = [result.response_range.kvs for result in response.responses]
         return [Entry(items[0].value, items[0].mod_revision) if items else None for items in matches]
 
     async def commit_transactions(self, transactions: list[Transaction]) -> list[int | None]:
         request = rpc.TxnRequest()
         for transaction in transactions:
             _encode_transaction(transaction, request.success.add().request_txn)
+        if any(transaction.deletes for transaction in transactions):
+            # Before 3.4.32, a crash during compaction can lose a latest revision that holds only deletions.
+            request.success.add().request_put.key = PROBE_KEY
         process = self._get_process()
         response = await process.call_method(process.key_value_stub.Txn, request)
-        return [response.header.revision if result.response_txn.succeeded else None for result in response.responses]
+        results = response.responses[: len(transactions)]
+        return [response.header.revision if result.response_txn.succeeded else None for result in results]
 
     async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
         """A snapshot is an etcd revision, so any member can continue the scan."""
         process = self._get_process()
+        if snapshot_id == NEW_SNAPSHOT:
+            snapshot_id = (await read_through_log(process, [])).header.revision
         entries: dict[str, Entry] = {}
         size_bytes = 0
         for key_count in _RANGE_KEY_COUNTS:
@@ -52,8 +57,6 @@ class EtcdBackend:
                 revision=snapshot_id,
             )
             response = await process.call_method(process.key_value_stub.Range, request)
-            if snapshot_id == NEW_SNAPSHOT:
-                snapshot_id = response.header.revision
             for item in response.kvs:
                 if size_bytes >= TARGET_BATCH_BYTES:
                     return Page(entries, snapshot_id, is_last=False)
@@ -67,6 +70,19 @@ class EtcdBackend:
 
     async def close(self) -> None:
         """The process belongs to the supervisor."""
+
+
+async def read_through_log(process: EtcdProcess, keys: list[str]) -> Any:
+    """Read `keys` in a transaction that a quorum commits. The member has then applied every earlier log entry.
+
+    From 3.4.20 to 3.4.41, etcd's own linearizable reads can be stale after a process was paused.
+    """
+    request = rpc.TxnRequest()
+    for key in keys:
+        request.success.add().request_range.key = key.encode()
+    # Without a comparison this branch never runs, but etcd classifies the transaction as a write.
+    request.failure.add().request_delete_range.key = PROBE_KEY
+    return await process.call_method(process.key_value_stub.Txn, request)
 
 
 def _encode_transaction(transaction: Transaction, request: Any) -> None:

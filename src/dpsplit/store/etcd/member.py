@@ -13,7 +13,7 @@ from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.store.etcd import messages, raft_log
-from dpsplit.store.etcd.backend import PROBE_KEY
+from dpsplit.store.etcd.backend import PROBE_KEY, read_through_log
 from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.etcd.messages import Member, MemberStatus
 from dpsplit.store.etcd.process import EtcdProcess
@@ -110,7 +110,7 @@ class LocalMember:
     async def admit_learner(self, caller: Identity, request: messages.AdmitRequest) -> messages.AdmitResponse:
         self._check_caller(caller)
         process = self._get_process(request.run_id)
-        await _confirm_quorum(process)
+        await read_through_log(process, [])
         members = await process.list_members()
         other_urls = {url for name, url in self._peer_urls.items() if name != caller.name}
         voters = [member for member in members if member.peer_url in other_urls and not member.is_learner]
@@ -163,4 +163,4 @@ class LocalMember:
 
 async def _confirm_quorum(process: EtcdProcess) -> None:
     """Make a linearizable read, which a learner refuses."""
-    await process.call_method(process.key_value_stub.Range, rpc.RangeRequest(key=PROBE_KEY.encode()), _PROBE_TIMEOUT_S)
+    await process.call_method(process.key_value_stub.Range, rpc.RangeRequest(key=PROBE_KEY), _PROBE_TIMEOUT_S)

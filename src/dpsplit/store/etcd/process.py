@@ -42,7 +42,7 @@ _FIXED_OPTIONS = {
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "60s",  # also the longest duration of a scan
     "quota-backend-bytes": 8 * 2**30,
-    "max-txn-ops": MAX_BATCH_ITEM_COUNT + MAX_TRANSACTION_KEY_COUNT,
+    "max-txn-ops": MAX_BATCH_ITEM_COUNT + MAX_TRANSACTION_KEY_COUNT + 1,  # a batch may add one put
     "max-request-bytes": 10**7,  # etcd 3.4 cannot read back a log record of 10 MiB
     "logger": "zap",
     "log-level": "error",
