@@ -6,7 +6,6 @@ Replicas therefore need no coordination, and a restart loses nothing.
 
 import asyncio
 import contextlib
-import gc
 from collections.abc import Callable
 
 from dpsplit.accountant import ledger, records
@@ -25,12 +24,9 @@ from dpsplit.store.client import connect_store
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, MIN_VERSION_KEY, Entry, Store, Transaction
 
 _MAX_COMMIT_ATTEMPT_COUNT = 16
-# At the default of 700, scans of thousands of open connections take 12% of the CPU (journal/fleet-start.md).
-_GC_THRESHOLD_OBJECT_COUNT = 100_000
 
 
 async def run_accountant(runtime: Runtime) -> None:
-    gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
     async with contextlib.AsyncExitStack() as stack:
         store = connect_store(runtime)
         stack.push_async_callback(store.close)
