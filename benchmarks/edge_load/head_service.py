@@ -24,7 +24,7 @@ class HeadService:
         restarted_ids = session_ids[headers["sequence"] == 1]  # a new trial reuses the identifiers
         self.table.head_number[restarted_ids] = self.table.last_sequence[restarted_ids] = 0
         for chunk in admission.split_into_chunks(
-            self.table, session_ids, np.ones_like(session_ids), max_chunk_size=128
+            self.table, session_ids, np.ones_like(session_ids), max_chunk_size=admission.MAX_CHUNK_SIZE
         ):
             is_reordered = (headers["sequence"][chunk] <= self.table.last_sequence[session_ids[chunk]]).tolist()
             bodies = self._inference.run_head(1, session_ids[chunk], headers[chunk], records["payload"][chunk])

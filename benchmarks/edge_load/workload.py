@@ -8,7 +8,7 @@ import numpy as np
 
 from dpsplit.data.scenes import SceneSettings, render_clip
 from dpsplit.detector.device_network import DeviceNetwork
-from dpsplit.detector.edge_head import EdgeHead
+from dpsplit.detector.edge_head import MAX_GAP_MS, EdgeHead
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, load_packaged_model
 from dpsplit.privacy.certificate import FACE_REGION
@@ -16,7 +16,6 @@ from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
 CLIP_COUNT = 16
 CLIP_FRAME_COUNT = 32
-FIRST_GAP_MS = 60_000
 
 
 @dataclass(frozen=True)
@@ -56,15 +55,15 @@ def build_workload() -> Workload:
 def count_wrong_replies(workload: Workload, device_index: int, answers: list[tuple[int, int, bytes]]) -> int:
     """Run one device's answered releases, as (sequence, timestamp_ms, reply), through the head alone, and compare."""
     head = EdgeHead(load_graphs(), workload.model)
-    state, previous_timestamp_ms, wrong_count = np.zeros((1, head.state_size), np.uint8), None, 0
+    states, previous_timestamp_ms, wrong_count = head.initial_state[None].copy(), None, 0
     for sequence, timestamp_ms, reply in answers:
-        gap_ms = FIRST_GAP_MS if previous_timestamp_ms is None else timestamp_ms - previous_timestamp_ms
-        expected, state = head.run(
+        gap_ms = MAX_GAP_MS if previous_timestamp_ms is None else timestamp_ms - previous_timestamp_ms
+        expected = head.compute_replies(
+            "fixed" if is_fixed_camera(device_index) else "moving",
             np.frombuffer(workload.get_payload(device_index, sequence), np.uint8)[None],
             np.array([workload.cost]),
             np.array([gap_ms], np.float32),
-            np.array([is_fixed_camera(device_index)]),
-            state,
+            states,
         )
         previous_timestamp_ms = timestamp_ms
         wrong_count += expected.tobytes() != reply
@@ -78,14 +77,10 @@ def measure_inference_rate(workload: Workload, *, duration_s: float) -> float:
         payloads = np.array(
             [np.frombuffer(workload.get_payload(index, index), np.uint8) for index in range(batch_size)]
         )
-        arguments = (
-            np.full(batch_size, workload.cost),
-            np.full(batch_size, 67, np.float32),
-            np.arange(batch_size) % 2 == 0,
-        )
-        states, frame_count, start_s = np.zeros((batch_size, head.state_size), np.uint8), 0, time.monotonic()
+        costs, gaps_ms = np.full(batch_size, workload.cost), np.full(batch_size, 67, np.float32)
+        states, frame_count, start_s = np.tile(head.initial_state, (batch_size, 1)), 0, time.monotonic()
         while (elapsed_s := time.monotonic() - start_s) < duration_s:
-            states = head.run(payloads, *arguments, states)[1]
+            head.compute_replies("moving", payloads, costs, gaps_ms, states)
             frame_count += batch_size
         rates.append(frame_count / elapsed_s)
     return max(rates)

@@ -60,15 +60,14 @@ def test_reply_does_not_depend_on_the_rest_of_the_batch():
         generator.integers(256, size=(count, head.payload_size), dtype=np.uint8),
         generator.integers(10**4, 10**7, size=count),
         generator.uniform(0, 2000, count).astype(np.float32),
-        generator.random(count) < 0.5,
-        generator.integers(256, size=(count, head.state_size), dtype=np.uint8),
     )
-    replies, states = head.run(*arguments)
+    states = generator.integers(256, size=(count, len(head.initial_state)), dtype=np.uint8)
+    batch_states = states.copy()
+    replies = head.compute_replies("moving", *arguments, batch_states)
     for index in range(count):
-        reply, state = head.run(*(argument[index : index + 1] for argument in arguments))
+        reply = head.compute_replies("moving", *(argument[index : index + 1] for argument in (*arguments, states)))
         np.testing.assert_array_equal(reply[0], replies[index])
-        np.testing.assert_array_equal(state[0], states[index])
-    assert head.run(*(argument[:0] for argument in arguments))[0].shape == (0, head.reply_size)
+    np.testing.assert_array_equal(states, batch_states)
 
 
 def test_targets_decode_to_their_labels():

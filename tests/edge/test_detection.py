@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from dpsplit.detector.edge_head import EdgeHead
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.model import CAMERA_TYPES, load_packaged_model
 from dpsplit.edge import admission, detection
 from dpsplit.edge.inference import Inference
 from dpsplit.edge.secure_socket import SecureSocket
@@ -73,9 +73,11 @@ class Worker:
         inference.add_model(MODEL)
         self.service = detection.DetectionService(self.secure_socket, self.table, inference, credentials.trust)
 
-    def add_client(self, session_id=0, is_guest=False):
+    def add_client(self, session_id=0, is_guest=False, camera_type="fixed"):
         key = AESGCM.generate_key(256)
-        self.table.add_session(AddSession(session_id, key, f"camera-{session_id}", 1, 10 * COST, True, is_guest, 0))
+        self.table.add_session(
+            AddSession(session_id, key, f"camera-{session_id}", 1, 10 * COST, camera_type == "fixed", is_guest, 0)
+        )
         self.clients.append(Client(self.secure_socket.socket.getsockname(), session_id, key))
         return self.clients[-1]
 
@@ -96,35 +98,41 @@ def worker(deployment):
 @pytest.fixture
 def without_time_limits(monkeypatch):
     monkeypatch.setattr(detection, "_DEADLINE_MARGIN_S", -600)
-    monkeypatch.setattr(detection, "_MAX_BATCH_DURATION_S", 600)
+    monkeypatch.setattr(admission, "_OVERLOAD_BATCH_DURATION_S", 600)
 
 
-def compute_expected_replies(sequences):
-    state, replies = np.zeros((1, HEAD.state_size), np.uint8), []
+def compute_expected_replies(sequences, camera_type="fixed"):
+    states, replies = HEAD.initial_state[None].copy(), []
     for index, sequence in enumerate(sequences):
         payloads = np.frombuffer(build_payload(sequence), np.uint8)[None]
         gaps_ms = np.array([67 * (sequence - sequences[index - 1]) if index else 60_000], np.float32)
-        reply, state = HEAD.run(payloads, np.array([COST]), gaps_ms, np.array([True]), state)
-        replies.append(reply.tobytes())
+        replies.append(HEAD.compute_replies(camera_type, payloads, np.array([COST]), gaps_ms, states).tobytes())
     return replies
 
 
 def test_each_device_gets_the_replies_of_its_own_history(worker, without_time_limits):
-    clients = [worker.add_client(index, is_guest=index % 3 == 0) for index in range(150)]
+    camera_types = [CAMERA_TYPES[index % 5 % 2] for index in range(150)]
+    clients = [worker.add_client(index, index % 3 == 0, camera_types[index]) for index in range(150)]
     sequences = [[1 + index % 3, 5, 6 + index % 2] for index in range(150)]
     for position in range(3):
         for client, client_sequences in zip(clients, sequences, strict=True):
             client.send_release(client_sequences[position])
     assert worker.service.serve_batch() == 450
-    for client, client_sequences in zip(clients, sequences, strict=True):
-        assert [client.receive_reply()[1] for _ in range(3)] == compute_expected_replies(client_sequences)
+    for client, client_sequences, camera_type in zip(clients, sequences, camera_types, strict=True):
+        assert [client.receive_reply()[1] for _ in range(3)] == compute_expected_replies(client_sequences, camera_type)
 
 
 def test_retry_is_answered_and_leaves_the_history_unchanged(worker, without_time_limits):
     client = worker.add_client()
     replies = [worker.exchange(client, sequence) for sequence in (1, 2, 2, 1, 3)]
     assert {header.status for header, _ in replies} == {Status.OK}
+    assert replies[2][1] == replies[1][1]
     assert replies[-1][1] == compute_expected_replies([1, 2, 3])[-1]
+
+
+def test_reused_session_identifier_does_not_get_the_stored_reply(worker, without_time_limits):
+    _, stored_reply = worker.exchange(worker.add_client(), 4)
+    assert worker.exchange(worker.add_client(), 0, cumulative_spend=COST)[1] not in (stored_reply, b"")
 
 
 def test_reused_session_identifier_starts_without_history(worker, without_time_limits):
@@ -165,7 +173,8 @@ def test_time_in_the_socket_queue_counts_against_the_deadline(worker):
 
 
 def test_batch_beyond_the_time_limit_is_refused_explicitly(worker, monkeypatch):
-    monkeypatch.setattr(detection, "_MAX_BATCH_DURATION_S", 0)
+    monkeypatch.setattr(admission, "_OVERLOAD_BATCH_DURATION_S", 0)
+    monkeypatch.setattr(admission, "_MAX_REMAINING_TIME_FRACTION", 0)
     assert worker.exchange(worker.add_client(), 1)[0].status == Status.OVERLOADED
 
 
@@ -237,15 +246,15 @@ def test_flooding_device_is_limited_and_others_are_served(worker, without_time_l
 @given(st.lists(st.tuples(st.integers(0, 9), st.integers(1, 2)), max_size=60))
 def test_chunks_keep_each_session_in_order_and_serve_the_own_district_first(requests):
     table = SessionTable()
-    table.is_guest[5:] = True
+    table.is_guest[5:] = table.is_fixed_camera[::2] = True
     session_ids, head_numbers = np.array(requests, np.int64).reshape(-1, 2).T
-    chunks = admission.split_into_chunks(table, session_ids, head_numbers, max_chunk_size=4)
+    chunks = list(admission.split_into_chunks(table, session_ids, head_numbers, max_chunk_size=4))
     order = [index for chunk in chunks for index in chunk]
     assert sorted(order) == list(range(len(requests)))
     assert table.is_guest[session_ids[order]].tolist() == sorted(table.is_guest[session_ids])
     for chunk in chunks:
         assert len(set(session_ids[chunk])) == len(chunk) <= 4
-        assert len(set(head_numbers[chunk])) == 1
+        assert len(set(head_numbers[chunk])) == len(set(table.is_fixed_camera[session_ids[chunk]])) == 1
     for session_id in set(session_ids):
         assert [index for index in order if session_ids[index] == session_id] == np.flatnonzero(
             session_ids == session_id

@@ -16,7 +16,7 @@ from dpsplit.protocol.errors import InvalidInputError
 Session: TypeAlias = onnxruntime.InferenceSession
 
 FORMAT_VERSION = 1
-INDEX_FILE_NAME, HEAD_FILE_NAME = "graphs.json", "head.onnx"
+INDEX_FILE_NAME, HEAD_INPUT_FILE_NAME, HEAD_FILE_NAME = "graphs.json", "head_input.onnx", "head.onnx"
 _SHARED_GRAPH_NAMES = ("prepare", "encode", "fuse", "gradient")
 
 

@@ -1,6 +1,6 @@
 """Which releases of a batch a worker runs, and in which order. No I/O."""
 
-import itertools
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +13,12 @@ RATE_WINDOW_S = 1.0
 MAX_REQUEST_COUNT = 200
 # A session that sends this many requests in one window is closed, so that it no longer costs a reply each.
 FLOOD_REQUEST_COUNT = 4 * MAX_REQUEST_COUNT
+MAX_CHUNK_SIZE = 256
+# A batch may take this share of the time that its releases have left, so the backlog of a stall is served.
+_MAX_REMAINING_TIME_FRACTION = 0.85
+# While an overload lasts, batches are short, so that the admitted releases do not wait until their deadline.
+_OVERLOAD_BATCH_DURATION_S = 0.04
+OVERLOAD_HOLD_S = 1.0
 
 
 def check_requests(
@@ -38,6 +44,11 @@ def check_requests(
     return statuses
 
 
+def compute_max_batch_duration_s(max_remaining_s: float, *, is_overloaded: bool) -> float:
+    """Return how much work a batch admits. The worker refuses the rest at once."""
+    return max(_OVERLOAD_BATCH_DURATION_S, 0 if is_overloaded else _MAX_REMAINING_TIME_FRACTION * max_remaining_s)
+
+
 def select_releases(table: SessionTable, session_ids: NDArray[np.intp], *, max_count: int) -> NDArray[np.bool_]:
     """Select `max_count` releases of an overload: the edge's own district first, then the newest."""
     order = np.lexsort((-np.arange(len(session_ids)), table.is_guest[session_ids]))
@@ -48,22 +59,20 @@ def select_releases(table: SessionTable, session_ids: NDArray[np.intp], *, max_c
 
 def split_into_chunks(
     table: SessionTable, session_ids: NDArray[np.intp], head_numbers: NDArray[np.int64], *, max_chunk_size: int
-) -> list[NDArray[np.intp]]:
-    """Return indexes into the arguments, in the order of service: the edge's own district first, then by arrival.
+) -> Iterator[NDArray[np.intp]]:
+    """Yield indexes into the arguments, in the order of service: the edge's own district first, then by arrival.
 
-    A chunk has one head, and no session twice, because a release reads the history that the previous one wrote.
+    A chunk has one head, one camera type, and no session twice, because a release reads the history that the previous
+    one wrote. Only `max_chunk_size` consecutive releases are regrouped, so none waits for many that arrived later.
     """
-    count = len(session_ids)
-    by_session = session_ids.argsort(kind="stable")
-    sorted_ids = session_ids[by_session]
-    repeat_counts = np.empty(count, np.int64)
-    repeat_counts[by_session] = np.arange(count) - sorted_ids.searchsorted(sorted_ids)
-    group_keys = repeat_counts << 32 | head_numbers
-    order = np.lexsort((group_keys, table.is_guest[session_ids]))
-    sorted_keys = group_keys[order]
-    group_starts = [0, *((sorted_keys[1:] != sorted_keys[:-1]).nonzero()[0] + 1).tolist(), count]
-    return [
-        order[start : min(start + max_chunk_size, group_end)]
-        for group_start, group_end in itertools.pairwise(group_starts)
-        for start in range(group_start, group_end, max_chunk_size)
-    ]
+    is_guest = table.is_guest[session_ids].astype(np.int64)
+    group_keys = is_guest << 62 | head_numbers << 1 | table.is_fixed_camera[session_ids]
+    service_order = is_guest.argsort(kind="stable")
+    for start in range(0, len(service_order), max_chunk_size):
+        indexes = service_order[start : start + max_chunk_size]
+        indexes = indexes[session_ids[indexes].argsort(kind="stable")]
+        sorted_ids = session_ids[indexes]
+        repeat_counts = np.arange(len(indexes)) - sorted_ids.searchsorted(sorted_ids)
+        keys = group_keys[indexes] | repeat_counts << 40
+        for key in sorted(set(keys.tolist())):
+            yield indexes[keys == key]

@@ -18,10 +18,8 @@ from dpsplit.protocol.messages import Grant
 from dpsplit.protocol.signatures import Signed, verify_statement
 
 HOLD_BUCKET_COUNT = 256
-_MAX_CHUNK_SIZE = 128
-# A batch admits as many releases as the head can run in this time, and refuses the others at once.
-_MAX_BATCH_DURATION_S = 0.06
 _MAX_FRAME_DURATION_S = 0.005
+_AVERAGED_FRAME_COUNT = 4 * admission.MAX_CHUNK_SIZE
 _DEADLINE_MARGIN_S = 0.002
 _MAX_MISSING_PREFIX_COUNT = 16
 
@@ -33,6 +31,7 @@ class DetectionService:
         self._inference = inference
         self._trust = trust
         self._frame_duration_s = 1e-4
+        self._overloaded_until_s = 0.0
         self.latest_version = 0
         self.is_stopped = False
         self.missing_digest_prefixes: set[int] = set()
@@ -86,23 +85,41 @@ class DetectionService:
         self.flooding_session_ids.update(requests.session_ids[is_flooding].tolist())
 
     def _run_releases(self, requests: Requests, indexes: NDArray[np.intp], head_numbers: NDArray[np.int64]) -> None:
-        max_count = int(_MAX_BATCH_DURATION_S / self._frame_duration_s)
-        if len(indexes) > max_count:
-            is_served = admission.select_releases(self._table, requests.session_ids[indexes], max_count=max_count)
-            self._send_replies(requests, indexes[~is_served], Status.OVERLOADED)
-            indexes = indexes[is_served]
-        remaining_ms = np.minimum(requests.headers["remaining_ms"], DEADLINE_MS)
-        deadlines_s = requests.arrival_times_s + remaining_ms / 1000 - _DEADLINE_MARGIN_S
+        table, session_ids = self._table, requests.session_ids
+        remaining_s = np.minimum(requests.headers["remaining_ms"], DEADLINE_MS) / 1000
+        deadlines_s = requests.arrival_times_s + remaining_s - _DEADLINE_MARGIN_S
+        indexes = self._refuse_overload(requests, indexes, remaining_s.max())
         for chunk in admission.split_into_chunks(
-            self._table, requests.session_ids[indexes], head_numbers[indexes], max_chunk_size=_MAX_CHUNK_SIZE
+            table, session_ids[indexes], head_numbers[indexes], max_chunk_size=admission.MAX_CHUNK_SIZE
         ):
             chunk = indexes[chunk]
+            chunk_ids, head_number = session_ids[chunk], int(head_numbers[chunk[0]])
+            # A slow edge causes retries. Running the head for them would make it slower still.
+            is_retry = requests.headers["sequence"][chunk] == table.last_sequence[chunk_ids]
             is_late = deadlines_s[chunk] < time.monotonic() + len(chunk) * self._frame_duration_s
-            if is_late.any():
-                self._send_replies(requests, chunk[is_late], Status.DEADLINE)
-                chunk = chunk[~is_late]
+            if (is_retry | is_late).any():
+                is_retry &= table.head_number[chunk_ids] == head_number
+                stored_replies = self._inference.latest_replies[chunk_ids[is_retry]]
+                self._send_replies(requests, chunk[is_retry], Status.OK, stored_replies)
+                self._send_replies(requests, chunk[is_late & ~is_retry], Status.DEADLINE)
+                chunk = chunk[~(is_retry | is_late)]
             if len(chunk):
-                self._run_chunk(requests, chunk, int(head_numbers[chunk[0]]))
+                self._run_chunk(requests, chunk, head_number)
+
+    def _refuse_overload(
+        self, requests: Requests, indexes: NDArray[np.intp], max_remaining_s: float
+    ) -> NDArray[np.intp]:
+        """Refuse the releases that do not fit this batch, and return the indexes of the others."""
+        now_s = time.monotonic()
+        is_overloaded = now_s < self._overloaded_until_s
+        duration_s = admission.compute_max_batch_duration_s(max_remaining_s, is_overloaded=is_overloaded)
+        max_count = int(duration_s / self._frame_duration_s)
+        if len(indexes) <= max_count:
+            return indexes
+        self._overloaded_until_s = now_s + admission.OVERLOAD_HOLD_S
+        is_served = admission.select_releases(self._table, requests.session_ids[indexes], max_count=max_count)
+        self._send_replies(requests, indexes[~is_served], Status.OVERLOADED)
+        return indexes[is_served]
 
     def _run_chunk(self, requests: Requests, chunk: NDArray[np.intp], head_number: int) -> None:
         """The estimate of a frame's duration takes CPU time, so that one stall does not refuse later releases."""
@@ -111,7 +128,7 @@ class DetectionService:
         replies = self._inference.run_head(head_number, requests.session_ids[chunk], requests.headers[chunk], payloads)
         self._send_replies(requests, chunk, Status.OK, replies)
         frame_duration_s = min((time.thread_time() - start_s) / len(chunk), _MAX_FRAME_DURATION_S)
-        self._frame_duration_s += len(chunk) / (4 * _MAX_CHUNK_SIZE) * (frame_duration_s - self._frame_duration_s)
+        self._frame_duration_s += len(chunk) / _AVERAGED_FRAME_COUNT * (frame_duration_s - self._frame_duration_s)
 
     def _send_replies(
         self,
@@ -120,6 +137,8 @@ class DetectionService:
         statuses: NDArray[np.uint8] | Status,
         bodies: NDArray[np.uint8] | None = None,
     ) -> None:
+        if not len(indexes):
+            return
         session_ids = requests.session_ids[indexes]
         headers = np.empty(len(indexes), REPLY_DTYPE)
         headers["kind"] = requests.headers["kind"][indexes]

@@ -36,7 +36,7 @@ class Inference:
             self._heads[number] = head_digest, head
             if not self.payload_size:
                 self.payload_size = head.payload_size
-                self._states = np.zeros((MAX_SESSION_COUNT, head.state_size), np.uint8)
+                self._states = np.zeros((MAX_SESSION_COUNT, len(head.initial_state)), np.uint8)
                 self.latest_replies = np.zeros((MAX_SESSION_COUNT, head.reply_size), np.uint8)
         prefix = get_digest_prefix(model.digest)
         entries = [entry for entry in self._head_numbers_by_prefix.items() if entry[0] != prefix]
@@ -51,23 +51,22 @@ class Inference:
     def run_head(
         self, head_number: int, session_ids: NDArray[np.intp], headers: NDArray[np.void], payloads: NDArray[np.uint8]
     ) -> NDArray[np.uint8]:
-        """Return the replies to releases of distinct sessions.
+        """Return the replies to releases of distinct sessions that have one camera type.
 
         A retried or reordered release is answered from the current history and does not change it, so that no release
         is counted as evidence twice.
         """
-        table = self._table
+        table, (_, head) = self._table, self._heads[head_number]
         timestamps_ms = headers["timestamp_ms"].astype(np.int64)
         gaps_ms = np.abs(timestamps_ms.astype(np.float64) - table.last_timestamp_ms[session_ids])
-        states = self._states[session_ids]
+        states = self._states.take(session_ids, axis=0)
         has_no_history = table.head_number[session_ids] != head_number
-        states[has_no_history] = 0
-        gaps_ms[has_no_history] = MAX_GAP_MS
-        replies, states = self._heads[head_number][1].run(
+        states[has_no_history], gaps_ms[has_no_history] = head.initial_state, MAX_GAP_MS
+        replies = head.compute_replies(
+            "fixed" if table.is_fixed_camera[session_ids[0]] else "moving",
             payloads,
             headers["cost"].astype(np.int64),
             np.minimum(gaps_ms, MAX_GAP_MS).astype(np.float32),
-            table.is_fixed_camera[session_ids],
             states,
         )
         is_new = headers["sequence"] > table.last_sequence[session_ids]

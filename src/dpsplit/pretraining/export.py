@@ -10,7 +10,7 @@ from dpsplit.detector import graphs
 from dpsplit.detector.model import CAMERA_TYPES, CameraType
 from dpsplit.pretraining.device_export import export_device_graphs
 from dpsplit.pretraining.gradient_export import export_gradient_graph
-from dpsplit.pretraining.head_export import export_head_graph
+from dpsplit.pretraining.head_export import export_head_graphs
 from dpsplit.pretraining.model_files import collect_weights
 from dpsplit.pretraining.network import Architecture, CameraNetwork
 
@@ -30,7 +30,8 @@ def export_graphs(directory: Path, *, class_count: int, architecture: Architectu
         camera_type, part = task
         network = networks[camera_type]
         if part == "head":
-            (directory / graphs.HEAD_FILE_NAME).write_bytes(export_head_graph(network).SerializeToString())
+            for file_name, model in export_head_graphs(network).items():
+                (directory / file_name).write_bytes(model.SerializeToString())
             return
         models = {"gradient": export_gradient_graph(network)} if part == "gradient" else export_device_graphs(network)
         for name, model in models.items():

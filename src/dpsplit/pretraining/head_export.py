@@ -5,10 +5,12 @@ from typing import Any, NamedTuple
 
 import onnx
 import torch
+import torch.nn.functional as F
 from torch import Tensor, nn
 
 from dpsplit.detector.edge_head import is_head_weight
-from dpsplit.detector.geometry import OUTPUT_SHAPE
+from dpsplit.detector.geometry import OUTPUT_SHAPE, POSITION_COUNT
+from dpsplit.detector.graphs import HEAD_FILE_NAME, HEAD_INPUT_FILE_NAME
 from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT
 from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, LOGIT_RANGE, STATE_RANGE, Arithmetic, Range, build_signed_range
 from dpsplit.pretraining.network import CameraNetwork
@@ -17,11 +19,14 @@ from dpsplit.pretraining.onnx_export import export_with_weights
 _GATE_RANGE = Range(0, 1)
 # Without VNNI, x86 sums two products of uint8 and int8 in a saturating int16: 2 x 255 x 64 still fits.
 _MAX_WEIGHT_CODE = 64
+# ONNX Runtime's fastest convolution kernel needs a multiple of this many output channels.
+_CHANNEL_BLOCK_SIZE = 16
 
 
 class QuantizedMap(NamedTuple):
     codes: Tensor  # uint8, of shape (releases, rows, columns, channels)
     value_range: Range
+    padded_codes: Tensor | None = None  # of a convolution: `codes`, and unused channels up to a whole block
 
 
 def _get_step(value_range: Range) -> float:
@@ -44,7 +49,7 @@ def _apply_operator(
     biases: Sequence[Tensor] = (),
     **attributes: Any,
 ) -> QuantizedMap:
-    arguments = [argument for codes, value_range in maps for argument in (codes, *_build_parameters(value_range))]
+    arguments = [argument for codes, value_range, _ in maps for argument in (codes, *_build_parameters(value_range))]
     arguments += [*weights, *_build_parameters(output_range), *biases]
     codes = torch.onnx.ops.symbolic(
         f"com.microsoft::{name}", arguments, attributes, dtype=torch.uint8, shape=shape, version=1
@@ -56,22 +61,25 @@ class QuantizedArithmetic(Arithmetic):
     """Emits ONNX Runtime's quantised operators. The graph quantises its weights, which a session folds at its start."""
 
     def convolve(self, layer: nn.Conv2d, maps: QuantizedMap, output_range: Range = HIDDEN_RANGE) -> QuantizedMap:
-        scales = layer.weight.abs().flatten(1).amax(1).clamp(min=1e-4) / _MAX_WEIGHT_CODE
-        weights = (layer.weight / scales.reshape(-1, 1, 1, 1)).round().to(torch.int8)
         assert layer.bias is not None
-        biases = (layer.bias / (scales * _get_step(maps.value_range))).round().int()
+        padding = (0, -layer.out_channels % _CHANNEL_BLOCK_SIZE)
+        weight, bias = F.pad(layer.weight, (0, 0) * 3 + padding), F.pad(layer.bias, padding)
+        scales = weight.abs().flatten(1).amax(1).clamp(min=1e-4) / _MAX_WEIGHT_CODE
+        weights = (weight / scales.reshape(-1, 1, 1, 1)).round().to(torch.int8)
+        biases = (bias / (scales * _get_step(maps.value_range))).round().int()
         sizes = [-(-size // stride) for size, stride in zip(maps.codes.shape[1:3], layer.stride, strict=True)]
-        return _apply_operator(
+        padded_codes = _apply_operator(
             "QLinearConv",
             [maps],
             output_range,
-            (maps.codes.shape[0], *sizes, layer.out_channels),
+            (maps.codes.shape[0], *sizes, len(weight)),
             weights=[weights, scales, torch.tensor(0, dtype=torch.int8)],
             biases=[biases],
             channels_last=1,
             strides=list(layer.stride),
             pads=[*layer.padding, *layer.padding],
-        )
+        ).codes
+        return QuantizedMap(padded_codes[..., : layer.out_channels], output_range, padded_codes)
 
     def compute_logits(self, layer: nn.Conv2d, maps: QuantizedMap) -> QuantizedMap:
         return self.convolve(layer, maps, LOGIT_RANGE)
@@ -86,7 +94,8 @@ class QuantizedArithmetic(Arithmetic):
 
     def upsample(self, maps: QuantizedMap) -> QuantizedMap:
         _, row_count, column_count, channel_count = maps.codes.shape
-        blocks = maps.codes.reshape(-1, column_count, 2, channel_count // 2).transpose(1, 2)
+        order = torch.arange(2 * column_count).reshape(-1, 2).T.flatten()  # Gather is faster than Transpose
+        blocks = maps.codes.reshape(-1, 2 * column_count, channel_count // 2).index_select(1, order)
         return maps._replace(codes=blocks.reshape(-1, 2 * row_count, 2 * column_count, channel_count // 4))
 
     def average_rows(self, maps: QuantizedMap) -> QuantizedMap:
@@ -107,36 +116,45 @@ class QuantizedArithmetic(Arithmetic):
         return self.add(state, changes, state.value_range)
 
 
-def export_head_graph(network: CameraNetwork) -> onnx.ModelProto:
-    def run_head(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
+def export_head_graphs(network: CameraNetwork) -> dict[str, onnx.ModelProto]:
+    """Return two graphs by file name. The first has many small nodes, so it runs once per batch, not once per chunk."""
+    models = {HEAD_INPUT_FILE_NAME: _export_input_graph(network), HEAD_FILE_NAME: _export_recurrent_graph(network)}
+    for graph in (model.graph for model in models.values()):
+        for value in [value for value in graph.input if is_head_weight(value.name)]:
+            # `EdgeHead` supplies the data of these external initializers.
+            graph.input.remove(value)
+            shape = [axis.dim_value for axis in value.type.tensor_type.shape.dim]
+            initializer = graph.initializer.add(name=value.name, dims=shape, data_type=onnx.TensorProto.FLOAT)
+            initializer.data_location = onnx.TensorProto.EXTERNAL
+            initializer.external_data.add(key="location", value=value.name)
+    return models
+
+
+def _quantize_inputs(values: Tensor) -> Tensor:
+    arguments = [values, *_build_parameters(STATE_RANGE)]
+    return torch.onnx.ops.symbolic("QuantizeLinear", arguments, dtype=torch.uint8, shape=values.shape)
+
+
+def _export_input_graph(network: CameraNetwork) -> onnx.ModelProto:
+    value_count = len(network.projection.weight)
+
+    def compute_codes(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
         factors, planes = network.compute_input_factors(arrays["costs"], arrays["gaps_ms"])
-        # Padding the values, and adding the planes to that, is faster than joining rows of a few channels.
-        value_count, step = len(network.projection.weight), _get_step(STATE_RANGE)
-        channel_count = value_count + planes.shape[1]
-        placement = torch.eye(channel_count)
-        values = (arrays["values"] * factors.reshape(-1, 1)).reshape(-1, value_count) @ placement[:value_count]
-        rows = planes[..., 0].mT @ placement[value_count:].repeat(1, OUTPUT_SHAPE[1])
-        inputs = (values.reshape(rows.shape) + rows).reshape(-1, *OUTPUT_SHAPE, channel_count)
-        quantization = [inputs, torch.tensor(step), _build_parameters(STATE_RANGE)[1]]
-        codes = torch.onnx.ops.symbolic("QuantizeLinear", quantization, dtype=torch.uint8, shape=inputs.shape)
-        maps = (QuantizedMap(entry, STATE_RANGE) for entry in (codes, arrays["states"], arrays["contexts"]))
-        return [output.codes for output in network.head(QuantizedArithmetic(), *maps)]
+        return [_quantize_inputs(part) for part in (arrays["values"] * factors.reshape(-1, 1), planes[..., 0].mT)]
+
+    inputs = {"values": torch.zeros(2, POSITION_COUNT * value_count), "costs": torch.ones(2), "gaps_ms": torch.ones(2)}
+    return export_with_weights(network, compute_codes, inputs, ["value_codes", "plane_codes"], list(inputs))
+
+
+def _export_recurrent_graph(network: CameraNetwork) -> onnx.ModelProto:
+    def run_head(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
+        maps = (QuantizedMap(arrays[name], STATE_RANGE) for name in inputs)
+        predictions, states, contexts = network.head.run_stacked(QuantizedArithmetic(), *maps)
+        return [predictions.padded_codes, states.codes, contexts.codes]
 
     inputs = {
-        "values": torch.zeros(2, OUTPUT_SHAPE[0] * OUTPUT_SHAPE[1] * len(network.projection.weight)),
-        "costs": torch.ones(2),
-        "gaps_ms": torch.ones(2),
+        "stacked": torch.zeros(2, *OUTPUT_SHAPE, network.head.input.in_channels, dtype=torch.uint8),
         "states": torch.zeros(2, *OUTPUT_SHAPE, network.head.state_width, dtype=torch.uint8),
         "contexts": torch.zeros(2, OUTPUT_SHAPE[0], 1, CONTEXT_CHANNEL_COUNT, dtype=torch.uint8),
     }
-    model = export_with_weights(
-        network, run_head, inputs, ["predictions", "next_states", "next_contexts"], list(inputs)
-    )
-    for value in [value for value in model.graph.input if is_head_weight(value.name)]:
-        # `EdgeHead` supplies the data of these external initializers.
-        model.graph.input.remove(value)
-        shape = [axis.dim_value for axis in value.type.tensor_type.shape.dim]
-        initializer = model.graph.initializer.add(name=value.name, dims=shape, data_type=onnx.TensorProto.FLOAT)
-        initializer.data_location = onnx.TensorProto.EXTERNAL
-        initializer.external_data.add(key="location", value=value.name)
-    return model
+    return export_with_weights(network, run_head, inputs, ["predictions", "next_states", "next_contexts"], list(inputs))
