@@ -53,7 +53,7 @@ async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[
         "mosec_frames_per_core_s": [],
     }
     mosec_setting = await tune_mosec(tester, core, measure_roofline(workload, core))
-    overload_trials = []
+    overloads: dict[str, list[object]] = {"overload": [], "overload_with_backoff": []}
     for index in range(arguments.repeat_count):
         runs["roofline_frames_per_core_s"].append(roofline := round(measure_roofline(workload, core)))
         search_range = {"low": 0, "high": 1.1 * roofline, "step_count": arguments.step_count}
@@ -61,11 +61,15 @@ async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[
             runs["frames_per_core_s"].append(
                 capacity := await tester.search_capacity("dpsplit", connect, **search_range)
             )
-            overload_trials.append(await tester.measure_rate("overload", connect, 2 * (capacity or roofline)))
+            for name, trials in overloads.items():
+                trial = await tester.measure_rate(
+                    name, connect, 2 * (capacity or roofline), has_backoff=name != "overload"
+                )
+                trials.append(dataclasses.asdict(trial))
         async with serve_mosec([core], *mosec_setting) as connect:
             runs["mosec_frames_per_core_s"].append(await tester.search_capacity("mosec", connect, **search_range))
     result: dict[str, object] = {name: statistics.median(values) for name, values in runs.items()}
-    result |= {"runs": runs, "mosec_setting": mosec_setting, "overload": list(map(dataclasses.asdict, overload_trials))}
+    result |= {"runs": runs, "mosec_setting": mosec_setting, **overloads}
     result["district"] = None
     if len(other_cores) >= 2 * DISTRICT_CORE_COUNT - 1:
         edge_cores, generator_cores = (
@@ -74,7 +78,9 @@ async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[
         )
         async with serve_edge(directory / "district", edge_cores) as connect:
             tester = Tester(workload, generator_cores, 4 * arguments.duration_s)
-            trial = await tester.measure_rate("district", connect, DISTRICT_FRAMES_PER_S, DISTRICT_DEVICE_COUNT)
+            trial = await tester.measure_rate(
+                "district", connect, DISTRICT_FRAMES_PER_S, device_count=DISTRICT_DEVICE_COUNT
+            )
         result["district"] = dataclasses.asdict(trial)
     return result
 

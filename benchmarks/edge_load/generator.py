@@ -15,6 +15,7 @@ import numpy as np
 
 from dpsplit.cluster.roles import run_until_terminated
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.protocol import datagrams
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status
 from edge_load.workload import Workload, count_wrong_replies, is_fixed_camera
@@ -25,6 +26,7 @@ WARMUP_S = 1.0
 _DRAIN_S = 0.5
 _CHECKED_DEVICE_COUNT = 4
 _TICK_S = 0.001
+_UNANSWERED, _WITHHELD = -1, -2
 
 Send = Callable[[bytes], None]
 # Opens one device's connection: (device index, is fixed camera, reply callback) gives the function that sends.
@@ -38,6 +40,7 @@ class Trial:
     on_time_fraction: float
     refused_fraction: float
     unanswered_fraction: float
+    withheld_fraction: float
     p50_ms: float
     p99_ms: float
     checked_reply_count: int
@@ -57,13 +60,18 @@ def run_trial(
     duration_s: float,
     cores: Sequence[int],
     device_count: int | None = None,
+    has_backoff: bool = False,
 ) -> Trial:
-    """Offer `frames_per_s` from one generator process per core, and measure `duration_s` after a warm-up."""
+    """Offer `frames_per_s` from one generator process per core, and measure `duration_s` after a warm-up.
+
+    With `has_backoff`, devices withhold frames after refusals, as the product's do. A withheld frame is not on time.
+    """
     device_count = device_count or max(10, round(frames_per_s / MEAN_FPS))
     fps = frames_per_s / sum(map(get_relative_rate, range(device_count)))
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, ProcessPoolExecutor(len(cores), context) as executor:
-        run_share = functools.partial(_run_share, connect, workload, fps, duration_s, manager.Barrier(len(cores)))
+        barrier = manager.Barrier(len(cores))
+        run_share = functools.partial(_run_share, (connect, workload, fps, duration_s, has_backoff, barrier))
         device_indexes = random.sample(range(device_count), device_count)
         shares = list(
             executor.map(run_share, cores, [device_indexes[index :: len(cores)] for index in range(len(cores))])
@@ -77,7 +85,8 @@ def run_trial(
         on_time_frames_per_s=round(on_time_count / duration_s),
         on_time_fraction=round(on_time_count / len(statuses), 5),
         refused_fraction=round(float((statuses > Status.OK).mean()), 5),
-        unanswered_fraction=round(float((statuses < 0).mean()), 5),
+        unanswered_fraction=round(float((statuses == _UNANSWERED).mean()), 5),
+        withheld_fraction=round(float((statuses == _WITHHELD).mean()), 5),
         p50_ms=round(p50_ms, 1),
         p99_ms=round(p99_ms, 1),
         checked_reply_count=sum(share[2] for share in shares),
@@ -85,9 +94,9 @@ def run_trial(
     )
 
 
-def _run_share(connect, workload, fps, duration_s, barrier, core, device_indexes):
+def _run_share(arguments, core, device_indexes):
     os.sched_setaffinity(0, {core})
-    return run_until_terminated(_generate_load(connect, workload, fps, duration_s, barrier, device_indexes))
+    return run_until_terminated(_generate_load(*arguments, device_indexes))
 
 
 def _build_schedule(device_indexes: list[int], fps: float, duration_s: float) -> list[tuple[float, int, int]]:
@@ -100,10 +109,11 @@ def _build_schedule(device_indexes: list[int], fps: float, duration_s: float) ->
     return sorted(schedule)
 
 
-async def _generate_load(connect, workload, fps, duration_s, barrier, device_indexes):
+async def _generate_load(connect, workload, fps, duration_s, has_backoff, barrier, device_indexes):
     schedule = _build_schedule(device_indexes, fps, WARMUP_S + duration_s)
     rows = {(device_index, sequence): row for row, (_, device_index, sequence) in enumerate(schedule)}
-    reply_times_s, statuses = [0.0] * len(schedule), [-1] * len(schedule)
+    reply_times_s, statuses = [0.0] * len(schedule), [_UNANSWERED] * len(schedule)
+    backoffs = {device_index: OverloadBackoff() for device_index in device_indexes}
     answers = {device_index: [] for device_index in device_indexes[:_CHECKED_DEVICE_COUNT]}
 
     def receive_reply(device_index: int, plaintext: bytes) -> None:
@@ -111,6 +121,8 @@ async def _generate_load(connect, workload, fps, duration_s, barrier, device_ind
         if kind == Kind.RELEASE:
             row = rows[device_index, sequence]
             reply_times_s[row], statuses[row] = time.monotonic(), status
+            if status == Status.OVERLOADED:
+                backoffs[device_index].observe_refusal(reply_times_s[row])
             if device_index in answers and status == Status.OK and not is_reordered:
                 answers[device_index].append((sequence, int(schedule[row][0] * 1000), plaintext[REPLY_STRUCT.size :]))
 
@@ -125,6 +137,9 @@ async def _generate_load(connect, workload, fps, duration_s, barrier, device_ind
     for time_s, device_index, sequence in schedule:
         while (lateness_s := time.monotonic() - start_s - time_s) < 0:  # noqa: ASYNC110
             await asyncio.sleep(_TICK_S)
+        if has_backoff and not backoffs[device_index].admit_frame(time.monotonic()):
+            statuses[rows[device_index, sequence]] = _WITHHELD
+            continue
         remaining_ms = max(0, int(TIME_LIMIT_MS - lateness_s * 1000))
         header = REQUEST_STRUCT.pack(
             Kind.RELEASE, sequence, digest_prefix, cost, cost * sequence, int(time_s * 1000), remaining_ms
@@ -136,7 +151,7 @@ async def _generate_load(connect, workload, fps, duration_s, barrier, device_ind
     times_s = np.array([time_s for time_s, _, _ in schedule])
     is_measured = times_s >= WARMUP_S
     # A lost reply hides whether the server ran the release, so only devices with every reply are checked.
-    unanswered_indexes = {schedule[row][1] for row, status in enumerate(statuses) if status < 0}
+    unanswered_indexes = {schedule[row][1] for row, status in enumerate(statuses) if status == _UNANSWERED}
     checked = {index: answer for index, answer in answers.items() if index not in unanswered_indexes}
     return (
         ((np.array(reply_times_s) - start_s - times_s) * 1000)[is_measured],

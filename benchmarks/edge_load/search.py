@@ -17,10 +17,8 @@ class Tester:
     generator_cores: Sequence[int]
     duration_s: float
 
-    async def measure_rate(
-        self, name: str, connect: Connect, frames_per_s: float, device_count: int | None = None
-    ) -> Trial:
-        """Run one trial. A wrong reply ends the benchmark."""
+    async def measure_rate(self, name: str, connect: Connect, frames_per_s: float, **options) -> Trial:
+        """Run one trial, with the `options` of `run_trial`. A wrong reply ends the benchmark."""
         trial = await asyncio.to_thread(
             run_trial,
             connect,
@@ -28,7 +26,7 @@ class Tester:
             frames_per_s=frames_per_s,
             duration_s=self.duration_s,
             cores=self.generator_cores,
-            device_count=device_count,
+            **options,
         )
         print(name, trial, file=sys.stderr)
         if trial.wrong_reply_count:

@@ -45,6 +45,7 @@ def test_correct_history_with_retries_a_kill_and_a_new_version_has_no_violation(
         ("partly clean payload", "P2", "equals its clean value"),
         ("early send", "P5", "before the fixed offset"),
         ("skip empty scene", "P5", "has no release"),
+        ("backoff without refusal", "P5", "has no release"),
         ("cost from content", "P5", "does not follow"),
         ("local scores", "P5", "does not hold"),
         ("cost above cap", "B2", "frame 3"),

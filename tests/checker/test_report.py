@@ -40,6 +40,7 @@ def test_report_counts_what_the_devices_did(script):
     assert [district["offloaded_fraction"] for district in report["districts"]] == [200 / 206, None]
     assert not report["figures"]["D5"]["is_met"]
     assert report["latency_ms"] == pytest.approx({"p50": 25.25, "p99": 25.25, "max": 200}, abs=0.3)
+    assert report["edge_hold_ms"] == {"p99": 15, "worst_second_p99": 15}
     assert report["retransmissions"] == {"releases": 100, "uploads": 0}
     assert (report["accuracy"]["delivered"]["map50"], report["accuracy"]["edge"]["map50"]) == (1, 0)
     assert report["privacy"]["guarantees"]["frame"]["epsilon"] == pytest.approx(8, abs=0.001)

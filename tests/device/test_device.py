@@ -69,6 +69,20 @@ async def test_retry_resends_identical_bytes_and_lost_replies_give_local_results
     assert all(len(payloads) == 1 for payloads in group_payloads(transmissions).values())
 
 
+async def test_device_releases_fewer_frames_to_an_overloaded_edge(cluster):
+    def refuse_release(plaintext):
+        header = datagrams.ReplyHeader._make(datagrams.REPLY_STRUCT.unpack_from(plaintext))
+        return datagrams.REPLY_STRUCT.pack(*header._replace(status=datagrams.Status.OVERLOADED))
+
+    async with cluster.run_device() as running:
+        await running.detect_until_offloaded()
+        running.network.alter_reply = refuse_release
+        result = await running.detect_until(lambda result: result.reason == Reason.EDGE_OVERLOADED)
+        assert (result.source, result.sequence) == ("local", None)
+        running.network.alter_reply = lambda plaintext: plaintext
+        await running.detect_until_offloaded()
+
+
 @pytest.mark.parametrize("fault", ["stop", "partition"])
 async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, fault):
     async with DetectionCluster(tmp_path, edge_count=2).serve() as cluster, cluster.run_device() as running:

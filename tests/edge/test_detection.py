@@ -261,6 +261,13 @@ def test_chunks_keep_each_session_in_order_and_serve_the_own_district_first(requ
         ).tolist()
 
 
+def test_batch_may_use_the_remaining_time_unless_an_overload_lasts():
+    normal_s, overloaded_s = (
+        admission.compute_max_batch_duration_s(0.12, is_overloaded=flag) for flag in (False, True)
+    )
+    assert 2 * overloaded_s < normal_s < 0.12
+
+
 def test_overload_keeps_the_own_district_and_then_the_newest_releases():
     table = SessionTable()
     table.is_guest[[1, 3, 4]] = True

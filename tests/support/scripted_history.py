@@ -185,8 +185,13 @@ class ScriptedDevice(ScriptedProcess):
 
     def process_frame(self, index, defect=None):
         frame = self.capture_frame(index)
-        if defect in ("skip empty scene", "false exhaustion"):
-            return self.deliver_result(frame, reason=Reason.TIMEOUT if "skip" in defect else Reason.BUDGET_EXHAUSTED)
+        reasons = {
+            "skip empty scene": Reason.TIMEOUT,
+            "false exhaustion": Reason.BUDGET_EXHAUSTED,
+            "backoff without refusal": Reason.EDGE_OVERLOADED,
+        }
+        if defect in reasons:
+            return self.deliver_result(frame, reason=reasons[defect])
         header, payload = self._create_release(frame, self._choose_cost(defect), defect)
         self.script.time_s += 0.001 if defect == "early send" else RELEASE_OFFSET_S
         header = {
@@ -209,7 +214,7 @@ class ScriptedDevice(ScriptedProcess):
             return self.deliver_result(frame, reason=Reason.TIMEOUT if "ignored" in defect else Reason.REFUSED_DEADLINE)
         reply = bytes(REPLY_SIZE)
         if defect != "invented reply":
-            self.channel.receive_message(REPLY_STRUCT.pack(Kind.RELEASE, self.sequence, Status.OK, 0, 0, 1, 0) + reply)
+            self.channel.receive_message(REPLY_STRUCT.pack(Kind.RELEASE, self.sequence, Status.OK, 12, 0, 1, 0) + reply)
         arguments = dict.fromkeys(("priority_score", "object_score"), 0.9 if defect == "local scores" else 0.0)
         self.controller.observe_scores(**arguments)
         self.recorder.report_event("scores_observed", arguments=arguments, sequence=self.sequence)

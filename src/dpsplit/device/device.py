@@ -14,6 +14,7 @@ from dpsplit.device.edge_link import EdgeLink
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.models import ModelUpdater
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, Offload, OffloadQueue, PendingFrame
+from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.trainer import Trainer
 from dpsplit.device.training_data import UpdateRunner, compute_update_in_child
 from dpsplit.privacy.controller import NoiseController
@@ -54,6 +55,7 @@ class Device:
         self._is_recorded = camera.source_digest is not None
         self._bucket = TokenBucket(profile)
         self._controller = NoiseController(profile)
+        self._backoff = OverloadBackoff()
         self._min_cost = profile.levels[0]
         self._budget = Budget(
             runtime, profile=profile, fps=camera.fps, source_digest=camera.source_digest, on_grant=self._present_grant
@@ -189,6 +191,8 @@ class Device:
             return 0, reason
         if time.monotonic() > frame.captured_at_s + REPLY_TIMEOUT_S:
             return 0, Reason.DEVICE_OVERLOADED
+        if not self._backoff.admit_frame(time.monotonic()):
+            return 0, Reason.EDGE_OVERLOADED
         arguments = {
             "max_cost": min(max_bucket_cost, self._budget.get_max_cost(frame.index)),
             "remaining_budget": self._budget.remaining_budget,
@@ -250,6 +254,8 @@ class Device:
             self._trainer.observe_invitation(header.invited_round)
         if header.kind != Kind.RELEASE or (header.status == Status.OK and len(body) != REPLY_SIZE):
             return
+        if header.status == Status.OVERLOADED:
+            self._backoff.observe_refusal(time.monotonic())
         if header.status == Status.OK and self._latest_reply_sequence < header.sequence <= self._sequence:
             self._latest_reply, self._latest_reply_sequence = body, header.sequence
             scores, priority_index = get_class_scores(body), self._models.loaded.priority_class_index

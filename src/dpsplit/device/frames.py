@@ -42,6 +42,7 @@ class Reason(enum.StrEnum):
     BUDGET_EXHAUSTED = "budget_exhausted"
     BUDGET_UNAVAILABLE = "budget_unavailable"
     EDGE_UNREACHABLE = "edge_unreachable"
+    EDGE_OVERLOADED = "edge_overloaded"
     OFFLOADING_STOPPED = "offloading_stopped"
     REPEATED_FRAME = "repeated_frame"
     DEVICE_OVERLOADED = "device_overloaded"

@@ -14,6 +14,8 @@ from dpsplit.simulation.history import FaultRecord, RunRecord
 
 LATENCY_BIN_MS = 0.25
 LATENCY_BIN_COUNT = 4000
+HOLD_BIN_MS = 5
+HOLD_BIN_COUNT = 32
 RECOVERY_BIN_S = 0.1
 RECOVERY_BIN_COUNT = 600
 SPEND_POINT_COUNT = 120
@@ -42,6 +44,7 @@ def add_figures(history: DeviceHistory, summary: Summary) -> None:
     summary.add_total(f"device_count/{history.device.district}", 1)
     for run in history.runs:
         _add_frames(history, run, summary)
+        _add_hold_times(history.run_record, run, summary)
         _add_bandwidth(run, summary)
     for index, fault in enumerate(history.run_record.faults):
         start_s = np.array([history.run_record.start_monotonic_s + fault.start_s])
@@ -86,6 +89,14 @@ def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> No
         summary.add_total(f"reason/{reason}", _count_in_bins(times_s[run.has_reason(results, reason)], second_count))
     for cost, count in zip(*np.unique(run.releases["cost"], return_counts=True), strict=True):
         summary.add_total(f"cost/{cost}", int(count))
+
+
+def _add_hold_times(run_record: RunRecord, run: ProcessRun, summary: Summary) -> None:
+    """Count the replies by the second of their arrival, and by the time for which the edge held the request."""
+    second_count = get_second_count(run_record)
+    seconds = np.clip((run.replies["time_s"] - run_record.start_monotonic_s) // 1, 0, second_count - 1)
+    positions = seconds * HOLD_BIN_COUNT + np.minimum(run.replies["value"] / HOLD_BIN_MS, HOLD_BIN_COUNT - 1)
+    summary.add_total("hold_counts", _count_in_bins(positions, second_count * HOLD_BIN_COUNT))
 
 
 def _add_bandwidth(run: ProcessRun, summary: Summary) -> None:

@@ -6,10 +6,11 @@ from numpy.typing import NDArray
 from dpsplit.detector.replies import get_class_scores
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.device.overload_backoff import MAX_RECOVERY_S
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.datagrams import Kind
+from dpsplit.protocol.datagrams import Kind, Status
 from dpsplit.protocol.round_messages import GET_ROUND, RoundAnnouncement
 from dpsplit.simulation.checker.arithmetic import compute_upload_cost, compute_window_excesses
 from dpsplit.simulation.checker.device_history import (
@@ -121,9 +122,13 @@ def _check_schedule(run: ProcessRun, summary: Summary) -> None:
     )
     unreleased = run.results[~look_up(frame_indexes, run.results["frame_index"])[1]]
     is_overdue = run.has_reason(unreleased, Reason.DEVICE_OVERLOADED) & (unreleased["value"] > REPLY_TIMEOUT_S * 1000)
+    refusal_times_s = np.append(-np.inf, run.replies["time_s"][run.replies["status"] == Status.OVERLOADED])
+    refused_at_s = refusal_times_s[refusal_times_s.searchsorted(unreleased["time_s"]) - 1]
+    is_after_refusal = unreleased["time_s"] - unreleased["value"] / 1000 < refused_at_s + MAX_RECOVERY_S
+    is_backoff = run.has_reason(unreleased, Reason.EDGE_OVERLOADED) & is_after_refusal
     summary.require_all(
         "P5",
-        run.has_reason(unreleased, *_REASONS_WITHOUT_RELEASE) | is_overdue,
+        run.has_reason(unreleased, *_REASONS_WITHOUT_RELEASE) | is_overdue | is_backoff,
         f"{run.label}: frame {{}} has no release, and no reason that is independent of its content",
         unreleased["frame_index"],
     )

@@ -13,7 +13,7 @@ from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_rho
 from dpsplit.privacy.feature_mechanism import FeatureMechanism
 from dpsplit.privacy.guarantees import Guarantee, compute_guarantees
 from dpsplit.simulation.checker import CheckedRun
-from dpsplit.simulation.checker.figures import LATENCY_BIN_COUNT, LATENCY_BIN_MS
+from dpsplit.simulation.checker.figures import HOLD_BIN_COUNT, HOLD_BIN_MS, LATENCY_BIN_COUNT, LATENCY_BIN_MS
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.report.availability import Timeline, build_figures, find_percentile_bin
 from dpsplit.simulation.report.conditions import CONDITION_TITLES
@@ -58,6 +58,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         "local_reasons": {reason: int(counts.sum()) for reason, counts in _select(totals, "reason").items()},
         "districts": districts,
         "latency_ms": _describe_latency(summary),
+        "edge_hold_ms": _describe_hold_times(summary),
         "versions": _describe_versions(checked_run),
         "rounds": msgspec.to_builtins(outcomes),
         "round_noise": checked_run.round_noise,
@@ -109,6 +110,17 @@ def _describe_latency(summary: Summary) -> dict[str, float | None]:
         limit = find_percentile_bin(bin_counts, fraction) + 1
         latencies_ms[name] = min(limit * LATENCY_BIN_MS, max_ms) if limit < LATENCY_BIN_COUNT else max_ms
     return dict(latencies_ms)
+
+
+def _describe_hold_times(summary: Summary) -> dict[str, float | None]:
+    counts = summary.totals.get("hold_counts")
+    if counts is None or not counts.any():
+        return dict.fromkeys(("p99", "worst_second_p99"))
+    rows = counts.reshape(-1, HOLD_BIN_COUNT)
+    total_ms, *seconds_ms = (
+        (find_percentile_bin(row, 0.99) + 1) * HOLD_BIN_MS for row in (rows.sum(0), *rows) if row.any()
+    )
+    return {"p99": total_ms, "worst_second_p99": max(seconds_ms)}
 
 
 def _describe_versions(checked_run: CheckedRun) -> list[dict[str, Any]]:

@@ -1,0 +1,30 @@
+"""Releases fewer frames to an overloaded edge: a refused release spends budget, and the edge's time, for nothing."""
+
+_DECREASE_FACTOR = 0.7
+_INCREASE_PER_S = 0.15
+_MIN_FRACTION = 0.2
+# The part above 1 absorbs a single refusal.
+_MAX_FRACTION = 1 / _DECREASE_FACTOR
+# Every frame is released again this long after the last refusal.
+MAX_RECOVERY_S = (1 - _MIN_FRACTION) / _INCREASE_PER_S
+
+
+class OverloadBackoff:
+    """Multiplicative decrease and additive increase of the fraction of frames released. It reads no frame."""
+
+    def __init__(self) -> None:
+        self._fraction_after_refusal = _MAX_FRACTION
+        self._refused_at_s = 0.0
+        self._credit = 0.0
+
+    def observe_refusal(self, time_s: float) -> None:
+        self._fraction_after_refusal = max(self._compute_fraction(time_s) * _DECREASE_FACTOR, _MIN_FRACTION)
+        self._refused_at_s = time_s
+
+    def admit_frame(self, time_s: float) -> bool:
+        """Return whether to release this frame. Released frames are evenly spaced."""
+        whole_count, self._credit = divmod(self._credit + self._compute_fraction(time_s), 1)
+        return whole_count > 0
+
+    def _compute_fraction(self, time_s: float) -> float:
+        return min(self._fraction_after_refusal + _INCREASE_PER_S * (time_s - self._refused_at_s), _MAX_FRACTION)

@@ -1,0 +1,15 @@
+import pytest
+
+from dpsplit.device.overload_backoff import MAX_RECOVERY_S, OverloadBackoff
+
+
+@pytest.mark.parametrize(
+    ("refusal_count", "elapsed_s", "expected_count"),
+    [(0, 0, 100), (1, 0.01, 100), (2, 0, 70), (50, 0, 20), (50, MAX_RECOVERY_S + 0.01, 100)],
+)
+def test_released_fraction_falls_with_refusals_and_recovers(refusal_count, elapsed_s, expected_count):
+    backoff = OverloadBackoff()
+    for _ in range(refusal_count):
+        backoff.observe_refusal(1000)
+    released_count = sum(backoff.admit_frame(1000 + elapsed_s + 1e-6) for _ in range(100))
+    assert released_count == expected_count
