@@ -12,6 +12,8 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.client import find_leader_name
 from dpsplit.store.etcd import raft_log
 from dpsplit.store.etcd.directory import MemberDirectory
+from dpsplit.store.etcd.member import LocalMember
+from dpsplit.store.etcd.messages import StartRequest
 from dpsplit.store.server import run_store
 from tests.support.deployment import Deployment, wait_until
 from tests.support.store import open_store
@@ -154,3 +156,20 @@ async def test_missing_binary_gives_the_install_command(deployment, monkeypatch,
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(DpsplitError, match="apt install etcd-server"):
         await run_store(deployment.build_runtime(Role.STORE))
+
+
+@pytest.mark.parametrize("version", ["3.3.15", "3.5.16", "3.40.0"])
+async def test_other_etcd_series_is_refused_before_any_file_changes(deployment, monkeypatch, tmp_path, version):
+    runtime, program_path = deployment.build_runtime(Role.STORE), tmp_path / "etcd"
+    directory = MemberDirectory(runtime.data_directory)
+    directory.etcd_path.mkdir(parents=True)
+    (directory.etcd_path / "data").write_text(version)
+    running_member = LocalMember(runtime, directory, lock_descriptor=-1)
+    program_path.write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
+    program_path.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    request = StartRequest(running_member.run_id, "join", cluster_id=1, member_id=1)
+    for coroutine in run_store(runtime), running_member.start_voter(runtime.credentials.identity, request):
+        with pytest.raises(DpsplitError, match=f"needs etcd 3.4.x .* printed 'etcd Version: {version}'"):
+            await coroutine
+    assert [path.read_text() for path in directory.path.rglob("*") if path.is_file()] == [version]

@@ -16,7 +16,7 @@ from dpsplit.store.etcd import messages, raft_log
 from dpsplit.store.etcd.backend import PROBE_KEY, read_through_log
 from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.etcd.messages import Member, MemberStatus
-from dpsplit.store.etcd.process import EtcdProcess
+from dpsplit.store.etcd.process import EtcdProcess, check_installation
 
 _PROBE_TIMEOUT_S = 1.0
 
@@ -86,6 +86,7 @@ class LocalMember:
         self._check_caller(caller)
         async with self._transition_lock:
             self._check_stopped(request.run_id)
+            await asyncio.to_thread(check_installation)  # a package upgrade can replace etcd under a running supervisor
             if request.mode in ("lead", "follow"):
                 await asyncio.to_thread(
                     raft_log.prepare_restart, self._directory.etcd_path, commits_configuration=request.mode == "lead"

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import shutil
 import subprocess
 from typing import Any
@@ -21,6 +22,7 @@ from dpsplit.store.etcd.messages import Member, format_url, get_peer_url
 from dpsplit.store.etcd.raft_log import parse_member
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT
 
+_SUPPORTED_SERIES = "3.4"
 # etcd takes the host and port of a unix:// URL as a file name in its working directory.
 _CLIENT_SOCKET_NAME = "client:0"
 _PEER_SOCKET_NAME = "peer:0"
@@ -61,9 +63,17 @@ _MEMBER_LIST_TIMEOUT_S = 1.0
 
 
 def check_installation() -> None:
+    """Raise unless etcd is of the one series whose undocumented log format `raft_log.py` is tested against."""
     for program, package in ("etcd", "etcd-server"), ("setpriv", "util-linux"):
         if shutil.which(program) is None:
             raise DpsplitError(f'store.kind = "etcd" needs `{program}` on PATH; run `apt install {package}`')
+    result = subprocess.run(["etcd", "--version"], env=_build_environment(), capture_output=True, text=True)
+    if not re.search(rf"^etcd Version: {re.escape(_SUPPORTED_SERIES)}\.", result.stdout, re.MULTILINE):
+        first_line = (result.stdout + result.stderr).partition("\n")[0]
+        raise DpsplitError(
+            f'store.kind = "etcd" needs etcd {_SUPPORTED_SERIES}.x first on PATH, since the supervisor edits its log; '
+            f"`{shutil.which('etcd')} --version` printed {first_line!r}"
+        )
 
 
 class EtcdProcess:
@@ -78,7 +88,7 @@ class EtcdProcess:
         self._process = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", "etcd", *(f"--{name}={value}" for name, value in options.items())],
             cwd=directory.path,
-            env={name: value for name, value in os.environ.items() if name in ("PATH", "ETCD_UNSUPPORTED_ARCH")},
+            env=_build_environment(),
             stdin=subprocess.DEVNULL,
             pass_fds=[lock_descriptor],
         )
@@ -130,6 +140,10 @@ class EtcdProcess:
     def _check_running(self) -> None:
         if self._is_stopped:
             raise UnavailableError("etcd was stopped")
+
+
+def _build_environment() -> dict[str, str]:
+    return {name: value for name, value in os.environ.items() if name in ("PATH", "ETCD_UNSUPPORTED_ARCH")}
 
 
 def _build_member_options(runtime: Runtime, directory: MemberDirectory, bootstrap_token: int) -> dict[str, object]:

@@ -120,6 +120,7 @@ class _Supervisor:
                 await self._restart_cluster()
 
     async def _rejoin_as_learner(self, run_id: int, sponsor: StoreEndpoint, sponsor_status: MemberStatus) -> None:
+        await asyncio.to_thread(check_installation)
         self._log_state("the member rejoins as a learner")
         request = messages.AdmitRequest(sponsor_status.run_id, sponsor_status.members)
         admission = await self._runtime.client.call_method(
