@@ -27,8 +27,8 @@ def detector():
     return SplitDetector(load_graphs(), load_packaged_model("balanced"))
 
 
-def sample_appearance(index, *, region_size=13, is_still=False):
-    sampler = AppearanceSampler(0, region_size)
+def sample_appearance(index, *, is_still=False):
+    sampler = AppearanceSampler(0)
     generator = sampler.create_generator("test", index)
     return sampler.sample_appearance(generator, sampler.sample_empty_scene(generator, is_fixed=True), is_still=is_still)
 
@@ -45,13 +45,10 @@ def test_both_subjects_are_in_view_and_unoccluded_in_every_frame(index):
         assert left_box[3] <= right_box[1]
 
 
-@pytest.mark.parametrize("region_size", [5, 9, 13])
-def test_faces_fit_the_protected_region(region_size):
+def test_faces_fit_the_protected_region():
     for index in range(30):
-        left, top, right, bottom = (
-            sample_appearance(index, region_size=region_size).tracks[0].appearance.identity_region
-        )
-        assert max(right - left, bottom - top) <= region_size
+        left, top, right, bottom = sample_appearance(index).tracks[0].appearance.identity_region
+        assert max(right - left, bottom - top) <= 13
 
 
 def test_alignment_keeps_white_noise_white():
@@ -76,7 +73,7 @@ def test_noise_of_the_trials_is_the_noise_that_the_attack_trains_with(detector):
 
 
 def test_only_the_observations_depend_on_the_face(detector):
-    builder = ExampleBuilder(detector, AppearanceSampler(0, 13), [PROFILE.cap] * 150, {True: None, False: None})
+    builder = ExampleBuilder(detector, AppearanceSampler(0), [PROFILE.cap] * 150, {True: None, False: None})
     scene = sample_appearance(1, is_still=True)
     empty_scene = replace(
         scene, tracks=[], camera_lefts=scene.camera_lefts[:1], settings=replace(scene.settings, frame_count=1)

@@ -2,6 +2,11 @@ import json
 
 import pytest
 
+from dpsplit.cli.evaluate import compute_region
+from dpsplit.data.calibration import build_calibration
+from dpsplit.data.datasets import load_dataset
+from dpsplit.data.frames import Letterbox
+from dpsplit.data.labelled_images import read_image_size
 from dpsplit.detector.evaluation import RESULT_NAMES
 from dpsplit.detector.model import PACKAGED_DIRECTORY
 from tests.support.datasets import write_synthetic_yolo_dataset
@@ -34,6 +39,13 @@ def test_dataset_is_scored_by_class_name_with_the_face_size_in_source_pixels(tmp
     assert report["edge"] == report["edge_fixed_camera"]
     assert report["edge"]["cyclist_recall"] is None
     assert report["edge_moving_camera"] == report["best_local_only"] == {"map50": None, "cyclist_recall": None}
+
+
+@pytest.mark.parametrize("face_size", [4, 22, 60, 2000])
+def test_evaluated_region_is_the_one_that_a_camera_protects(tmp_path, face_size):
+    dataset = load_dataset(write_synthetic_yolo_dataset(tmp_path, clip_count=1, frame_count=1))
+    letterbox = Letterbox(*read_image_size(dataset.sequences[0].images[0].path))
+    assert compute_region(face_size, dataset) == build_calibration(letterbox, face_size).region
 
 
 def test_dataset_without_a_class_of_the_model_is_invalid_input(tmp_path):

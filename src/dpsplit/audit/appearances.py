@@ -10,7 +10,7 @@ import numpy as np
 from dpsplit.data.datasets import ImageSequence
 from dpsplit.data.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH
 from dpsplit.data.scenes import Lighting, Scene, SceneSettings, build_scene, derive_unseen_seed
-from dpsplit.data.sprites import MAX_FACE_SIZE, VEHICLE
+from dpsplit.data.sprites import VEHICLE
 from dpsplit.data.tracks import SCORED_MARGIN, Track, TrackSampler
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.privacy.profiles import Profile
@@ -21,7 +21,6 @@ SECRETS: tuple[Secret, ...] = get_args(Secret)
 APPEARANCE_FRAME_COUNT = APPEARANCE_DURATION_S * FRAME_RATE_HZ
 # The face identities of an audit are 0 to IDENTITY_COUNT - 1.
 IDENTITY_COUNT = 100
-_MIN_SUBJECT_SIZE = 4
 _NEUTRAL_LIGHTING = Lighting(np.ones(3, np.float32), np.zeros(3, np.float32), np.zeros(3, np.float32), has_rain=False)
 
 
@@ -66,13 +65,9 @@ def subsample_frames(scene: Scene, frame_count: int) -> Scene:
 
 @dataclass(frozen=True)
 class AppearanceSampler:
-    """The camera stands still, also on a bus. With `sequences`, their images replace the synthetic streets.
-
-    Subjects have the sizes of the synthetic scenes, scaled down if `region_size` would not cover their faces.
-    """
+    """The camera stands still, also on a bus. With `sequences`, their images replace the synthetic streets."""
 
     seed: int
-    region_size: int
     sequences: Sequence[ImageSequence] = ()
 
     def create_generator(self, purpose: str, index: int) -> random.Random:
@@ -112,6 +107,4 @@ class AppearanceSampler:
         sampler = TrackSampler(generator, FRAME_HEIGHT * generator.uniform(0.3, 0.5), camera_speed=0)
         while ((track := sampler.sample_track()).appearance.class_index == VEHICLE) != is_vehicle:
             pass
-        scale, appearance = min(1, (self.region_size - 1) / (MAX_FACE_SIZE - 1)), track.appearance
-        width, height = (max(_MIN_SUBJECT_SIZE, int(size * scale)) for size in (appearance.width, appearance.height))
-        return replace(track, appearance=replace(appearance, width=width, height=height))
+        return track

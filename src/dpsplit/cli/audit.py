@@ -63,7 +63,7 @@ def audit_model(
     result = run_audit(
         detector,
         get_profile(profile),
-        AppearanceSampler(seed, region.height, dataset.sequences if dataset else ()),
+        AppearanceSampler(seed, dataset.sequences if dataset else ()),
         training_count=training_count,
         trial_count=trial_count,
         build_progress_callback=evaluate.build_progress_printer,

@@ -48,13 +48,10 @@ def build_progress_printer(description: str) -> "ProgressCallback":
 
 
 def compute_region(face_size: int | None, dataset: "Dataset | None") -> "Region":
-    """Return the region that covers a face of `face_size` source pixels in every image."""
-    from dpsplit.privacy.certificate import FACE_REGION, Region
+    """Return the region that a camera would protect, for a face of `face_size` source pixels in every image."""
+    from dpsplit.data.calibration import build_face_region
 
-    if face_size is None:
-        return FACE_REGION
-    size = dataset.scale_region_size(face_size) if dataset else face_size
-    return Region(size, size)
+    return build_face_region(dataset.scale_region_size(face_size) if dataset and face_size else face_size or 0)
 
 
 def load_detector(model: Path | str, graph_directory: Path | None, region: "Region") -> "SplitDetector":

@@ -70,9 +70,8 @@ class Calibration(Settings):
 
     @property
     def region(self) -> Region:
-        """Contains every input pixel that a face can influence, at any position. It is never below the default."""
-        size = self.letterbox.scale_region_size(self.face_size_pixels)
-        return Region(min(max(size, FACE_REGION.height), FRAME_HEIGHT), min(max(size, FACE_REGION.width), FRAME_WIDTH))
+        """Contains every input pixel that a face can influence, at any position."""
+        return build_face_region(self.letterbox.scale_region_size(self.face_size_pixels))
 
     def compute_cell_mask(self) -> NDArray[np.bool_] | None:
         """Return the cells that overlap a mask. The box filter carries a source pixel no further than its own area."""
@@ -96,6 +95,12 @@ class Calibration(Settings):
                 f"the source has {_describe_geometry(letterbox)}, but face_size_pixels = {self.face_size_pixels} was "
                 f"given for {_describe_geometry(self.letterbox)}; calibrate the camera again"
             )
+
+
+def build_face_region(size_pixels: int) -> Region:
+    """Return the region that a camera protects for a face of `size_pixels` input pixels: at least the default one."""
+    height, width = max(size_pixels, FACE_REGION.height), max(size_pixels, FACE_REGION.width)
+    return Region(min(height, FRAME_HEIGHT), min(width, FRAME_WIDTH))
 
 
 def build_calibration(
