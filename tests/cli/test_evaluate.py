@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from dpsplit.cli.evaluate import compute_region
+from dpsplit.cli.model_options import compute_region
 from dpsplit.data.calibration import build_calibration
 from dpsplit.data.datasets import load_dataset
 from dpsplit.data.frames import Letterbox

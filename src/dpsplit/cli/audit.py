@@ -1,16 +1,15 @@
 """`dpsplit audit`."""
 
-import importlib.util
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 from rich.table import Table
 
-from dpsplit.cli import evaluate
-from dpsplit.cli.output import JsonOption, print_json, stdout_console
+from dpsplit.cli import model_options
+from dpsplit.cli.output import JsonOption, build_progress_printer, print_guarantees, print_json, stdout_console
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
-from dpsplit.protocol.errors import DpsplitError, InvalidInputError
+from dpsplit.protocol.errors import InvalidInputError
 
 _COLUMN_KEYS = ("face_identification_rate", "plate_character_rate", "reconstruction_ssim")
 
@@ -29,28 +28,27 @@ def _print_summary(report: dict[str, Any]) -> None:
             f"(median mu {swap[secret]['median_mu']:.2f})"
         )
     stdout_console.print(f"  identifies a still face among 100 in {swap['informed_face_identification_rate']:.1%}")
-    evaluate.print_guarantees(report["guarantees"])
+    print_guarantees(report["guarantees"])
 
 
 def audit_model(
-    profile: evaluate.ProfileOption = DEFAULT_PROFILE_NAME,
-    model: evaluate.ModelOption = None,
-    data: evaluate.DataOption = None,
-    split: evaluate.SplitOption = None,
-    face_size: evaluate.FaceSizeOption = None,
-    seed: evaluate.SeedOption = 0,
+    profile: model_options.ProfileOption = DEFAULT_PROFILE_NAME,
+    model: model_options.ModelOption = None,
+    data: model_options.DataOption = None,
+    split: model_options.SplitOption = None,
+    face_size: model_options.FaceSizeOption = None,
+    seed: model_options.SeedOption = 0,
     training_count: Annotated[int, typer.Option(min=1, help="Appearances on which each attack is trained.")] = 48_000,
     trial_count: Annotated[int, typer.Option(min=1, help="Appearances on which each attack is scored.")] = 1024,
     picture: Annotated[Path | None, typer.Option(help="Write originals and reconstructions to this PNG file.")] = None,
-    graphs: evaluate.GraphsOption = None,
+    graphs: model_options.GraphsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Attack faces and plates over 10 s appearances, at the most that the token bucket allows.
 
     With --data, the synthetic faces and plates are placed in the data set's images.
     """
-    if importlib.util.find_spec("torch") is None:
-        raise DpsplitError("the audit needs PyTorch: run `pip install '.[train]'` or `make install` in a checkout")
+    model_options.require_module("torch")
     if picture and not (picture.suffix.lower() == ".png" and picture.parent.is_dir()):
         raise InvalidInputError(f"--picture = {picture}: expected a .png file in an existing directory")
     from dpsplit.audit.appearances import AppearanceSampler
@@ -58,18 +56,18 @@ def audit_model(
     from dpsplit.data.datasets import load_dataset
 
     dataset = load_dataset(data, split) if data else None
-    region = evaluate.compute_region(face_size, dataset)
-    detector = evaluate.load_detector(model or profile, graphs, region)
+    region = model_options.compute_region(face_size, dataset)
+    detector = model_options.load_detector(model or profile, graphs, region)
     result = run_audit(
         detector,
         get_profile(profile),
         AppearanceSampler(seed, dataset.sequences if dataset else ()),
         training_count=training_count,
         trial_count=trial_count,
-        build_progress_callback=evaluate.build_progress_printer,
+        build_progress_callback=build_progress_printer,
     )
     report = {"profile": profile, "seed": seed, "region_size": region.height} | result.report
-    report["guarantees"] = evaluate.describe_guarantees(detector, get_profile(profile))
+    report["guarantees"] = model_options.describe_guarantees(detector, get_profile(profile))
     if as_json:
         print_json(report)
     else:

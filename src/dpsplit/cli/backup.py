@@ -3,41 +3,45 @@
 import dataclasses
 import datetime
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from dpsplit.cli.operator import DEFAULT_OPERATOR, OperatorOption, ReasonOption, build_operator_runtime, format_number
-from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json, stderr_console
+from dpsplit.cli.operator import (
+    ReasonOption,
+    build_operator_runtime,
+    run_with_client,
+)
+from dpsplit.cli.option_groups import add_option_groups
+from dpsplit.cli.output import (
+    ConfigurationOption,
+    JsonOption,
+    format_number,
+    print_json,
+    stderr_console,
+)
 from dpsplit.protocol.errors import DpsplitError
+
+if TYPE_CHECKING:
+    from dpsplit.protocol.runtime import Runtime
 
 _MAX_CONFIGURABLE_FPS = 60
 
 
+@add_option_groups(runtime=build_operator_runtime)
 def create_backup(
+    *,
     path: Annotated[Path, typer.Argument(metavar="FILE", help="The file to create.")],
-    configuration_path: ConfigurationOption = Path(),
-    operator: OperatorOption = DEFAULT_OPERATOR,
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Write a consistent snapshot of the running store to a file."""
-    import uvloop
-
     from dpsplit.accountant.client import retry_unavailable
-    from dpsplit.cluster.backup_file import BackupHeader, write_backup
-    from dpsplit.store.client import connect_store
+    from dpsplit.cluster.backup_file import write_backup
 
-    runtime = build_operator_runtime(configuration_path, operator)
-
-    async def run_backup() -> BackupHeader:
-        store = connect_store(runtime)
-        try:
-            return await retry_unavailable(lambda: write_backup(runtime, store, path))
-        finally:
-            await store.close()
-            await runtime.client.close()
-
-    header = uvloop.run(run_backup())
+    header = run_with_client(
+        runtime, lambda client: retry_unavailable(lambda: write_backup(runtime, client.store, path))
+    )
     size_bytes = path.stat().st_size
     if as_json:
         print_json(
@@ -52,7 +56,9 @@ def create_backup(
         print(f"{path}: {header.key_count:,} keys, {size_bytes:,} bytes")
 
 
+@add_option_groups(runtime=build_operator_runtime)
 def restore_store(
+    *,
     path: Annotated[Path, typer.Argument(metavar="FILE", help="A file that `dpsplit backup` wrote.")],
     max_fps: Annotated[float, typer.Option(help="The highest frame rate of any device.")] = _MAX_CONFIGURABLE_FPS,
     stopped_at: Annotated[
@@ -64,8 +70,8 @@ def restore_store(
         ),
     ] = None,
     reason: ReasonOption = "",
-    configuration_path: ConfigurationOption = Path(),
-    operator: OperatorOption = DEFAULT_OPERATOR,
+    configuration_path: Path,
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into a new store, and charge every device the most that it can have spent since."""
@@ -73,7 +79,6 @@ def restore_store(
     from dpsplit.cluster.roles import run_until_terminated
     from dpsplit.privacy.accounting import COST_PER_RHO
 
-    runtime = build_operator_runtime(configuration_path, operator)
     stopped_at_s = stopped_at.timestamp() if stopped_at else None
     plan = plan_restore(runtime, path, max_fps=max_fps, stopped_at_s=stopped_at_s, reason=reason)
     for log_path in plan.change_log_paths:

@@ -2,43 +2,55 @@
 
 import math
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from dpsplit.cli import operator
-from dpsplit.cli.operator import DEFAULT_OPERATOR, CsvOption, DevicesArgument, OperatorOption, format_number
-from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json
+from dpsplit.cli.operator import (
+    CsvOption,
+    DevicesArgument,
+    ReasonOption,
+    RegionSizeOption,
+    build_budget_options,
+    build_operator_runtime,
+    run_with_client,
+    select_devices,
+)
+from dpsplit.cli.option_groups import add_option_groups
+from dpsplit.cli.output import (
+    ConfigurationOption,
+    JsonOption,
+    format_number,
+    print_changes,
+    print_guarantees,
+    print_json,
+    print_table,
+)
 from dpsplit.protocol.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from dpsplit.cluster.budget_options import BudgetOptions
+    from dpsplit.protocol.runtime import Runtime
 
 app = typer.Typer(help="Plan, read and raise privacy budgets.", no_args_is_help=True)
 
-RegionSizeOption = Annotated[
-    int | None,
-    typer.Option(min=1, max=256, help="The side of the protected region in detector pixels. [default: 13]"),
-]
 _MAX_TABLE_ROW_COUNT = 50
 
 
 @app.command("plan")
+@add_option_groups(options=build_budget_options)
 def print_plan(
-    profile: operator.BudgetProfileOption = None,
-    fps: operator.FpsOption = None,
-    hours_per_day: operator.HoursOption = None,
-    lifetime_years: operator.YearsOption = None,
-    feature_rho: operator.FeatureRhoOption = None,
-    training_rho: operator.TrainingRhoOption = None,
+    *,
+    options: "BudgetOptions",
     region_size: RegionSizeOption = None,
     configuration_path: ConfigurationOption = Path(),
     as_json: JsonOption = False,
 ) -> None:
     """Print one device's budgets, every epsilon and its monthly bandwidth. This needs no deployment."""
-    from dpsplit.cluster.budget_options import parse_budget_options
     from dpsplit.cluster.budget_report import describe_plan
     from dpsplit.cluster.local_configuration import build_local_table, parse_table
     from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, load_configuration
 
-    options = parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
     has_deployment = configuration_path != Path() or Path(CONFIGURATION_FILE_NAME).exists()
     configuration = (
         load_configuration(configuration_path) if has_deployment else parse_table(build_local_table(), Path())
@@ -53,7 +65,7 @@ def print_plan(
         f"Budgets: rho {format_number(plan['feature_rho'])} for features, "
         f"rho {format_number(plan['training_rho'])} for training\n"
     )
-    operator.print_guarantees(plan["guarantees"], plan["delta"])
+    print_guarantees(plan["guarantees"])
     sizes = {name: f"{size_bytes / 1e9:.2f} GB" for name, size_bytes in plan["monthly_bytes"].items()}
     print(
         f"\nPer device and month: {sizes['releases']} of releases up, {sizes['replies']} of replies down, "
@@ -62,19 +74,15 @@ def print_plan(
 
 
 @app.command("show")
+@add_option_groups(runtime=build_operator_runtime)
 def print_accounts(
-    device_ids: DevicesArgument = None,
-    csv_path: CsvOption = None,
-    configuration_path: ConfigurationOption = Path(),
-    operator_name: OperatorOption = DEFAULT_OPERATOR,
-    as_json: JsonOption = False,
+    *, device_ids: DevicesArgument = None, csv_path: CsvOption = None, runtime: "Runtime", as_json: JsonOption = False
 ) -> None:
     """Print spend and an exhaustion forecast, by default for every device, earliest exhaustion first."""
     from dpsplit.accountant.summary import describe_account
 
-    runtime = operator.build_operator_runtime(configuration_path, operator_name)
-    devices = operator.select_devices(device_ids, csv_path) if device_ids or csv_path else None
-    accounts = operator.run_with_client(runtime, lambda client: client.read_accounts(devices))
+    devices = select_devices(device_ids, csv_path) if device_ids or csv_path else None
+    accounts = run_with_client(runtime, lambda client: client.read_accounts(devices))
     rows = [describe_account(account, runtime.configuration.fleet) for account in accounts.values()]
     rows.sort(
         key=lambda row: (row["state"] == "revoked", math.inf if (days := row["forecast_days_left"]) is None else days)
@@ -91,7 +99,7 @@ def print_accounts(
         "planned_days_left": "Days planned",
         "forecast_days_left": "Days forecast",
     }
-    operator.print_table(
+    print_table(
         ["Device", "State", *columns.values()],
         ([row["device_id"], row["state"], *(format_number(row[key]) for key in columns)] for row in shown_rows),
     )
@@ -100,37 +108,29 @@ def print_accounts(
 
 
 @app.command("raise")
+@add_option_groups(options=build_budget_options, runtime=build_operator_runtime)
 def raise_budgets(
-    reason: operator.ReasonOption,
+    *,
+    reason: ReasonOption,
     device_ids: DevicesArgument = None,
     csv_path: CsvOption = None,
     is_whole_fleet: Annotated[bool, typer.Option("--all", help="Every device that is not revoked.")] = False,
-    profile: operator.BudgetProfileOption = None,
-    fps: operator.FpsOption = None,
-    hours_per_day: operator.HoursOption = None,
-    lifetime_years: Annotated[
-        float | None, typer.Option(help="The new total lifetime, from which the feature budget is derived.")
-    ] = None,
-    feature_rho: operator.FeatureRhoOption = None,
-    training_rho: operator.TrainingRhoOption = None,
-    configuration_path: ConfigurationOption = Path(),
-    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    options: "BudgetOptions",
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Raise budgets to new totals. This weakens the lifetime guarantee and cannot be undone. Higher totals stay."""
-    from dpsplit.cluster.budget_options import BudgetOptions, build_plans, parse_budget_options
+    from dpsplit.cluster.budget_options import BudgetOptions, build_plans
 
-    runtime = operator.build_operator_runtime(configuration_path, operator_name)
-    options = parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
     if not is_whole_fleet:
-        devices = operator.select_devices(device_ids, csv_path, options)
+        devices = select_devices(device_ids, csv_path, options)
     elif device_ids or csv_path:
         raise InvalidInputError("--all allows neither device names nor --csv")
     else:
-        accounts = operator.run_with_client(runtime, lambda client: client.read_accounts())
+        accounts = run_with_client(runtime, lambda client: client.read_accounts())
         devices = {device_id: options for device_id, account in accounts.items() if not account.is_revoked}
     if devices and set(devices.values()) == {BudgetOptions()}:
         raise InvalidInputError("give a new total: --lifetime-years, --feature-rho or --training-rho")
     plans = build_plans(runtime.configuration, devices, is_raise=True)
-    changed_ids = operator.run_with_client(runtime, lambda client: client.raise_budgets(plans, reason=reason))
-    operator.print_changes("raised", changed_ids, len(plans), as_json=as_json)
+    changed_ids = run_with_client(runtime, lambda client: client.raise_budgets(plans, reason=reason))
+    print_changes("raised", changed_ids, len(plans), as_json=as_json)

@@ -1,27 +1,16 @@
-"""`dpsplit init`, `dpsplit init-helper`, `dpsplit up` and `dpsplit serve`."""
+"""`dpsplit init`, `dpsplit init-helper` and `dpsplit up`."""
 
-import enum
-import os
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
-from dpsplit.cli import camera
 from dpsplit.cli.camera import ModelOption, ProfileOption
-from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json, stderr_console
+from dpsplit.cli.output import JsonOption, print_json, stderr_console
 from dpsplit.protocol.errors import InvalidInputError
 
 DirectoryArgument = Annotated[Path, typer.Argument(help="The deployment's directory.")]
-_LOG_DIRECTORY_NAME = "logs"
 _MAX_LOCAL_WORKER_COUNT = 4
-
-serve_app = typer.Typer(help="Run one server or one device until SIGTERM. It logs to stderr.", no_args_is_help=True)
-
-
-class StoreKind(enum.StrEnum):
-    SQLITE = "sqlite"
-    ETCD = "etcd"
 
 
 def create_deployment(
@@ -30,7 +19,7 @@ def create_deployment(
         Path | None, typer.Option("--from", help="A configuration file to use as it is, such as a multi-host one.")
     ] = None,
     edge_count: Annotated[int | None, typer.Option("--edges", min=1, max=256, help="[default: 1]")] = None,
-    store_kind: Annotated[StoreKind | None, typer.Option("--store", help="[default: sqlite]")] = None,
+    store_kind: Annotated[Literal["sqlite", "etcd"] | None, typer.Option("--store", help="[default: sqlite]")] = None,
     profile: ProfileOption = None,
     model_path: ModelOption = None,
     is_detection_only: Annotated[
@@ -42,17 +31,18 @@ def create_deployment(
     import tomllib
 
     from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
+    from dpsplit.data.parallel import count_cores
     from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, load_configuration
 
     file_content = None
     if template_path is None:
         table = build_deployment_table(
             edge_count=edge_count or 1,
-            store_kind=(store_kind or StoreKind.SQLITE).value,
+            store_kind=store_kind or "sqlite",
             profile=profile,
             model_path=model_path,
             is_detection_only=is_detection_only,
-            worker_count=max(1, min(len(os.sched_getaffinity(0)) // (2 * (edge_count or 1)), _MAX_LOCAL_WORKER_COUNT)),
+            worker_count=max(1, min(count_cores() // (2 * (edge_count or 1)), _MAX_LOCAL_WORKER_COUNT)),
         )
     elif edge_count or store_kind or profile or model_path or is_detection_only:
         raise InvalidInputError(f"--from takes every setting from {template_path}, and allows no other option")
@@ -86,10 +76,11 @@ def create_helper(
 
 def run_deployment(directory: DirectoryArgument) -> None:
     """Run every server of a one-machine deployment until Ctrl-C, and restart any that stops."""
-    from dpsplit.cluster.launcher import run_servers
+    from dpsplit.cluster.launcher import LOG_DIRECTORY_NAME, run_servers
     from dpsplit.cluster.roles import configure_logging, run_until_terminated
+    from dpsplit.protocol.configuration import get_deployment_directory
 
-    log_directory = (directory if directory.is_dir() else directory.parent) / _LOG_DIRECTORY_NAME
+    log_directory = get_deployment_directory(directory) / LOG_DIRECTORY_NAME
 
     async def run_cluster() -> None:
         async with run_servers(directory, log_directory) as launcher:
@@ -99,43 +90,3 @@ def run_deployment(directory: DirectoryArgument) -> None:
 
     configure_logging("up")
     run_until_terminated(run_cluster())
-
-
-def serve_role(
-    context: typer.Context,
-    configuration_path: ConfigurationOption = Path(),
-    name: Annotated[
-        str | None, typer.Option(help="The server's name. [default: the one whose credentials are on this machine]")
-    ] = None,
-) -> None:
-    import logging
-
-    from dpsplit.cluster.device_runtime import resolve_name
-    from dpsplit.cluster.roles import configure_logging, run_server, run_until_terminated
-    from dpsplit.protocol.configuration import load_configuration
-    from dpsplit.protocol.identity import Role
-    from dpsplit.protocol.runtime import READY_EVENT, Runtime
-
-    configuration, role = load_configuration(configuration_path), Role(str(context.info_name).replace("-", "_"))
-    endpoint = configuration.get_endpoint(role, resolve_name(configuration, role, name))
-    logger = logging.getLogger(__name__)
-
-    def log_readiness(event_name: str, /, **values: object) -> None:
-        if event_name == READY_EVENT:
-            logger.info("%s is ready on %s:%d", role, endpoint.bind_host, endpoint.port)
-
-    configure_logging(endpoint.name)
-    run_until_terminated(run_server(Runtime(configuration, role, endpoint.name, report_event=log_readiness)))
-    logger.info("%s has stopped", role)
-
-
-for _role_name, _description in {
-    "store": "Hold budgets and model versions: the SQLite store, or one supervised etcd member.",
-    "accountant": "Charge budgets, and sign grants and receipts.",
-    "coordinator": "Run training rounds, and serve model versions.",
-    "aggregation-helper": "Unmask one noised sum per round.",
-    "edge": "Finish detection for one district.",
-}.items():
-    serve_app.command(_role_name, help=_description)(serve_role)
-serve_app.command("aggregation_helper", hidden=True)(serve_role)
-serve_app.command("device")(camera.serve_device)

@@ -1,19 +1,33 @@
 """`dpsplit enroll` and `dpsplit revoke`."""
 
-from __future__ import annotations
-
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from dpsplit.cli import operator
-from dpsplit.cli.operator import DEFAULT_OPERATOR, CsvOption, DevicesArgument, OperatorOption, ReasonOption
-from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json, stderr_console
+from dpsplit.cli.operator import (
+    CsvOption,
+    DevicesArgument,
+    ReasonOption,
+    build_budget_options,
+    build_operator_runtime,
+    run_with_client,
+    select_devices,
+)
+from dpsplit.cli.option_groups import add_option_groups
+from dpsplit.cli.output import (
+    ConfigurationOption,
+    JsonOption,
+    print_changes,
+    print_json,
+    stderr_console,
+)
 from dpsplit.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.cluster.authority import Authority
+    from dpsplit.cluster.budget_options import BudgetOptions
+    from dpsplit.protocol.runtime import Runtime
 
 app = typer.Typer(help="Issue and renew credentials, and open accounts.", no_args_is_help=True)
 
@@ -53,7 +67,9 @@ def write_request(
 
 
 @app.command("sign")
+@add_option_groups(options=build_budget_options, runtime=build_operator_runtime)
 def sign_requests(
+    *,
     request_paths: Annotated[list[Path], typer.Argument(metavar="REQUEST...", help="Files, or directories of them.")],
     role_name: RoleOption = "device",
     csv_path: CsvOption = None,
@@ -61,31 +77,25 @@ def sign_requests(
         bool, typer.Option("--replace", help="Move existing accounts to new boards, and revoke the old keys.")
     ] = False,
     output_directory: OutputDirectoryOption = Path(),
-    profile: operator.BudgetProfileOption = None,
-    fps: operator.FpsOption = None,
-    hours_per_day: operator.HoursOption = None,
-    lifetime_years: operator.YearsOption = None,
-    feature_rho: operator.FeatureRhoOption = None,
-    training_rho: operator.TrainingRhoOption = None,
+    options: "BudgetOptions",
     reason: ReasonOption = "",
     authority_directory: AuthorityOption = None,
-    configuration_path: ConfigurationOption = Path(),
-    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    configuration_path: Path,
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """As the operator: open an account for each request, and write NAME.bundle. With --csv, only for its rows."""
     from dpsplit.accountant.client import Enrollment
     from dpsplit.cluster import certificate_requests, enrollment
-    from dpsplit.cluster.budget_options import BudgetOptions, build_plans, parse_budget_options
+    from dpsplit.cluster.budget_options import BudgetOptions, build_plans
     from dpsplit.protocol.identity import Role
 
-    runtime, role = operator.build_operator_runtime(configuration_path, operator_name), Role(role_name)
+    role = Role(role_name)
     authority = _open_authority(configuration_path, authority_directory)
-    options = parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
     applicants = certificate_requests.read_requests(request_paths, role)
     output_directory.mkdir(parents=True, exist_ok=True)
     if role is Role.DEVICE:
-        devices = operator.select_devices(None if csv_path else list(applicants), csv_path, options)
+        devices = select_devices(None if csv_path else list(applicants), csv_path, options)
         if missing_ids := sorted(devices.keys() - applicants.keys()):
             raise InvalidInputError(f"{csv_path}: {len(missing_ids)} devices have no request, first {missing_ids[:5]}")
         if ignored_ids := sorted(applicants.keys() - devices.keys()):
@@ -95,18 +105,18 @@ def sign_requests(
             device_id: Enrollment(applicants[device_id].identity.key_digest, plan)
             for device_id, plan in build_plans(runtime.configuration, devices).items()
         }
-        changed_ids = operator.run_with_client(
+        changed_ids = run_with_client(
             runtime, lambda client: client.enroll_devices(enrollments, replace_keys=is_replacement, reason=reason)
         )
     elif csv_path or is_replacement or options != BudgetOptions():
         raise InvalidInputError(f"--csv, --replace and budget options apply to devices, but --role is {role}")
     else:
         identities = [applicant.identity for applicant in applicants.values()]
-        operator.run_with_client(runtime, lambda client: enrollment.log_certificates(client, identities, reason))
+        run_with_client(runtime, lambda client: enrollment.log_certificates(client, identities, reason))
         changed_ids = list(applicants)
     for applicant in applicants.values():
         certificate_requests.write_bundle(runtime.configuration, authority, applicant, output_directory)
-    operator.print_changes("replaced" if is_replacement else "enrolled", changed_ids, len(applicants), as_json=as_json)
+    print_changes("replaced" if is_replacement else "enrolled", changed_ids, len(applicants), as_json=as_json)
     stderr_console.print(f"bundles are in {output_directory}; next, on each host: dpsplit enroll install NAME.bundle")
 
 
@@ -130,33 +140,28 @@ def install_bundle(
 
 
 @app.command("local")
+@add_option_groups(options=build_budget_options, runtime=build_operator_runtime)
 def enroll_locally(
+    *,
     device_ids: DevicesArgument = None,
     csv_path: CsvOption = None,
-    profile: operator.BudgetProfileOption = None,
-    fps: operator.FpsOption = None,
-    hours_per_day: operator.HoursOption = None,
-    lifetime_years: operator.YearsOption = None,
-    feature_rho: operator.FeatureRhoOption = None,
-    training_rho: operator.TrainingRhoOption = None,
+    options: "BudgetOptions",
     reason: ReasonOption = "",
     authority_directory: AuthorityOption = None,
-    configuration_path: ConfigurationOption = Path(),
-    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    configuration_path: Path,
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Request, sign and install in one step, for devices that run on the operator's own machine."""
     import uvloop
 
-    from dpsplit.cluster.budget_options import build_plans, parse_budget_options
+    from dpsplit.cluster.budget_options import build_plans
     from dpsplit.cluster.enrollment import enroll_local_devices
 
-    runtime = operator.build_operator_runtime(configuration_path, operator_name)
     authority = _open_authority(configuration_path, authority_directory)
-    options = parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
-    plans = build_plans(runtime.configuration, operator.select_devices(device_ids, csv_path, options))
+    plans = build_plans(runtime.configuration, select_devices(device_ids, csv_path, options))
     changed_ids = uvloop.run(enroll_local_devices(runtime, authority, plans, reason=reason))
-    operator.print_changes("enrolled", changed_ids, len(plans), as_json=as_json)
+    print_changes("enrolled", changed_ids, len(plans), as_json=as_json)
 
 
 @app.command("renew")
@@ -191,24 +196,24 @@ def renew_certificates(
         print(f"renewed: {len(paths)}; a running process uses its new certificate after its next start")
 
 
+@add_option_groups(runtime=build_operator_runtime)
 def revoke_devices(
+    *,
     device_ids: DevicesArgument = None,
     csv_path: CsvOption = None,
     reason: ReasonOption = "",
-    configuration_path: ConfigurationOption = Path(),
-    operator_name: OperatorOption = DEFAULT_OPERATOR,
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Revoke devices' keys for good. Their accounts stay, for `enroll sign --replace`."""
-    runtime = operator.build_operator_runtime(configuration_path, operator_name)
-    devices = operator.select_devices(device_ids, csv_path)
-    changed_ids = operator.run_with_client(runtime, lambda client: client.revoke_devices(devices, reason=reason))
-    operator.print_changes("revoked", changed_ids, len(devices), as_json=as_json)
+    devices = select_devices(device_ids, csv_path)
+    changed_ids = run_with_client(runtime, lambda client: client.revoke_devices(devices, reason=reason))
+    print_changes("revoked", changed_ids, len(devices), as_json=as_json)
 
 
-def _open_authority(configuration_path: Path, directory: Path | None) -> Authority:
+def _open_authority(configuration_path: Path, directory: Path | None) -> "Authority":
     from dpsplit.cluster.authority import Authority
     from dpsplit.cluster.initialization import AUTHORITY_DIRECTORY_NAME
+    from dpsplit.protocol.configuration import get_deployment_directory
 
-    base_directory = configuration_path if configuration_path.is_dir() else configuration_path.parent
-    return Authority(directory or base_directory / AUTHORITY_DIRECTORY_NAME)
+    return Authority(directory or get_deployment_directory(configuration_path) / AUTHORITY_DIRECTORY_NAME)

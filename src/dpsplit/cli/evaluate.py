@@ -1,94 +1,33 @@
-"""`dpsplit evaluate`, and the options that `dpsplit audit` shares with it."""
+"""`dpsplit evaluate`."""
 
 import sys
-import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 from rich.table import Table
 
-from dpsplit.cli.output import JsonOption, print_json, stdout_console
-from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS, Profile, ProfileName, build_profile
+from dpsplit.cli.model_options import (
+    MAX_EPSILON,
+    MIN_EPSILON,
+    DataOption,
+    FaceSizeOption,
+    GraphsOption,
+    ModelOption,
+    ProfileOption,
+    SeedOption,
+    SplitOption,
+    compute_region,
+    describe_guarantees,
+    load_detector,
+)
+from dpsplit.cli.output import JsonOption, build_progress_printer, print_guarantees, print_json, stdout_console
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS, build_profile
 from dpsplit.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.data.datasets import Dataset
-    from dpsplit.data.parallel import ProgressCallback
     from dpsplit.detector.evaluation_pipeline import SplitDetector
-    from dpsplit.privacy.certificate import Region
-
-_PROGRESS_INTERVAL_S = 5
-_MIN_EPSILON, _MAX_EPSILON = 0.1, 1e6
-
-ProfileOption = Annotated[ProfileName, typer.Option(help="The privacy profile.")]
-ModelOption = Annotated[Path | None, typer.Option(help="A model file. Default: the profile's packaged model.")]
-GraphsOption = Annotated[Path | None, typer.Option(help="The graph directory of a model with its own architecture.")]
-DataOption = Annotated[Path | None, typer.Option(help="A YOLO data.yaml or a COCO .json. Default: synthetic scenes.")]
-SplitOption = Annotated[str | None, typer.Option(help="The key of data.yaml. Default: the first of val, test, train.")]
-FaceSizeOption = Annotated[
-    int | None,
-    typer.Option(
-        min=1, help="The largest face, in pixels of the source images. Default: 13 pixels of the detector input."
-    ),
-]
-SeedOption = Annotated[int, typer.Option(help="Selects the synthetic scenes. It never reaches the noise.")]
-
-
-def build_progress_printer(description: str) -> "ProgressCallback":
-    printed_at_s = time.monotonic()
-
-    def print_progress(finished_count: int, total_count: int) -> None:
-        nonlocal printed_at_s
-        if time.monotonic() > printed_at_s + _PROGRESS_INTERVAL_S or finished_count == total_count:
-            print(f"{description}: {finished_count}/{total_count}", file=sys.stderr)
-            printed_at_s = time.monotonic()
-
-    return print_progress
-
-
-def compute_region(face_size: int | None, dataset: "Dataset | None") -> "Region":
-    """Return the region that a camera would protect, for a face of `face_size` source pixels in every image."""
-    from dpsplit.data.calibration import build_face_region
-
-    return build_face_region(dataset.scale_region_size(face_size) if dataset and face_size else face_size or 0)
-
-
-def load_detector(model: Path | str, graph_directory: Path | None, region: "Region") -> "SplitDetector":
-    """`model` is the path of a file, or the name of a packaged model."""
-    from dpsplit.detector.evaluation_pipeline import SplitDetector
-    from dpsplit.detector.graphs import load_graphs
-    from dpsplit.detector.model import load_model, load_packaged_model
-
-    if isinstance(model, str):
-        return SplitDetector(load_graphs(), load_packaged_model(model), region)
-    graphs, loaded_model = load_graphs(graph_directory), load_model(model)
-    try:
-        return SplitDetector(graphs, loaded_model, region)
-    except InvalidInputError as error:
-        raise InvalidInputError(f"{model}: {error}") from error
-
-
-def describe_guarantees(detector: "SplitDetector", profile: Profile) -> dict[str, dict[str, Any]]:
-    """Return each unit's feature guarantee at the default budget, for the camera type that has the weaker one."""
-    from dpsplit.detector.device_network import build_camera_mechanisms
-    from dpsplit.privacy.guarantees import compute_guarantees
-    from dpsplit.protocol.configuration import FleetSettings
-
-    fleet = FleetSettings()
-    guarantees = compute_guarantees(
-        profile,
-        build_camera_mechanisms(detector.graphs, detector.model, detector.region),
-        fps=fleet.fps,
-        feature_budget=profile.rate * fleet.planned_frame_count,
-        training_budget=0,
-    )
-    return {name: guarantee._asdict() for name, guarantee in guarantees.items() if name != "training"}
-
-
-def print_guarantees(guarantees: dict[str, dict[str, Any]]) -> None:
-    for guarantee in guarantees.values():
-        stdout_console.print(f"epsilon {guarantee['epsilon']:.4g} for {guarantee['unit']}")
 
 
 def _format_fraction(value: float | None) -> str:
@@ -112,7 +51,8 @@ def _select_model_classes(dataset: "Dataset", class_names: tuple[str, ...]) -> t
 def _print_table(report: dict[str, Any]) -> None:
     from dpsplit.detector.evaluation import RESULT_NAMES
 
-    stdout_console.print(f"{report['image_count']} images, {report['box_count']} boxes")
+    split = f" in the split {report['split']}" if report.get("split") else ""
+    stdout_console.print(f"{report['image_count']} images, {report['box_count']} boxes{split}")
     table = Table("Result", "mAP50", "Cyclist recall at 90% precision")
     for name in RESULT_NAMES:
         table.add_row(name, _format_fraction(report[name]["map50"]), _format_fraction(report[name]["cyclist_recall"]))
@@ -143,8 +83,8 @@ def evaluate_model(
     from dpsplit.data.sprites import CLASS_NAMES
     from dpsplit.detector.evaluation import Detectors, evaluate_clips, list_dataset_clips, list_synthetic_clips
 
-    if epsilon is not None and not _MIN_EPSILON <= epsilon <= _MAX_EPSILON:
-        raise InvalidInputError(f"--epsilon = {epsilon}: must be between {_MIN_EPSILON} and {_MAX_EPSILON:.0f}")
+    if epsilon is not None and not MIN_EPSILON <= epsilon <= MAX_EPSILON:
+        raise InvalidInputError(f"--epsilon = {epsilon}: must be between {MIN_EPSILON} and {MAX_EPSILON:.0f}")
     if data and (condition != "day" or is_reference_stale):
         raise InvalidInputError(f"--data = {data}: --condition and --stale-reference apply only to synthetic scenes")
     limits = build_profile(epsilon=epsilon or PROFILE_EPSILONS[profile])

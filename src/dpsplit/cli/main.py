@@ -18,6 +18,7 @@ from dpsplit.cli import (
     models,
     policy,
     privacy_report,
+    serve,
     simulate,
     status,
     train,
@@ -37,8 +38,7 @@ app.command("simulate")(simulate.simulate_scenario)
 app.command("init")(deployment.create_deployment)
 app.command("init-helper")(deployment.create_helper)
 app.command("up")(deployment.run_deployment)
-app.add_typer(deployment.serve_app, name="serve")
-deployment.serve_app.command("page")(status.serve_page)
+app.add_typer(serve.app, name="serve")
 app.command("status")(status.print_status)
 app.add_typer(enroll.app, name="enroll")
 app.command("revoke")(enroll.revoke_devices)

@@ -1,21 +1,24 @@
 """`dpsplit models`: the registry of committed versions."""
 
-from __future__ import annotations
-
-import datetime
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
-from dpsplit.cli.operator import DEFAULT_OPERATOR, OperatorOption, ReasonOption, build_operator_runtime, run_with_client
-from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json
+from dpsplit.cli.operator import (
+    ReasonOption,
+    build_operator_runtime,
+    run_with_client,
+)
+from dpsplit.cli.option_groups import add_option_groups
+from dpsplit.cli.output import JsonOption, format_time, print_json, print_table
 from dpsplit.protocol.errors import InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
     from dpsplit.federation.registry_client import RegistryClient
     from dpsplit.protocol.messages import ModelVersion
+    from dpsplit.protocol.runtime import Runtime
 
 app = typer.Typer(
     help="List, export, import and roll back model versions.", no_args_is_help=True, rich_markup_mode=None
@@ -26,20 +29,19 @@ ResultT = TypeVar("ResultT")
 
 
 def _run_with_registry(
-    configuration_path: Path, operator: str, operation: Callable[[RegistryClient], Awaitable[ResultT]], reason: str = ""
+    runtime: "Runtime", operation: Callable[["RegistryClient"], Awaitable[ResultT]], reason: str = ""
 ) -> ResultT:
     from dpsplit.accountant.client import check_reason
     from dpsplit.federation.registry_client import RegistryClient
 
     check_reason(reason)
-    runtime = build_operator_runtime(configuration_path, operator)
     try:
         return run_with_client(runtime, lambda _: operation(RegistryClient(runtime)))
     except NotFoundError as error:
         raise InvalidInputError(f"{error}; see `dpsplit models list`") from error
 
 
-def _describe_version(statement: ModelVersion) -> dict[str, Any]:
+def _describe_version(statement: "ModelVersion") -> dict[str, Any]:
     return {
         "version": statement.version,
         "digest": statement.digest.hex(),
@@ -50,7 +52,7 @@ def _describe_version(statement: ModelVersion) -> dict[str, Any]:
     }
 
 
-def _print_result(statement: ModelVersion, message: str, as_json: bool) -> None:
+def _print_result(statement: "ModelVersion", message: str, as_json: bool) -> None:
     if as_json:
         print_json(_describe_version(statement))
     else:
@@ -58,13 +60,10 @@ def _print_result(statement: ModelVersion, message: str, as_json: bool) -> None:
 
 
 @app.command("list")
-def list_versions(
-    configuration_path: ConfigurationOption = Path(),
-    operator: OperatorOption = DEFAULT_OPERATOR,
-    as_json: JsonOption = False,
-) -> None:
+@add_option_groups(runtime=build_operator_runtime)
+def list_versions(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
     """List every committed version."""
-    versions = _run_with_registry(configuration_path, operator, lambda registry: registry.list_versions())
+    versions = _run_with_registry(runtime, lambda registry: registry.list_versions())
     rows: list[dict[str, Any]] = [
         _describe_version(statement)
         | {
@@ -77,26 +76,35 @@ def list_versions(
     if as_json:
         print_json({"versions": rows})
         return
-    print(f"{'version':>7}  {'committed (UTC)':19}  {'origin':18}  {'devices':>7}  {'digest':12}  weights")
-    for row in rows:
-        time = datetime.datetime.fromtimestamp(row["committed_at_s"], datetime.UTC)
-        origins = {"base": "base", "round": f"round {row['round_number']}"}
-        origin = origins.get(row["origin"], f"rollback to {row['source_version']}")
-        print(
-            f"{row['version']:7}  {time:%Y-%m-%d %H:%M:%S}  {origin:18}  {row['contributor_count']:7}  "
-            f"{row['digest'][:12]}  {'kept' if row['has_weights'] else 'deleted'}"
-        )
+    print_table(["Version", "Committed", "Origin", "Devices", "Digest", "Weights"], map(_format_row, rows))
+
+
+def _format_row(row: dict[str, Any]) -> list[object]:
+    origins = {
+        "base": "base",
+        "round": f"round {row['round_number']}",
+        "rollback": f"rollback to {row['source_version']}",
+    }
+    return [
+        row["version"],
+        format_time(row["committed_at_s"]),
+        origins[row["origin"]],
+        row["contributor_count"],
+        row["digest"][:12],
+        "kept" if row["has_weights"] else "deleted",
+    ]
 
 
 @app.command("export")
+@add_option_groups(runtime=build_operator_runtime)
 def export_version(
+    *,
     output_path: Annotated[Path, typer.Option("--output", dir_okay=False, help="The model file to write.")],
     version: Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")] = None,
     manifest_path: Annotated[
         Path | None, typer.Option("--manifest", dir_okay=False, help="Also write the contributors, as CSV.")
     ] = None,
-    configuration_path: ConfigurationOption = Path(),
-    operator: OperatorOption = DEFAULT_OPERATOR,
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Write the weights of a version to a file."""
@@ -106,7 +114,7 @@ def export_version(
         if not path.parent.is_dir():
             raise InvalidInputError(f"{path}: the directory {path.parent} does not exist")
 
-    async def write_files(registry: RegistryClient) -> ModelVersion:
+    async def write_files(registry: "RegistryClient") -> "ModelVersion":
         statement = await registry.get_version(version or 0)
         content = await registry.get_content(statement)
         if manifest_path:
@@ -116,16 +124,17 @@ def export_version(
         write_file_atomically(output_path, content)
         return statement
 
-    statement = _run_with_registry(configuration_path, operator, write_files)
+    statement = _run_with_registry(runtime, write_files)
     _print_result(statement, f"wrote version {statement.version} to {output_path}", as_json)
 
 
 @app.command("import")
+@add_option_groups(runtime=build_operator_runtime)
 def import_model(
+    *,
     model_path: Annotated[Path, typer.Argument(metavar="MODEL", help="A model file, such as `dpsplit train` writes.")],
     reason: ReasonOption = "",
-    configuration_path: ConfigurationOption = Path(),
-    operator: OperatorOption = DEFAULT_OPERATOR,
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Commit a model file as the next version, marked as a base model. A round in progress aborts."""
@@ -133,24 +142,22 @@ def import_model(
 
     content = load_model(model_path).content
     statement = _run_with_registry(
-        configuration_path, operator, lambda registry: registry.commit_model(reason=reason, content=content), reason
+        runtime, lambda registry: registry.commit_model(reason=reason, content=content), reason
     )
     _print_result(statement, f"committed {model_path} as version {statement.version}", as_json)
 
 
 @app.command("rollback")
+@add_option_groups(runtime=build_operator_runtime)
 def roll_back_model(
+    *,
     version: Annotated[int, typer.Argument(min=1, max=_MAX_VERSION)],
     reason: ReasonOption = "",
-    configuration_path: ConfigurationOption = Path(),
-    operator: OperatorOption = DEFAULT_OPERATOR,
+    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Commit the weights and the manifest of VERSION again, as the next version. A round in progress aborts."""
     statement = _run_with_registry(
-        configuration_path,
-        operator,
-        lambda registry: registry.commit_model(reason=reason, source_version=version),
-        reason,
+        runtime, lambda registry: registry.commit_model(reason=reason, source_version=version), reason
     )
     _print_result(statement, f"committed the weights of version {version} as version {statement.version}", as_json)

@@ -7,8 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from dpsplit.cli.operator import format_number, print_table
-from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json, stderr_console
+from dpsplit.cli.output import ConfigurationOption, JsonOption, format_number, print_json, print_table, stderr_console
 
 if TYPE_CHECKING:
     from dpsplit.protocol.runtime import Runtime

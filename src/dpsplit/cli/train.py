@@ -1,6 +1,5 @@
 """`dpsplit train` and `dpsplit export-graphs`."""
 
-import importlib.util
 import math
 import time
 from pathlib import Path
@@ -8,9 +7,9 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from dpsplit.cli.evaluate import compute_region
+from dpsplit.cli.model_options import MAX_EPSILON, MIN_EPSILON, compute_region, require_module
 from dpsplit.cli.output import stderr_console
-from dpsplit.protocol.errors import DpsplitError, InvalidInputError
+from dpsplit.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.pretraining.training import Job
@@ -59,7 +58,7 @@ def train_model(
         )
     if minutes is not None and not minutes > 0:
         raise InvalidInputError(f"--minutes must be positive, got {minutes}")
-    _require_module("torch")
+    require_module("torch")
     from dpsplit.data.datasets import load_dataset
     from dpsplit.detector.model import CAMERA_TYPES, MAX_CLASS_COUNT
     from dpsplit.pretraining.layers import MIN_CLASS_SLOT_COUNT
@@ -116,16 +115,11 @@ def export_model_graphs(
     class_count: Annotated[int, typer.Option(min=1, max=128, help="The most classes that a model may have.")] = 8,
 ) -> None:
     """Write the ONNX graphs of the network. They hold no weights."""
-    _require_module("onnxscript")
+    require_module("onnxscript")
     from dpsplit.pretraining.export import export_graphs
 
     export_graphs(directory, class_count=class_count)
     stderr_console.print(f"wrote the graphs to {directory}", soft_wrap=True)
-
-
-def _require_module(name: str) -> None:
-    if importlib.util.find_spec(name) is None:
-        raise DpsplitError(f"this command needs the package {name}: run `pip install '.[train]'` in a checkout")
 
 
 def _build_job(profile_name: str, output: Path, init: Path | None, *, resume: bool) -> "Job":
@@ -161,9 +155,9 @@ def _parse_max_cost(profile_name: str) -> int:
         epsilon = PROFILE_EPSILONS.get(profile_name) or float(profile_name)
     except ValueError:
         epsilon = math.nan
-    if not 0.1 <= epsilon <= 10**6:
+    if not MIN_EPSILON <= epsilon <= MAX_EPSILON:
         raise InvalidInputError(
             f"--profile must be {', '.join(PROFILE_EPSILONS)}, noise_free, local_only "
-            f"or an epsilon from 0.1 to 1000000, got {profile_name!r}"
+            f"or an epsilon from {MIN_EPSILON} to {MAX_EPSILON:.0f}, got {profile_name!r}"
         )
     return compute_max_cost(epsilon=epsilon)

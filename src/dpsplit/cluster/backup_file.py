@@ -13,8 +13,7 @@ from dpsplit.protocol.errors import ConflictError, InvalidInputError
 from dpsplit.protocol.files import open_file_atomically
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
-from dpsplit.store.client import StoreClient
-from dpsplit.store.interface import COMPLETE_KEY, LATEST_VERSION_KEY
+from dpsplit.store.interface import COMPLETE_KEY, LATEST_VERSION_KEY, Store
 
 FORMAT_VERSION = 1
 _HEADER_NAME = "header.json"
@@ -34,7 +33,7 @@ class BackupHeader(_Versioned, frozen=True):
     sha256: str
 
 
-async def write_backup(runtime: Runtime, store: StoreClient, path: Path) -> BackupHeader:
+async def write_backup(runtime: Runtime, store: Store, path: Path) -> BackupHeader:
     """Write a consistent snapshot of a running store. `path` appears complete and durable, or not at all."""
     if path.exists():
         raise InvalidInputError(f"{path} exists; a backup never replaces a file")

@@ -12,12 +12,12 @@ from dpsplit.accountant.change_log import Change, list_change_logs, read_changes
 from dpsplit.accountant.client import OperatorClient, build_log_put, check_reason, retry_unavailable
 from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, decode_accounts, merge_changes, restore_accounts
 from dpsplit.cluster.backup_file import BackupHeader, read_pages, verify_backup
-from dpsplit.cluster.launcher import Launcher, wait_until_all_ready
+from dpsplit.cluster.launcher import LOG_DIRECTORY_NAME, Launcher, wait_until_all_ready
 from dpsplit.cluster.roles import ServerProgram
 from dpsplit.federation.restoration import count_rounds, skip_lost_numbers
 from dpsplit.federation.round_log import ROUND_KEY
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.configuration import LOOPBACK_HOST, Configuration
+from dpsplit.protocol.configuration import LOOPBACK_HOST, Configuration, get_deployment_directory
 from dpsplit.protocol.credentials import Credentials
 from dpsplit.protocol.errors import ConflictError, InvalidInputError
 from dpsplit.protocol.identity import Role
@@ -102,7 +102,7 @@ async def provide_store(configuration: Configuration, configuration_path: Path) 
     for member in members:
         Credentials(configuration.get_credentials_directory(Role.STORE, member.name))  # fails before any reset
     kept_paths = [path for member in members if (path := reset_store(configuration, member.name))]
-    log_directory = (configuration_path if configuration_path.is_dir() else configuration_path.parent) / "logs"
+    log_directory = get_deployment_directory(configuration_path) / LOG_DIRECTORY_NAME
     async with Launcher(ServerProgram, [str(configuration_path.resolve())], log_directory) as launcher:
         await wait_until_all_ready([await launcher.start_process(Role.STORE, member.name) for member in members])
         yield kept_paths

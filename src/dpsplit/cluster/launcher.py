@@ -24,6 +24,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import READY_EVENT
 from dpsplit.protocol.tasks import wait_with_timeout
 
+LOG_DIRECTORY_NAME = "logs"
 START_TIMEOUT_S = 180
 STOP_TIMEOUT_S = 10
 _RESTART_DELAY_S = 1

@@ -179,3 +179,8 @@ class Configuration(Settings):
 def load_configuration(path: Path) -> Configuration:
     """Read the file at `path`, or the configuration file in the directory `path`."""
     return load_settings(path / CONFIGURATION_FILE_NAME if path.is_dir() else path, Configuration)
+
+
+def get_deployment_directory(path: Path) -> Path:
+    """Return the directory of the file that `load_configuration(path)` reads."""
+    return path if path.is_dir() else path.parent

@@ -40,7 +40,6 @@ class StoreClient:
         return {key: entry async for entries in self.iterate_pages(prefix) for key, entry in entries.items()}
 
     async def iterate_pages(self, prefix: str) -> AsyncIterator[dict[str, Entry]]:
-        """Yield the result of `scan_prefix` in pages of bounded size."""
         access.check_prefix(self._role, prefix)
         page = await self.backend.scan_page(prefix, "", NEW_SNAPSHOT)
         yield page.entries

@@ -1,6 +1,6 @@
 """What a role may assume of a store. `connect_store(runtime)` in `store/client.py` returns one."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import AsyncIterator, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -50,6 +50,9 @@ class Store(Protocol):
 
     async def scan_prefix(self, prefix: str) -> dict[str, Entry]:
         """Return one consistent snapshot of the keys that start with `prefix`, in key order."""
+
+    def iterate_pages(self, prefix: str) -> AsyncIterator[dict[str, Entry]]:
+        """Yield the result of `scan_prefix` in pages of bounded size."""
 
     async def commit_transaction(self, transaction: Transaction) -> int | None:
         """Return the new revision of the written keys, or None if a comparison failed and nothing changed."""

@@ -1,0 +1,74 @@
+"""Options and set-up that `dpsplit evaluate`, `audit` and `train` share."""
+
+import importlib.util
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from dpsplit.privacy.profiles import Profile, ProfileName
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
+
+if TYPE_CHECKING:
+    from dpsplit.data.datasets import Dataset
+    from dpsplit.detector.evaluation_pipeline import SplitDetector
+    from dpsplit.privacy.certificate import Region
+
+MIN_EPSILON, MAX_EPSILON = 0.1, 1e6
+
+ProfileOption = Annotated[ProfileName, typer.Option(help="The privacy profile.")]
+ModelOption = Annotated[Path | None, typer.Option(help="A model file. Default: the profile's packaged model.")]
+GraphsOption = Annotated[Path | None, typer.Option(help="The graph directory of a model with its own architecture.")]
+DataOption = Annotated[Path | None, typer.Option(help="A YOLO data.yaml or a COCO .json. Default: synthetic scenes.")]
+SplitOption = Annotated[str | None, typer.Option(help="The key of data.yaml. Default: the first of val, test, train.")]
+FaceSizeOption = Annotated[
+    int | None,
+    typer.Option(
+        min=1, help="The largest face, in pixels of the source images. Default: 13 pixels of the detector input."
+    ),
+]
+SeedOption = Annotated[int, typer.Option(help="Selects the synthetic scenes. It never reaches the noise.")]
+
+
+def compute_region(face_size: int | None, dataset: "Dataset | None") -> "Region":
+    """Return the region that a camera would protect, for a face of `face_size` source pixels in every image."""
+    from dpsplit.data.calibration import build_face_region
+
+    return build_face_region(dataset.scale_region_size(face_size) if dataset and face_size else face_size or 0)
+
+
+def load_detector(model: Path | str, graph_directory: Path | None, region: "Region") -> "SplitDetector":
+    """`model` is the path of a file, or the name of a packaged model."""
+    from dpsplit.detector.evaluation_pipeline import SplitDetector
+    from dpsplit.detector.graphs import load_graphs
+    from dpsplit.detector.model import load_model, load_packaged_model
+
+    if isinstance(model, str):
+        return SplitDetector(load_graphs(), load_packaged_model(model), region)
+    graphs, loaded_model = load_graphs(graph_directory), load_model(model)
+    try:
+        return SplitDetector(graphs, loaded_model, region)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{model}: {error}") from error
+
+
+def describe_guarantees(detector: "SplitDetector", profile: Profile) -> dict[str, dict[str, Any]]:
+    """Return each unit's feature guarantee at the default budget, for the camera type that has the weaker one."""
+    from dpsplit.detector.device_network import build_camera_mechanisms
+    from dpsplit.privacy.guarantees import compute_guarantees
+    from dpsplit.protocol.configuration import FleetSettings
+
+    fleet = FleetSettings()
+    guarantees = compute_guarantees(
+        profile,
+        build_camera_mechanisms(detector.graphs, detector.model, detector.region),
+        fps=fleet.fps,
+        feature_budget=profile.rate * fleet.planned_frame_count,
+        training_budget=0,
+    )
+    return {name: guarantee._asdict() for name, guarantee in guarantees.items() if name != "training"}
+
+
+def require_module(name: str) -> None:
+    if importlib.util.find_spec(name) is None:
+        raise DpsplitError(f"this command needs the package {name}: run `pip install '.[train]'` in a checkout")

@@ -1,0 +1,51 @@
+"""`dpsplit serve`."""
+
+import logging
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from dpsplit.cli import camera, status
+from dpsplit.cli.output import ConfigurationOption
+
+app = typer.Typer(help="Run one server or one device until SIGTERM. It logs to stderr.", no_args_is_help=True)
+
+
+def serve_role(
+    context: typer.Context,
+    configuration_path: ConfigurationOption = Path(),
+    name: Annotated[
+        str | None, typer.Option(help="The server's name. [default: the one whose credentials are on this machine]")
+    ] = None,
+) -> None:
+    from dpsplit.cluster.device_runtime import resolve_name
+    from dpsplit.cluster.roles import configure_logging, run_server, run_until_terminated
+    from dpsplit.protocol.configuration import load_configuration
+    from dpsplit.protocol.identity import Role
+    from dpsplit.protocol.runtime import READY_EVENT, Runtime
+
+    configuration, role = load_configuration(configuration_path), Role(str(context.info_name).replace("-", "_"))
+    endpoint = configuration.get_endpoint(role, resolve_name(configuration, role, name))
+    logger = logging.getLogger(__name__)
+
+    def log_readiness(event_name: str, /, **values: object) -> None:
+        if event_name == READY_EVENT:
+            logger.info("%s is ready on %s:%d", role, endpoint.bind_host, endpoint.port)
+
+    configure_logging(endpoint.name)
+    run_until_terminated(run_server(Runtime(configuration, role, endpoint.name, report_event=log_readiness)))
+    logger.info("%s has stopped", role)
+
+
+for _role_name, _description in {
+    "store": "Hold budgets and model versions: the SQLite store, or one supervised etcd member.",
+    "accountant": "Charge budgets, and sign grants and receipts.",
+    "coordinator": "Run training rounds, and serve model versions.",
+    "aggregation-helper": "Unmask one noised sum per round.",
+    "edge": "Finish detection for one district.",
+}.items():
+    app.command(_role_name, help=_description)(serve_role)
+app.command("aggregation_helper", hidden=True)(serve_role)
+app.command("device")(camera.serve_device)
+app.command("page")(status.serve_page)
