@@ -5,7 +5,6 @@ import collections
 import contextlib
 import importlib.resources
 import ipaddress
-import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
@@ -34,27 +33,23 @@ _HEADERS = {
 
 
 class _FeedView:
-    """Each device's newest frame. The MQTT client's thread writes, and the event loop reads."""
+    """Each device's newest frame."""
 
     def __init__(self, lifetime_s: float) -> None:
         self._lifetime_s = lifetime_s
         self._frames: dict[str, tuple[float, str, FeedFrame]] = {}
-        self._lock = threading.Lock()
 
     def add_message(self, payload: bytes) -> None:
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             message, now_s = msgspec.json.decode(payload, type=FeedMessage), time.monotonic()
-            with self._lock:
-                if len(self._frames) < _MAX_FRAME_COUNT:
-                    self._frames.update({frame.device_id: (now_s, message.edge, frame) for frame in message.frames})
+            if len(self._frames) < _MAX_FRAME_COUNT:
+                self._frames.update({frame.device_id: (now_s, message.edge, frame) for frame in message.frames})
 
     def describe_frames(self) -> dict[str, Any]:
         """Forget old frames, then count the objects in view, and pick the frames that hold the most."""
-        with self._lock:
-            oldest_s = time.monotonic() - self._lifetime_s
-            self._frames = {device_id: item for device_id, item in self._frames.items() if item[0] >= oldest_s}
-            items = list(self._frames.values())
-        items.sort(key=lambda item: (-len(item[2].boxes), item[2].device_id))
+        oldest_s = time.monotonic() - self._lifetime_s
+        self._frames = {device_id: item for device_id, item in self._frames.items() if item[0] >= oldest_s}
+        items = sorted(self._frames.values(), key=lambda item: (-len(item[2].boxes), item[2].device_id))
         return {
             "device_count": len(items),
             "class_counts": collections.Counter(box.class_name for _, _, frame in items for box in frame.boxes),

@@ -1,9 +1,9 @@
 """The district feed's messages, and a connection to its MQTT broker. The feed derives from releases alone."""
 
+import asyncio
 import contextlib
 import logging
 import ssl
-import sys
 from collections.abc import Callable, Iterator
 from typing import Any, Literal
 
@@ -14,9 +14,11 @@ from paho.mqtt.enums import CallbackAPIVersion
 from dpsplit.protocol.configuration import FeedSettings
 from dpsplit.protocol.credentials import Credentials
 from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.tasks import wait_with_timeout
 
 _KEEPALIVE_S = 10
-_MAX_RECONNECT_DELAY_S = 5
+_RECONNECT_DELAY_S = 1
+_KEEPALIVE_CHECK_INTERVAL_S = 1
 
 _logger = logging.getLogger(__name__)
 
@@ -54,10 +56,9 @@ def get_feed_topic(settings: FeedSettings, edge_name: str) -> str:
 def connect_broker(
     settings: FeedSettings, credentials: Credentials, on_message: Callable[[bytes], None] | None = None
 ) -> Iterator[mqtt.Client]:
-    """Keep a connection in a background thread, which calls `on_message` with every edge's messages if it is given."""
+    """Keep a connection in a background task, which calls `on_message` with every edge's messages if it is given."""
     client = mqtt.Client(CallbackAPIVersion.VERSION2, protocol=mqtt.MQTTv5)
     client.tls_set_context(_build_context(settings, credentials))
-    client.reconnect_delay_set(1, _MAX_RECONNECT_DELAY_S)
     is_failure_logged = False
 
     def log_failure(cause: object) -> None:
@@ -77,20 +78,52 @@ def connect_broker(
             client.subscribe(get_feed_topic(settings, "+"))
 
     client.on_connect = handle_connection
-    # paho calls this inside its handler of the connection's error.
-    client.on_connect_fail = lambda *_: log_failure(sys.exception())
     client.on_disconnect = lambda _client, _data, _flags, code, _properties: (
         log_failure(code) if code.is_failure else None
     )
     if on_message:
         client.on_message = lambda _client, _data, message: on_message(bytes(message.payload))
+    loop, has_work = asyncio.get_running_loop(), asyncio.Event()
+    client.on_socket_register_write = lambda *_: loop.call_soon_threadsafe(has_work.set)  # type: ignore[assignment]
     client.connect_async(settings.host, settings.port, _KEEPALIVE_S)
-    client.loop_start()
+
+    async def maintain_connection() -> None:
+        while True:
+            try:
+                await asyncio.to_thread(client.reconnect)
+                await _exchange_packets(client, has_work)
+            except OSError as error:
+                log_failure(error)
+            await asyncio.sleep(_RECONNECT_DELAY_S)
+
+    task = asyncio.create_task(maintain_connection())
     try:
         yield client
     finally:
+        task.cancel()
+
+
+async def _exchange_packets(client: mqtt.Client, has_work: asyncio.Event) -> None:
+    """Serve one connection. paho's own loop uses `select`, which fails once an edge has 1,024 open descriptors."""
+    loop = asyncio.get_running_loop()
+    try:
+        while isinstance(connection := client.socket(), ssl.SSLSocket):
+            has_work.clear()
+            loop.add_reader(connection.fileno(), has_work.set)
+            if client.want_write():
+                loop.add_writer(connection.fileno(), has_work.set)
+            try:
+                await wait_with_timeout(has_work.wait(), 0 if connection.pending() else _KEEPALIVE_CHECK_INTERVAL_S)
+            finally:
+                loop.remove_reader(connection.fileno())
+                loop.remove_writer(connection.fileno())
+            client.loop_read()
+            client.loop_write()
+            client.loop_misc()
+    except asyncio.CancelledError:
         client.disconnect()
-        client.loop_stop()
+        client.loop_write()
+        raise
 
 
 def _build_context(settings: FeedSettings, credentials: Credentials) -> ssl.SSLContext:

@@ -1,0 +1,31 @@
+import contextlib
+import os
+
+from dpsplit.cluster.local_configuration import generate_free_ports
+from dpsplit.cluster.roles import raise_open_file_limit
+from dpsplit.protocol.feed import connect_broker
+from dpsplit.protocol.identity import Role
+from tests.support.broker import requires_mosquitto, serve_broker
+from tests.support.deployment import Deployment, wait_until
+
+
+@requires_mosquitto
+async def test_large_message_is_delivered_with_more_than_1024_open_descriptors(tmp_path):
+    deployment = Deployment(tmp_path, overrides={"feed": {"port": next(generate_free_ports())}})
+    edge, monitor = (deployment.build_runtime(role).credentials for role in (Role.EDGE, Role.MONITOR))
+    payload, payloads = os.urandom(2**23), []
+
+    def publish_payload():
+        if publisher.is_connected() and not publisher.want_write():
+            publisher.publish("dpsplit/detections/edge-0", payload)
+        return payloads
+
+    raise_open_file_limit()
+    async with serve_broker(deployment, tmp_path), contextlib.AsyncExitStack() as stack:
+        for _ in range(1024):
+            stack.callback(os.close, os.open(os.devnull, os.O_RDONLY))
+        subscriber = stack.enter_context(connect_broker(deployment.configuration.feed, monitor, payloads.append))
+        await wait_until(subscriber.is_connected)
+        publisher = stack.enter_context(connect_broker(deployment.configuration.feed, edge))
+        await wait_until(publish_payload)
+    assert payloads[0] == payload
