@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import time
 import zipfile
@@ -34,6 +35,7 @@ from dpsplit.protocol.errors import (
     UnavailableError,
 )
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.network import Network
 from dpsplit.protocol.round_messages import GET_MASK_SUM, HeaderList
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
@@ -74,7 +76,7 @@ async def create_backup(deployment, path):
     return path
 
 
-async def restore(deployment, path, *, delay_s=0, stopped_at_s=None, **runtime_options):
+async def run_restore(deployment, path, *, delay_s=0, stopped_at_s=None, **runtime_options):
     runtime = deployment.build_runtime(Role.OPERATOR, get_wall_time_s=lambda: time.time() + delay_s, **runtime_options)
     return await restore_backup(runtime, plan_restore(runtime, path, max_fps=60, stopped_at_s=stopped_at_s, reason=""))
 
@@ -82,7 +84,7 @@ async def restore(deployment, path, *, delay_s=0, stopped_at_s=None, **runtime_o
 async def replace_store(deployment, path, **options):
     reset_store(deployment.configuration, "store-0")
     async with serve_store(deployment):
-        return await restore(deployment, path, **options)
+        return await run_restore(deployment, path, **options)
 
 
 @pytest.fixture
@@ -201,15 +203,34 @@ async def test_store_serves_only_operators_until_a_restore_completes(deployment,
         reset_store(deployment.configuration, member.name)
     async with serve_store(deployment), open_store(deployment, Role.ACCOUNTANT) as store:
         with pytest.raises(InterruptedError):
-            await restore(deployment, backup_path, report_event=interrupt_restore)
+            await run_restore(deployment, backup_path, report_event=interrupt_restore)
         with pytest.raises(UnavailableError, match="dpsplit restore"):
             await store.get_entry(LATEST_VERSION_KEY)
-        await restore(deployment, backup_path)
+        await run_restore(deployment, backup_path)
         assert list(await store.scan_prefix("accounts/")) == ["accounts/a", "accounts/b"]
         with pytest.raises(ConflictError, match="in service"):
-            await restore(deployment, backup_path)
+            await run_restore(deployment, backup_path)
         with pytest.raises(ConflictError, match="is running"):
             reset_store(deployment.configuration, "store-0")
+
+
+async def test_restore_repeats_timed_out_writes_and_their_late_delivery_changes_nothing(deployment, backup_path):
+    delayed_sends, call_indexes = [], itertools.count()
+
+    class DelayingNetwork(Network):
+        async def exchange(self, endpoint, method_name, request, send):
+            if method_name == "store_commit" and b"accounts/a" in request and next(call_indexes) == 0:
+                delayed_sends.append(send)
+                raise TimeoutError
+            return await send()
+
+    reset_store(deployment.configuration, "store-0")
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        await run_restore(deployment, backup_path, network=DelayingNetwork())
+        await operator.revoke_devices(["a"])
+        [send_request] = delayed_sends
+        await send_request()
+        assert (await operator.read_accounts())["a"].is_revoked
 
 
 async def test_invalid_backup_is_refused(deployment, backup_path, tmp_path):
@@ -230,7 +251,7 @@ async def test_invalid_backup_is_refused(deployment, backup_path, tmp_path):
                 member = source.read(name)
                 archive.writestr(name, json.dumps(json.loads(member) | fields) if name == "header.json" else member)
         with pytest.raises(InvalidInputError, match=message):
-            await restore(deployment, path)
+            await run_restore(deployment, path)
 
 
 def test_charge_follows_the_account_and_stops_at_its_budget():

@@ -25,12 +25,4 @@ async def serve_store(deployment):
 
 def open_store(deployment, role=Role.OPERATOR, **runtime_options):
     """Return an asynchronous context manager that gives a store client with the credentials of `role`."""
-    return close_store(connect_store(deployment.build_runtime(role, **runtime_options)))
-
-
-@contextlib.asynccontextmanager
-async def close_store(store):
-    try:
-        yield store
-    finally:
-        await store.close()
+    return connect_store(deployment.build_runtime(role, **runtime_options))

@@ -1,20 +1,28 @@
 """Loads a backup into a store that was reset for it. Until the last write, that store serves operators only."""
 
-import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from dpsplit.accountant import records
 from dpsplit.accountant.change_log import Change, list_change_logs, read_changes
-from dpsplit.accountant.client import OperatorClient, build_log_put, check_reason, retry_unavailable
+from dpsplit.accountant.client import (
+    OperatorClient,
+    build_log_put,
+    check_reason,
+    open_operator_client,
+    retry_unavailable,
+)
 from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, decode_accounts, merge_changes, restore_accounts
 from dpsplit.cluster.backup_file import BackupHeader, read_pages, verify_backup
+from dpsplit.cluster.fenced_writer import FENCE_KEY, start_fenced_writer
 from dpsplit.cluster.launcher import LOG_DIRECTORY_NAME, Launcher, wait_until_all_ready
 from dpsplit.cluster.roles import ServerProgram
-from dpsplit.federation.restoration import count_rounds, skip_lost_numbers
+from dpsplit.federation.aggregation_helper import ANSWER_KEY
+from dpsplit.federation.records import RESTORE_KEY
+from dpsplit.federation.restoration import build_restore_marker, count_rounds
 from dpsplit.federation.round_log import ROUND_KEY
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.configuration import LOOPBACK_HOST, Configuration, get_deployment_directory
@@ -22,14 +30,12 @@ from dpsplit.protocol.credentials import Credentials
 from dpsplit.protocol.errors import ConflictError, InvalidInputError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
-from dpsplit.store.client import StoreClient, connect_store
 from dpsplit.store.interface import COMPLETE_KEY, Transaction
 from dpsplit.store.server import is_member_running, reset_store
 
 # The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
 CLOCK_MARGIN_S = 60
-_OPERATOR_PREFIXES = (records.ACCOUNT_PREFIX, records.ACTION_PREFIX, records.REVOKED_KEY_PREFIX)
-_CONCURRENT_KEY_COUNT = 4096
+_REWRITTEN_PREFIXES = (records.ACCOUNT_PREFIX, records.ACTION_PREFIX, "policy/", ANSWER_KEY, RESTORE_KEY, COMPLETE_KEY)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -110,28 +116,25 @@ async def provide_store(configuration: Configuration, configuration_path: Path) 
 
 async def restore_backup(runtime: Runtime, plan: RestorePlan) -> RestoreResult:
     """An interrupted restore leaves the store closed to the other roles, and starts over when it is repeated."""
-    store = connect_store(runtime)
-    try:
-        if await retry_unavailable(lambda: store.get_entry(COMPLETE_KEY)):
+    async with open_operator_client(runtime) as client:
+        if await retry_unavailable(lambda: client.store.get_entry(COMPLETE_KEY)):
             raise ConflictError(
                 "the store is in service, and a restore never overwrites one: stop the servers first, and on several "
                 "machines run `dpsplit reset-store` for each member and start it again"
             )
-        return await _load_backup(runtime, store, plan)
-    finally:
-        await store.close()
-        await runtime.client.close()
+        return await _load_backup(client, plan)
 
 
-async def _load_backup(runtime: Runtime, store: StoreClient, plan: RestorePlan) -> RestoreResult:
+async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResult:
+    runtime, store = client.runtime, client.store
+    writer = await start_fenced_writer(store)
     async for entries in store.iterate_pages(""):
-        await _write_values(store, dict.fromkeys(entries))
+        await writer.write_values(dict.fromkeys(entries))
+    writer = await start_fenced_writer(store)
     values: dict[str, bytes] = {}
     for page in read_pages(plan.path, plan.header):
-        values |= {
-            key: page.pop(key) for key in list(page) if key.startswith(_OPERATOR_PREFIXES) or key == COMPLETE_KEY
-        }
-        await _write_values(store, page)
+        values |= {key: page.pop(key) for key in list(page) if key.startswith(_REWRITTEN_PREFIXES)}
+        await writer.write_values(page)
     completion = {COMPLETE_KEY: values.pop(COMPLETE_KEY)}
     missing_keys = {key for change in plan.changes for key in change.puts if key not in values}
     action_ids = {key.split("/")[1] for key in missing_keys if key.startswith(records.ACTION_PREFIX)}
@@ -142,7 +145,7 @@ async def _load_backup(runtime: Runtime, store: StoreClient, plan: RestorePlan) 
     configuration, now_s = runtime.configuration, runtime.get_wall_time_s()
     start_s, end_s = plan.header.started_at_s - CLOCK_MARGIN_S, plan.stopped_at_s or now_s
     has_rounds = configuration.rounds.enabled or await store.get_entry(ROUND_KEY) is not None
-    marker = await skip_lost_numbers(store, elapsed_s=now_s - start_s)
+    marker, marker_values = await build_restore_marker(store, elapsed_s=now_s - start_s)
 
     def build_period(until_s: float) -> LostPeriod:
         return LostPeriod(
@@ -159,7 +162,7 @@ async def _load_backup(runtime: Runtime, store: StoreClient, plan: RestorePlan) 
     earlier_accounts = decode_accounts(values)
     accounts = restore_accounts(earlier_accounts, snapshots, build_period(end_s), configuration.privacy)
     values |= {records.get_account_key(account.device_id): encode_message(account) for account in accounts}
-    await _write_values(store, values)
+    await writer.write_values(values | marker_values)
 
     pairs = list(zip(accounts, earlier_accounts, strict=True))
     result = RestoreResult(
@@ -173,22 +176,14 @@ async def _load_backup(runtime: Runtime, store: StoreClient, plan: RestorePlan) 
         first_version=marker.min_version,
         first_round_number=marker.min_round_number,
     )
-    action = OperatorClient(runtime, store).build_action("restore", plan.reason)
+    action = client.build_action("restore", plan.reason)
     action.changes["store"] = {
         "backup_sha256": plan.header.sha256,
         "charged_duration_s": round(result.charged_duration_s),
         "first_version": marker.min_version,
     }
-    transaction = Transaction({}, completion | build_log_put(action))
+    transaction = Transaction({FENCE_KEY: writer.fence_revision}, completion | build_log_put(action), [FENCE_KEY])
     await retry_unavailable(lambda: store.commit_transaction(transaction))
+    if not await retry_unavailable(lambda: store.get_entry(COMPLETE_KEY)):
+        raise ConflictError("another restore has started to write this store")
     return result
-
-
-async def _write_values(store: StoreClient, values: Mapping[str, bytes | None]) -> None:
-    """Write the keys in no particular order, and delete those whose value is None."""
-    transactions = [
-        Transaction({}, deletes=[key]) if value is None else Transaction({}, {key: value})
-        for key, value in values.items()
-    ]
-    for start in range(0, len(transactions), _CONCURRENT_KEY_COUNT):
-        await asyncio.gather(*map(store.commit_transaction, transactions[start : start + _CONCURRENT_KEY_COUNT]))

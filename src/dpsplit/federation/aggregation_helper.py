@@ -45,14 +45,11 @@ class AnswerRecord(Struct, frozen=True):
 
 async def run_aggregation_helper(runtime: Runtime) -> None:
     """Serve until cancelled."""
-    store = connect_helper_store(runtime)
-    try:
+    async with connect_helper_store(runtime) as store:
         helper = _AggregationHelper(runtime, store)
         async with serve_methods(runtime, helper.handlers, check_health=helper.read_answer_record):
             runtime.report_event(READY_EVENT)
             await asyncio.Event().wait()
-    finally:
-        await store.close()
 
 
 class MaskCache:

@@ -48,11 +48,8 @@ _logger = logging.getLogger(__name__)
 
 async def run_coordinator(runtime: Runtime) -> None:
     """Serve until cancelled."""
-    store = connect_store(runtime)
-    try:
+    async with connect_store(runtime) as store:
         await _Coordinator(runtime, store).run()
-    finally:
-        await store.close()
 
 
 class _Coordinator:
@@ -192,7 +189,7 @@ class _Coordinator:
         if request.source_version:
             candidate = await self._registry.build_rollback(request.parent_version, request.source_version)
         digest = (await asyncio.to_thread(self._builder.load_usable_model, candidate.content)).digest
-        version = max(request.parent_version + 1, (await read_restore_marker(self._store)).min_version)
+        version = await self._registry.read_next_version(request.parent_version)
         action = OperatorAction(
             action_id=secrets.token_hex(8),
             time_s=self._runtime.get_wall_time_s(),

@@ -63,6 +63,12 @@ def compute_expiry_version(version: int) -> int:
     return version + RECENT_VERSION_COUNT * (version & -version)
 
 
+async def read_latest_entry(store: Store) -> tuple[int, int]:
+    """Return the latest version, or 0 if there is none, and the revision of its key."""
+    signed, revision = await read_record(store, LATEST_VERSION_KEY, Signed)
+    return decode_message(signed.body, ModelVersion).version if signed else 0, revision
+
+
 class Registry:
     """Every read goes to the store, so no coordinator serves an uncommitted or an outdated latest version."""
 
@@ -71,8 +77,10 @@ class Registry:
         self._signer = signer
 
     async def read_latest_version(self) -> int:
-        """Return 0 for an empty registry."""
-        return (await self._read_latest())[0]
+        return (await read_latest_entry(self._store))[0]
+
+    async def read_next_version(self, parent_version: int) -> int:
+        return max(parent_version + 1, (await read_restore_marker(self._store)).min_version)
 
     async def read_version(self, version: int) -> VersionRecord:
         record, _ = await read_record(self._store, build_key(_VERSION_PREFIX, version), VersionRecord)
@@ -134,12 +142,12 @@ class Registry:
 
         Return None, with nothing committed, if its parent is not the latest version or `companion`'s comparison fails.
         """
-        latest_version, latest_revision = await self._read_latest()
+        latest_version, latest_revision = await read_latest_entry(self._store)
         if candidate.parent_version != latest_version:
             return None
         if latest_version:
             await self._delete_obsolete_blobs(await self.read_version(latest_version))
-        version = max(latest_version + 1, (await read_restore_marker(self._store)).min_version)
+        version = await self.read_next_version(latest_version)
         record = await self._write_blobs(candidate, version, committed_at_s)
         key, companion = build_key(_VERSION_PREFIX, version), companion or Transaction({})
         transaction = Transaction(
@@ -162,10 +170,6 @@ class Registry:
             base_version=source.base_version,
             source=source,
         )
-
-    async def _read_latest(self) -> tuple[int, int]:
-        signed, revision = await read_record(self._store, LATEST_VERSION_KEY, Signed)
-        return decode_message(signed.body, ModelVersion).version if signed else 0, revision
 
     async def _write_blobs(self, candidate: Candidate, version: int, committed_at_s: float) -> VersionRecord:
         manifest_version, manifest_digest, contributor_count = 0, b"", 0

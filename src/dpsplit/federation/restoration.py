@@ -3,12 +3,11 @@
 import math
 
 from dpsplit.federation.aggregation_helper import ANSWER_KEY, AnswerRecord
-from dpsplit.federation.records import RESTORE_KEY, RestoreMarker, read_record, read_restore_marker
+from dpsplit.federation.records import RESTORE_KEY, RestoreMarker, read_restore_marker
+from dpsplit.federation.registry import read_latest_entry
 from dpsplit.federation.round_log import RoundLog
-from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.messages import ModelVersion
-from dpsplit.protocol.signatures import Signed
-from dpsplit.store.interface import LATEST_VERSION_KEY, MIN_VERSION_KEY, Store, Transaction
+from dpsplit.protocol.codec import encode_message
+from dpsplit.store.interface import MIN_VERSION_KEY, Store
 
 # Rounds are at least 5 s apart. A jump grows faster than that, so a second restore, of any backup, passes the first.
 _NUMBERS_PER_S = 1
@@ -19,14 +18,13 @@ def count_rounds(duration_s: float, interval_s: float) -> int:
     return math.ceil(duration_s / interval_s) + 1
 
 
-async def skip_lost_numbers(store: Store, *, elapsed_s: float) -> RestoreMarker:
-    """Write the marker on which coordinators abort the open round and commit the latest weights again.
+async def build_restore_marker(store: Store, *, elapsed_s: float) -> tuple[RestoreMarker, dict[str, bytes]]:
+    """Return the marker and its writes. On it, coordinators abort the open round and commit the latest weights again.
 
     The aggregation helper's answers since the backup are lost, so it must refuse every round that it can have answered.
     """
     previous, current = await read_restore_marker(store), await RoundLog(store).read_round()
-    signed, _ = await read_record(store, LATEST_VERSION_KEY, Signed)
-    latest_version = decode_message(signed.body, ModelVersion).version if signed else 0
+    latest_version, _ = await read_latest_entry(store)
     skipped_count = math.ceil(_NUMBERS_PER_S * elapsed_s)
     marker = RestoreMarker(
         min_version=max(previous.min_version, latest_version + 1) + skipped_count,
@@ -35,5 +33,4 @@ async def skip_lost_numbers(store: Store, *, elapsed_s: float) -> RestoreMarker:
     )
     answer = AnswerRecord(marker.min_round_number - 1, manifest_digest=b"", answer_digest=b"")
     values = {RESTORE_KEY: marker, ANSWER_KEY: answer, MIN_VERSION_KEY: marker.min_version}
-    await store.commit_transaction(Transaction({}, {key: encode_message(value) for key, value in values.items()}))
-    return marker
+    return marker, {key: encode_message(value) for key, value in values.items()}

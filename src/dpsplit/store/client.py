@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import AsyncIterator, Iterable
+from typing import Self
 
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
@@ -31,6 +32,12 @@ class StoreClient:
             max_running_count=_MAX_RUNNING_BATCH_COUNT,
             max_wait_s=_MAX_QUEUE_WAIT_S,
         )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
 
     async def get_entry(self, key: str) -> Entry | None:
         access.check_key(self._role, key)

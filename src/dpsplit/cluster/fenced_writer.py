@@ -1,0 +1,45 @@
+"""Bulk writes that are repeated after a timeout, and whose delayed attempts cannot overwrite later values."""
+
+import asyncio
+import functools
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from dpsplit.accountant.client import retry_unavailable
+from dpsplit.protocol.errors import ConflictError
+from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
+from dpsplit.store.interface import Store, Transaction
+
+FENCE_KEY = "store/fence"
+
+
+@dataclass(frozen=True)
+class FencedWriter:
+    """Each write compares the revision of `FENCE_KEY`. One writer must not write two values of a key."""
+
+    store: Store
+    fence_revision: int
+
+    async def write_values(self, values: Mapping[str, bytes | None]) -> None:
+        """Write the keys in no particular order, and delete those whose value is None."""
+        fence = {FENCE_KEY: self.fence_revision}
+        transactions = [
+            Transaction(fence, deletes=[key]) if value is None else Transaction(fence, {key: value})
+            for key, value in values.items()
+            if key != FENCE_KEY
+        ]
+        # One batch at a time, because the store's client fails a transaction that waits too long in its queue.
+        for start in range(0, len(transactions), MAX_BATCH_ITEM_COUNT):
+            batch = transactions[start : start + MAX_BATCH_ITEM_COUNT]
+            await retry_unavailable(functools.partial(self._commit_batch, batch))
+
+    async def _commit_batch(self, transactions: Sequence[Transaction]) -> None:
+        if None in await asyncio.gather(*map(self.store.commit_transaction, transactions)):
+            raise ConflictError("another restore has started to write this store")
+
+
+async def start_fenced_writer(store: Store) -> FencedWriter:
+    """Return a new writer. No write of an earlier one takes effect from then on."""
+    revision = await retry_unavailable(lambda: store.commit_transaction(Transaction({}, {FENCE_KEY: b""})))
+    assert revision is not None
+    return FencedWriter(store, revision)
