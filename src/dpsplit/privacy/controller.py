@@ -4,6 +4,7 @@ The controller reads only public values and the edge's replies, which derive fro
 alone: the cap, the token bucket and the grant are enforced on whatever it returns.
 """
 
+import bisect
 from typing import NamedTuple
 
 from dpsplit.privacy.profiles import Profile
@@ -52,6 +53,7 @@ class NoiseController:
             allowance = (remaining_budget - self._savings) // remaining_frame_count
             self._savings = min(self._savings, self._profile.burst) + allowance
             desired_cost = max(self._levels[0], min(desired_cost, self._savings))
-        cost = max((level for level in self._levels if level <= min(desired_cost, max_cost)), default=0)
+        level_count = bisect.bisect(self._levels, min(desired_cost, max_cost))
+        cost = self._levels[level_count - 1] if level_count else 0
         self._savings = max(0, self._savings - cost)
         return cost

@@ -1,5 +1,7 @@
 """The fixed, integer part of the feature path: clipping each cell, and the strided convolution that pools the cells."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -11,19 +13,22 @@ _MAX_CHANNEL_COUNT = 32
 _MAX_KERNEL_SIZE = 32
 # The float32 norm of up to 32 channels and the products below have a relative error under 2^-18.
 _CLIPPED_NORM_STEPS = np.float32(CELL_NORM_STEPS * (1 - 2**-16))
+_ONES = np.ones(_MAX_CHANNEL_COUNT, np.float32)
 
 
+@np.errstate(all="ignore")
 def clip_cells(cells: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return integer-valued vectors of L2 norm at most `CELL_NORM_STEPS`, each computed from its own cell alone.
 
     A cell whose norm is not finite becomes zero.
     """
-    with np.errstate(all="ignore"):
-        squared_norms = np.square(cells) @ np.ones(cells.shape[-1], np.float32)
-        scales = _CLIPPED_NORM_STEPS / np.sqrt(np.maximum(squared_norms, 1))
-        clipped = np.trunc(cells * scales[..., None])
+    vectors = cells.reshape(-1, cells.shape[-1])
+    squared_norms = np.square(vectors).dot(_ONES[: cells.shape[-1]])
+    scales = _CLIPPED_NORM_STEPS / np.sqrt(np.maximum(squared_norms, _ONES[:1]))
+    clipped: NDArray[np.float32] = scales.repeat(cells.shape[-1]).reshape(cells.shape)
+    clipped *= cells
     clipped[~np.isfinite(clipped)] = 0
-    return clipped
+    return np.trunc(clipped, clipped)
 
 
 class Projection:
@@ -50,27 +55,25 @@ class Projection:
         self.stride = stride
         self.padding = (kernel_size - stride) // 2
         self.output_shape = (GRID_SHAPE[0] // stride, GRID_SHAPE[1] // stride, output_count)
-        self._block_span = span = kernel_size // stride
+        span = kernel_size // stride
         blocks = self.weights.reshape(output_count, channel_count, span, stride, span, stride)
         self._block_matrix = blocks.transpose(3, 5, 1, 2, 4, 0).reshape(stride * stride * channel_count, -1)
-        self._term_indexes = self._index_terms()
+        self._output_indexes = self._index_outputs(span)
 
     def project_cells(self, clipped_cells: NDArray[np.float32]) -> NDArray[np.int64]:
         """Return the convolution of the output of `clip_cells`, flattened in (row, column, channel) order."""
         row_count, column_count, _ = self.output_shape
         block_grid = clipped_cells.reshape(row_count, self.stride, column_count, -1).transpose(0, 2, 1, 3)
-        blocks = block_grid.astype(np.float64, order="C").reshape(row_count * column_count, -1)
-        terms = np.empty((len(blocks) + 1, self._block_matrix.shape[1]))
-        terms[-1] = 0
-        np.matmul(blocks, self._block_matrix, out=terms[:-1])
-        output_terms = terms.reshape(-1, self.output_shape[2]).take(self._term_indexes, axis=0)
-        return output_terms.sum(axis=0).astype(np.int64).ravel()
+        blocks = block_grid.astype(np.float64, order="C").reshape(row_count, column_count, -1)
+        terms = blocks @ self._block_matrix  # One product per row is too small for BLAS to wake its threads.
+        return np.bincount(self._output_indexes, terms.ravel())[1:].astype(np.int64)
 
-    def _index_terms(self) -> NDArray[np.intp]:
-        """For each kernel block and output position, index its product with a stride-sized block of cells."""
-        row_count, column_count, _ = self.output_shape
-        span, block_count = self._block_span, row_count * column_count
-        block_indexes = np.arange(block_count).reshape(row_count, column_count)
-        padded_indexes = np.pad(block_indexes, span // 2, constant_values=block_count)  # the zero row of the terms
-        windows = np.lib.stride_tricks.sliding_window_view(padded_indexes, (row_count, column_count))
-        return windows.reshape(span * span, -1) * span * span + np.arange(span * span)[:, None]
+    def _index_outputs(self, span: int) -> NDArray[np.intp]:
+        """For each product of a block of cells and a block of a kernel, return the output that it adds to.
+
+        Blocks have the size of the stride. Outputs count from 1, and 0 stands for those beyond the border.
+        """
+        indexes = 1 + np.arange(math.prod(self.output_shape)).reshape(self.output_shape)
+        padded_indexes = np.pad(indexes, [(span // 2,), (span // 2,), (0,)])
+        windows = np.lib.stride_tricks.sliding_window_view(padded_indexes, (span, span, self.output_shape[2]))
+        return windows[..., ::-1, ::-1, :].flatten()

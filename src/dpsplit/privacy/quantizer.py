@@ -8,6 +8,7 @@ from dpsplit.privacy.accounting import COST_PER_RHO
 NOISE_SIGMA_STEPS = 2048
 VALUE_BIT_COUNT = 8
 _ZERO_CODE = 2 ** (VALUE_BIT_COUNT - 1)
+_CODES = np.arange(2**VALUE_BIT_COUNT, dtype=np.uint8)
 # Codes span this many sensitivities of signal plus this many standard deviations of noise, on each side of zero.
 _SIGNAL_RANGE = 2.5
 _NOISE_RANGE = 3.0
@@ -28,8 +29,7 @@ def get_payload_size(value_count: int) -> int:
 
 
 def encode_payload(values: NDArray[np.int64], *, code_steps: int) -> bytes:
-    codes = np.minimum(np.maximum(values // code_steps + _ZERO_CODE, 0), 2 * _ZERO_CODE - 1)
-    return codes.astype(np.uint8).tobytes()
+    return _CODES.take(values // code_steps + _ZERO_CODE, mode="clip").tobytes()
 
 
 def decode_payloads(payloads: NDArray[np.uint8], costs: NDArray[np.int64]) -> NDArray[np.float32]:
