@@ -43,7 +43,7 @@ def detect_clip(scored_clip):
         predictions, *memory = network.head(Arithmetic(), inputs, *memory)
         if index in scored_clip.scored_frames:
             maps = predictions[0].flatten(1).contiguous().numpy()
-            float_boxes = decode_predictions(maps[:4] * np.float32(MAX_OFFSET / MAX_LOGIT), maps[4:])
+            float_boxes = decode_predictions(maps[:4].ravel() * np.float32(MAX_OFFSET / MAX_LOGIT), maps[4:].ravel())
             rows.append((decode_reply(outcome.reply), float_boxes, clip.labels[index], clip.ignore_regions[index]))
     return rows
 

@@ -53,7 +53,7 @@ def select_fields(options, settings_type):
 
 def decode_frame(predictions):
     maps = predictions.T.contiguous().numpy()
-    return decode_predictions(maps[:4], maps[4:])
+    return decode_predictions(maps[:4].ravel(), maps[4:].ravel())
 
 
 @torch.no_grad()

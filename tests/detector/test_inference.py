@@ -48,6 +48,15 @@ def test_reply_of_zeros_equals_no_reply():
     )
 
 
+def test_encoding_is_unchanged_by_later_frames_and_replies():
+    cells, boxes = ENCODING.cells.copy(), NETWORK.decode_result(ENCODING, None)
+    reply = np.random.default_rng(0).bytes(REPLY_SIZE)
+    NETWORK.decode_result(NETWORK.encode(~CLIP.frames[0], reply), reply)
+    assert len(boxes)
+    np.testing.assert_array_equal(ENCODING.cells, cells)
+    np.testing.assert_array_equal(NETWORK.decode_result(ENCODING, None), boxes)
+
+
 def test_model_trained_without_references_ignores_the_reference():
     model = build_model(MODEL.weights, MODEL.class_names, {"uses_reference": False})
     fixed, moving = (DeviceNetwork(load_graphs(), model, reference) for reference in (CLIP.reference, None))
@@ -74,7 +83,7 @@ def test_targets_decode_to_their_labels():
     labels = np.array([(0, 10, 20, 40, 100), (2, 100, 90, 250, 170)], np.float32)
     targets = assign_targets(labels)
     logits = np.where(targets[:, 0] == np.arange(3)[:, None], 5, -20).astype(np.float32)
-    boxes = decode_predictions(np.ascontiguousarray(targets[:, 1:5].T), logits)
+    boxes = decode_predictions(targets[:, 1:5].T.ravel(), logits.ravel())
     np.testing.assert_allclose(boxes[boxes[:, 5].argsort()][:, [5, 0, 1, 2, 3]], labels, atol=1e-3)
 
 

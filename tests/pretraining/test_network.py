@@ -46,12 +46,12 @@ def test_packaged_device_graphs_equal_the_network(camera):
     cells, hidden = network.encoder(pixels[1], reference, context)
     np.testing.assert_allclose(encoding.cells, arrange_on_grid(cells.numpy()), atol=5e-3, rtol=1e-3)
 
-    reply_map = torch.from_numpy(build_reply_map(reply, 8)).reshape(1, -1, 12, 16)
+    reply_map = torch.frombuffer(build_reply_map(reply, 8), dtype=torch.float32).reshape(1, -1, 12, 16)
     offsets, logits = (
         maps.reshape(-1, POSITION_COUNT).contiguous().numpy()
         for maps in network.fusion(network.local(hidden), reply_map)
     )
-    expected_boxes = decode_predictions(offsets, logits[:3])
+    expected_boxes = decode_predictions(offsets.ravel(), logits[:3].ravel())
     assert len(expected_boxes)
     np.testing.assert_allclose(pipeline.network.decode_result(encoding, reply), expected_boxes, atol=0.02)
 

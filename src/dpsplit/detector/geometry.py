@@ -1,7 +1,7 @@
 """The output grid, and the conversions between boxes in pixels and the values that the network predicts there."""
 
+import array
 import math
-import operator
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -35,19 +35,20 @@ _GRID_INDEXES = (
     np.arange(CELL_COUNT).reshape(OUTPUT_SHAPE[0], 2, 2, OUTPUT_SHAPE[1], 2, 2).transpose(0, 3, 1, 4, 2, 5).ravel()
 )
 _NETWORK_INDEXES = _GRID_INDEXES.argsort().reshape(GRID_SHAPE)
+# The pixel rows of the cells of one output row, in network order. All output rows have the same.
 _PIXEL_ROW_INDEXES = (
     np.arange(CELL_COUNT * CELL_SIZE_PIXELS)
     .reshape(GRID_SHAPE[0], CELL_SIZE_PIXELS, -1)
     .transpose(0, 2, 1)
     .reshape(CELL_COUNT, -1)
-)[_GRID_INDEXES]
+)[_GRID_INDEXES[: CELL_COUNT // OUTPUT_SHAPE[0]]].ravel()
 
 
-def split_into_cells(frames: NDArray[np.uint8]) -> NDArray[np.uint8]:
+def split_into_cells(frames: NDArray[np.uint8], out: NDArray[np.uint8] | None = None) -> NDArray[np.uint8]:
     """Rearrange frames of shape (..., 192, 256, 3) to (..., 3072, 48): each cell's pixels, and no others."""
-    leading_shape = frames.shape[:-3]
-    pixel_rows = frames.reshape(*leading_shape, -1, CELL_SIZE_PIXELS * 3)
-    return pixel_rows.take(_PIXEL_ROW_INDEXES, axis=-2, mode="clip").reshape(*leading_shape, CELL_COUNT, -1)
+    pixel_rows = frames.reshape(-1, len(_PIXEL_ROW_INDEXES), CELL_SIZE_PIXELS * 3)
+    cells = pixel_rows.take(_PIXEL_ROW_INDEXES, 1, None if out is None else out.reshape(pixel_rows.shape), "clip")
+    return cells.reshape(*frames.shape[:-3], CELL_COUNT, CELL_VALUE_COUNT)
 
 
 def arrange_on_grid(cells: NDArray[np.float32]) -> NDArray[np.float32]:
@@ -79,17 +80,14 @@ def assign_targets(
     return targets
 
 
-def decode_predictions(offsets: NDArray[np.float32], logits: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Return `select_boxes` of a head's offsets, of shape (4, positions), and logits, of shape (classes, positions)."""
-    flat_logits, flat_offsets = logits.ravel(), offsets.ravel().data
-    indexes = (flat_logits >= _MIN_LOGIT).nonzero()[0].tolist()
-    get_logit = flat_logits.data.__getitem__
-    indexes.sort(key=get_logit, reverse=True)
+def decode_predictions(offsets: Sequence[float], logits: Sequence[float]) -> NDArray[np.float32]:
+    """Return `select_boxes` of a head's flattened offsets (4, positions) and logits (classes, positions)."""
+    ranking = sorted([(-logit, index) for index, logit in enumerate(logits) if logit >= _MIN_LOGIT])
     candidates = []
-    for index in indexes[:_MAX_CANDIDATE_COUNT]:
-        class_index, position = divmod(index, POSITION_COUNT)
-        score = 1 / (1 + math.exp(-get_logit(index)))
-        candidates.append((score, class_index, position, flat_offsets[position::POSITION_COUNT].tolist()))
+    for negated_logit, index in ranking[:_MAX_CANDIDATE_COUNT]:
+        position = index % POSITION_COUNT
+        score = 1.0 / (1.0 + math.exp(negated_logit))
+        candidates.append((score, index // POSITION_COUNT, position, offsets[position::POSITION_COUNT]))
     return select_boxes(candidates)
 
 
@@ -97,29 +95,41 @@ def select_boxes(candidates: Iterable[Candidate]) -> NDArray[np.float32]:
     """Return rows of (x0, y0, x1, y1, score, class) after greedy non-maximum suppression within each class.
 
     The candidates come in descending order of score. A box is the score-weighted mean of those that it suppresses.
-    With a few dozen candidates and cold caches, this loop is faster than NumPy; see journal/device-cpu.md.
+    With a few dozen candidates and cold caches, this loop is faster than NumPy, and conditional expressions are faster
+    than `min` and `max`; see journal/device-cpu.md.
     """
-    clusters: list[tuple[int, float, float, float, float, float, float, list[float]]] = []
+    clusters_by_class: dict[int, list[tuple[float, float, float, float, float, list[float]]]] = {}
+    kept_boxes = []
+    low, high = -MAX_OFFSET, MAX_OFFSET
     for score, class_index, position, offsets in candidates:
-        shift_x, shift_y, log_width, log_height = [
-            offset if -MAX_OFFSET < offset < MAX_OFFSET else math.copysign(MAX_OFFSET, offset) for offset in offsets
-        ]
-        row, column = divmod(position, OUTPUT_SHAPE[1])
+        shift_x, shift_y, log_width, log_height = offsets
+        if not (low < shift_x < high and low < shift_y < high and low < log_width < high and low < log_height < high):
+            shift_x, shift_y, log_width, log_height = (max(low, min(high, offset)) for offset in offsets)
         width, height = ANCHOR_SIZE_PIXELS * math.exp(log_width), ANCHOR_SIZE_PIXELS * math.exp(log_height)
-        x0 = (column + 0.5 + shift_x) * OUTPUT_STRIDE_PIXELS - width / 2
-        y0 = (row + 0.5 + shift_y) * OUTPUT_STRIDE_PIXELS - height / 2
-        x1, y1, area, weight = x0 + width, y0 + height, width * height, score * score
-        votes = [weight * x0, weight * y0, weight * x1, weight * y1, weight]
-        is_suppressed = False
-        for kept_class_index, left, top, right, bottom, kept_area, _, sums in clusters:
-            if kept_class_index == class_index and left < x1 and x0 < right and top < y1 and y0 < bottom:
-                intersection = (min(x1, right) - max(x0, left)) * (min(y1, bottom) - max(y0, top))
+        x0 = (position % OUTPUT_SHAPE[1] + 0.5 + shift_x) * OUTPUT_STRIDE_PIXELS - width * 0.5
+        y0 = (position // OUTPUT_SHAPE[1] + 0.5 + shift_y) * OUTPUT_STRIDE_PIXELS - height * 0.5
+        x1, y1 = x0 + width, y0 + height
+        area, weight = width * height, score * score
+        clusters, is_suppressed = clusters_by_class.setdefault(class_index, []), False
+        for left, top, right, bottom, kept_area, sums in clusters:
+            if left < x1 and x0 < right and top < y1 and y0 < bottom:
+                intersection = (x1 if x1 < right else right) - (x0 if x0 > left else left)
+                intersection *= (y1 if y1 < bottom else bottom) - (y0 if y0 > top else top)
                 if intersection > MAX_OVERLAP * (area + kept_area - intersection):
-                    sums[:], is_suppressed = map(operator.add, sums, votes), True
+                    is_suppressed = True
+                    sums[0] += weight * x0
+                    sums[1] += weight * y0
+                    sums[2] += weight * x1
+                    sums[3] += weight * y1
+                    sums[4] += weight
         if not is_suppressed:
-            clusters.append((class_index, x0, y0, x1, y1, area, score, votes))
-    values: list[float] = []
-    for class_index, *_, score, (*corner_sums, weight) in clusters:
-        values += [min(max(total / weight, 0), limit) for total, limit in zip(corner_sums, _FRAME_CORNERS, strict=True)]
+            sums = [weight * x0, weight * y0, weight * x1, weight * y1, weight]
+            clusters.append((x0, y0, x1, y1, area, sums))
+            kept_boxes.append((sums, score, class_index))
+    values = []
+    for sums, score, class_index in kept_boxes:
+        for index, limit in enumerate(_FRAME_CORNERS):
+            corner = sums[index] / sums[4]
+            values.append(0.0 if corner < 0.0 else corner if corner < limit else limit)
         values += score, class_index
-    return np.array(values, np.float32).reshape(-1, 6)
+    return np.ndarray((len(kept_boxes), 6), np.float32, array.array("f", values))

@@ -18,6 +18,7 @@ Session: TypeAlias = onnxruntime.InferenceSession
 FORMAT_VERSION = 1
 INDEX_FILE_NAME, HEAD_INPUT_FILE_NAME, HEAD_FILE_NAME = "graphs.json", "head_input.onnx", "head.onnx"
 _SHARED_GRAPH_NAMES = ("prepare", "encode", "fuse", "gradient")
+_DTYPES = {"tensor(float)": np.float32, "tensor(uint8)": np.uint8, "tensor(int8)": np.int8}
 
 
 def get_graph_path(directory: Path, camera_type: CameraType, name: str) -> Path:
@@ -30,7 +31,8 @@ def create_session(path: Path, *, constants: Mapping[str, NDArray[np.float32]] |
     options.intra_op_num_threads = options.inter_op_num_threads = 1
     options.log_severity_level = 3
     # An arena would keep each device process's peak usage allocated. Only the edge's sessions have constants.
-    options.enable_cpu_mem_arena = constants is not None
+    # A memory pattern's one large block is slower on cold caches than reused small ones (journal/device-cpu.md).
+    options.enable_cpu_mem_arena = options.enable_mem_pattern = constants is not None
     values = {name: onnxruntime.OrtValue.ortvalue_from_numpy(array) for name, array in (constants or {}).items()}
     if values:
         options.add_external_initializers(list(values), list(values.values()))
@@ -47,6 +49,8 @@ class Graph:
         self.session = create_session(path)
         self.input_names = [node.name for node in self.session.get_inputs()]
         self.output_names = [node.name for node in self.session.get_outputs()]
+        nodes = [*self.session.get_inputs(), *self.session.get_outputs()]
+        self.layouts = {node.name: (node.shape, _DTYPES[node.type]) for node in nodes}
 
     def select_inputs(self, arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
         """Return those of `arrays` that the graph reads."""
@@ -54,6 +58,22 @@ class Graph:
 
     def compute_outputs(self, arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
         return dict(zip(self.output_names, self.session.run(None, self.select_inputs(arrays)), strict=True))
+
+
+class BoundGraph:
+    """A graph with one fixed array for each input and output, so that a run converts and checks no Python object.
+
+    Inputs that `constants` lacks are `buffers`, as the outputs are. The caller writes and reads them in place.
+    """
+
+    def __init__(self, graph: Graph, constants: Mapping[str, NDArray[Any]]) -> None:
+        self._constants = graph.select_inputs(constants)
+        self.buffers = {name: np.zeros(*layout) for name, layout in graph.layouts.items() if name not in constants}
+        binding = graph.session.io_binding()
+        for name, array in (self._constants | self.buffers).items():
+            bind_value = binding.bind_ortvalue_output if name in graph.output_names else binding.bind_ortvalue_input
+            bind_value(name, onnxruntime.OrtValue.ortvalue_from_numpy(array))  # backed by the array's own memory
+        self.update_outputs = functools.partial(graph.session.run_with_iobinding, binding)
 
 
 class Graphs:

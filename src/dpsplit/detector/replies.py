@@ -3,13 +3,12 @@
 Every byte string of `REPLY_SIZE` bytes is a valid reply, and all zeros mean no candidate and no context.
 """
 
-from collections.abc import Iterator
-from typing import Any
+import struct
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.geometry import MAX_OFFSET, MIN_SCORE, OUTPUT_SHAPE, POSITION_COUNT, Candidate, select_boxes
+from dpsplit.detector.geometry import MAX_OFFSET, MIN_SCORE, OUTPUT_SHAPE, POSITION_COUNT, select_boxes
 
 CANDIDATE_COUNT = 56
 CONTEXT_CHANNEL_COUNT = 8
@@ -24,43 +23,54 @@ REPLY_SCORE_GAIN = 4.0
 SIGNED_STEPS = 127
 MAX_CONTEXT = 2.0
 _MIN_SCORE_CODE = round(MIN_SCORE * SCORE_STEPS)
-_OFFSETS = (np.arange(256, dtype=np.uint8).view(np.int8) * (MAX_OFFSET / SIGNED_STEPS)).tolist()
+_OFFSET_STEP = MAX_OFFSET / SIGNED_STEPS
+_MAP_SCORE_STEP = REPLY_SCORE_GAIN / SCORE_STEPS
+_CANDIDATE_STRUCT = struct.Struct(f"{3 * CANDIDATE_COUNT}B{4 * CANDIDATE_COUNT}b")
+_FLOAT_BYTES = 4
 
 
-def _decode_candidates(reply: bytes) -> Iterator[Candidate]:
-    """Yield the candidates up to the first below the minimum score."""
+def _list_candidates(reply: bytes) -> list[tuple[int, ...]]:
+    """Return the codes of the score, class, position and offsets, up to the first candidate below the minimum score."""
+    codes, candidates = _CANDIDATE_STRUCT.unpack_from(reply), []
     for index in range(CANDIDATE_COUNT):
-        score_code, class_index, position, *offset_codes = reply[index:CONTEXT_START:CANDIDATE_COUNT]
-        if score_code < _MIN_SCORE_CODE:
-            return
-        yield (
-            score_code / SCORE_STEPS,
-            class_index,
-            position % POSITION_COUNT,
-            [_OFFSETS[code] for code in offset_codes],
-        )
+        if codes[index] < _MIN_SCORE_CODE:
+            break
+        candidates.append(codes[index::CANDIDATE_COUNT])
+    return candidates
 
 
 def decode_reply(reply: bytes) -> NDArray[np.float32]:
     """Return the edge's boxes as rows of (x0, y0, x1, y1, score, class index). They derive from releases alone."""
-    return select_boxes(_decode_candidates(reply))
+    return select_boxes(
+        (score / SCORE_STEPS, class_index, position % POSITION_COUNT, [offset * _OFFSET_STEP for offset in offsets])
+        for score, class_index, position, *offsets in _list_candidates(reply)
+    )
 
 
-def build_reply_map(reply: bytes | None, class_slot_count: int) -> NDArray[np.float32]:
-    """Return the fusion's input: each position's best candidate, as 4 offsets and a score in its class's channel."""
-    reply_map = np.zeros((4 + class_slot_count, POSITION_COUNT), np.float32)
-    values: Any = reply_map.data
-    seen_positions = set()
-    for score, class_index, position, offsets in _decode_candidates(reply) if reply else ():
-        if position in seen_positions:
-            continue
-        seen_positions.add(position)
-        values[0, position], values[1, position], values[2, position], values[3, position] = offsets
-        values[4 + class_index % class_slot_count, position] = score * REPLY_SCORE_GAIN
+def build_reply_map(reply: bytes, class_slot_count: int) -> bytearray:
+    """Return the fusion's input, as float32 of shape (4 + class slots, positions).
+
+    It holds each position's best candidate: 4 offsets, and a score in its class's channel.
+    """
+    reply_map = bytearray((4 + class_slot_count) * POSITION_COUNT * _FLOAT_BYTES)
+    values = memoryview(reply_map).cast("f")
+    is_filled = [False] * POSITION_COUNT
+    for score, class_index, position, shift_x, shift_y, log_width, log_height in _list_candidates(reply):
+        position %= POSITION_COUNT
+        if not is_filled[position]:
+            is_filled[position] = True
+            values[position] = shift_x * _OFFSET_STEP
+            values[POSITION_COUNT + position] = shift_y * _OFFSET_STEP
+            values[2 * POSITION_COUNT + position] = log_width * _OFFSET_STEP
+            values[3 * POSITION_COUNT + position] = log_height * _OFFSET_STEP
+            values[(4 + class_index % class_slot_count) * POSITION_COUNT + position] = score * _MAP_SCORE_STEP
     return reply_map
 
 
 def get_class_scores(reply: bytes, class_count: int = 8) -> list[float]:
     """Return the highest score of each class."""
-    indexes = (reply.find(class_index, CANDIDATE_COUNT, 2 * CANDIDATE_COUNT) for class_index in range(class_count))
-    return [reply[index - CANDIDATE_COUNT] / SCORE_STEPS if index >= 0 else 0.0 for index in indexes]
+    class_indexes, scores = reply[CANDIDATE_COUNT : 2 * CANDIDATE_COUNT], []
+    for class_index in range(class_count):
+        index = class_indexes.find(class_index)
+        scores.append(reply[index] / SCORE_STEPS if index >= 0 else 0.0)
+    return scores

@@ -41,6 +41,7 @@ class Budget:
         self._runtime = runtime
         self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
         self._profile = profile
+        self.min_cost = profile.levels[0]
         self._block_frame_count = max(2, math.ceil(FIRST_BLOCK_S * fps))
         self._first_block = self._block_frame_count * profile.cap
         self._source_id = runtime.credentials.compute_keyed_digest(source_digest) if source_digest else None
@@ -67,7 +68,7 @@ class Budget:
 
     @property
     def is_exhausted(self) -> bool:
-        return self.grant is not None and self.remaining_budget < self._profile.levels[0]
+        return self.grant is not None and self.remaining_budget < self.min_cost
 
     def count_frame(self) -> None:
         self._frame_count += 1

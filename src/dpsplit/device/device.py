@@ -56,7 +56,6 @@ class Device:
         self._bucket = TokenBucket(profile)
         self._controller = NoiseController(profile)
         self._backoff = OverloadBackoff()
-        self._min_cost = profile.levels[0]
         self._budget = Budget(
             runtime, profile=profile, fps=camera.fps, source_digest=camera.source_digest, on_grant=self._present_grant
         )
@@ -211,7 +210,7 @@ class Device:
             return Reason.STARTING
         if frame_index < self._budget.first_frame_index:
             return Reason.REPEATED_FRAME
-        if self._budget.get_max_cost(frame_index) < self._min_cost:
+        if self._budget.get_max_cost(frame_index) < self._budget.min_cost:
             return Reason.BUDGET_UNAVAILABLE
         return None if self._link.edge else Reason.EDGE_UNREACHABLE
 
@@ -259,8 +258,8 @@ class Device:
         if header.status == Status.OK and self._latest_reply_sequence < header.sequence <= self._sequence:
             self._latest_reply, self._latest_reply_sequence = body, header.sequence
             scores, priority_index = get_class_scores(body), self._models.loaded.priority_class_index
-            object_score = float(max(scores))
-            priority_score = object_score if priority_index is None else float(scores[priority_index])
+            object_score = max(scores)
+            priority_score = object_score if priority_index is None else scores[priority_index]
             arguments = {"priority_score": priority_score, "object_score": object_score}
             self._controller.observe_scores(**arguments)
             self._runtime.report_event("scores_observed", arguments=arguments, sequence=header.sequence)
