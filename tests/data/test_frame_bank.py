@@ -13,6 +13,8 @@ def test_each_camera_gets_a_clip_of_its_kind(tmp_path):
         assert (camera.reference is None) == kind.is_moving
         assert (len(camera.get_labels(0)) > 0) == (kind.activity > 0)
         assert (camera.get_frame(0)[2:].min() >= 125) == (kind.condition == "fog")
+        for boxes in (camera.get_labels(0), camera.get_ignore_regions(0)):
+            assert (boxes[:, 3:] > boxes[:, 1:3]).all()
         assert find_canary(camera.get_frame(0).tobytes())
         assert not camera.get_frame(0).flags.writeable
 

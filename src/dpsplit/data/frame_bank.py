@@ -18,7 +18,6 @@ from dpsplit.data.scenes import Condition, SceneSettings, derive_unseen_seed, re
 DEFAULT_FRAME_COUNT = 150
 _CLIPS_PER_CORE, _MAX_DEFAULT_CLIP_COUNT = 8, 64
 _MAX_BOX_COUNT = 32
-_NO_CLASS = -1
 
 
 @dataclass(frozen=True)
@@ -62,6 +61,8 @@ def build_frame_bank(
             ("reference", np.uint8, frame_shape),
             ("labels", np.float32, boxes_shape),
             ("ignore_regions", np.float32, boxes_shape),
+            ("label_counts", np.int64, (frame_count,)),
+            ("ignore_region_counts", np.int64, (frame_count,)),
             ("is_moving", np.int64),
         ]
     )
@@ -83,8 +84,9 @@ def build_frame_bank(
         record["frames"], record["is_moving"] = clip.frames, settings.is_moving
         if clip.reference is not None:
             record["reference"] = clip.reference
+        record["label_counts"] = list(map(len, clip.labels))
+        record["ignore_region_counts"] = list(map(len, clip.ignore_regions))
         for field, frame_boxes in (("labels", clip.labels), ("ignore_regions", clip.ignore_regions)):
-            record[field] = _NO_CLASS
             for slots, boxes in zip(record[field], frame_boxes, strict=True):
                 slots[: len(boxes)] = boxes
 
@@ -100,6 +102,8 @@ class BankCamera:
 
     def __init__(self, record: Any, camera_index: int) -> None:
         self._frames, self._labels, self._ignore_regions = record["frames"], record["labels"], record["ignore_regions"]
+        self._label_counts = record["label_counts"].tolist()
+        self._ignore_region_counts = record["ignore_region_counts"].tolist()
         self._period = max(1, 2 * len(self._frames) - 2)
         self._start_index = random.Random(camera_index).randrange(self._period)
         self.reference: Pixels | None = None if record["is_moving"] else record["reference"]
@@ -109,12 +113,12 @@ class BankCamera:
         return self._frames[self._locate_frame(frame_index)]
 
     def get_labels(self, frame_index: int) -> Boxes:
-        boxes = self._labels[self._locate_frame(frame_index)]
-        return boxes[boxes[:, 0] != _NO_CLASS]
+        position = self._locate_frame(frame_index)
+        return self._labels[position, : self._label_counts[position]]
 
     def get_ignore_regions(self, frame_index: int) -> Boxes:
-        boxes = self._ignore_regions[self._locate_frame(frame_index)]
-        return boxes[boxes[:, 0] != _NO_CLASS]
+        position = self._locate_frame(frame_index)
+        return self._ignore_regions[position, : self._ignore_region_counts[position]]
 
     def _locate_frame(self, frame_index: int) -> int:
         position = (self._start_index + frame_index) % self._period

@@ -24,7 +24,7 @@ Residues = NDArray[np.uint32]
 
 RESIDUE_TYPE = np.dtype("<u4")
 SEED_SIZE_BYTES = 32
-_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+SEALING_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 
 
 def parse_residues(data: bytes, value_count: int) -> Residues:
@@ -82,12 +82,12 @@ class VerifiedRound:
         seed = os.urandom(SEED_SIZE_BYTES)
         values = sum_masks([seed], self.value_count) + noised_update.astype(RESIDUE_TYPE)
         public_key = X25519PublicKey.from_public_bytes(self._trust.public_keys[Role.AGGREGATION_HELPER])
-        return values.tobytes(), _SUITE.encrypt(seed, public_key, self._build_seed_context(device_id))
+        return values.tobytes(), SEALING_SUITE.encrypt(seed, public_key, self._build_seed_context(device_id))
 
     def open_seed(self, header: UploadHeader, private_key: X25519PrivateKey) -> bytes:
         """Return the seed, or raise InvalidInputError unless it was sealed for this device and these parameters."""
         try:
-            return _SUITE.decrypt(header.sealed_seed, private_key, self._build_seed_context(header.device_id))
+            return SEALING_SUITE.decrypt(header.sealed_seed, private_key, self._build_seed_context(header.device_id))
         except (InvalidTag, ValueError):
             raise InvalidInputError(f"the sealed seed of device {header.device_id} does not decrypt") from None
 

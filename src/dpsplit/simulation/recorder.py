@@ -43,6 +43,8 @@ class Recorder:
         self._scanned_directory = history_directory / "scanned"
         self._event_writer = EventWriter(path)
         self._frame_writer = FrameWriter(path.with_suffix(".frames")) if role == Role.DEVICE else None
+        if self._frame_writer is not None:  # Only a device records frames.
+            self._append_record = self._frame_writer.append_record
         self._reason_indexes: dict[str, int] = {}
         self._labels_by_frame_index: dict[int, tuple[Boxes | None, Boxes | None, bool]] = {}
         self._release_count = self._controller_event_count = 0
@@ -73,6 +75,7 @@ class Recorder:
         """`ignore_regions` are those of the frame's clip. Without them, the report understates accuracy."""
         self._append_record(
             RecordKind.CAPTURE,
+            time.monotonic(),
             value=frame.captured_at_s,
             frame_index=frame.index,
             spend=round(frame.timestamp_s * 1e6) % 2**64,
@@ -81,7 +84,7 @@ class Recorder:
             self._labels_by_frame_index[frame.index] = (frame.labels, ignore_regions, True)
 
     def record_skipped_frames(self, first_index: int, count: int) -> None:
-        self._append_record(RecordKind.SKIP, frame_index=first_index, size=count)
+        self._append_record(RecordKind.SKIP, time.monotonic(), frame_index=first_index, size=count)
 
     def record_result(self, result: DetectionResult) -> None:
         reason = str(result.reason or "")
@@ -90,6 +93,7 @@ class Recorder:
             self._append_event("reason_named", reason=reason)
         self._append_record(
             RecordKind.RESULT,
+            time.monotonic(),
             value=result.latency_ms,
             frame_index=result.frame_index,
             sequence=result.sequence or 0,
@@ -131,6 +135,7 @@ class Recorder:
     ) -> None:
         self._append_record(
             RecordKind.RELEASE,
+            time.monotonic(),
             value=incarnation,
             frame_index=frame.index,
             sequence=sequence,
@@ -188,10 +193,6 @@ class Recorder:
             values_digest=hashlib.sha256(values).digest(),
             high_bytes=get_high_bytes(values),
         )
-
-    def _append_record(self, kind: RecordKind, **fields: Any) -> None:
-        assert self._frame_writer is not None, "only a device records frames"
-        self._frame_writer.append_record(kind, time.monotonic(), **fields)
 
     def _append_event(self, name: str, /, **values: Any) -> None:
         self._event_writer.append_event(Event(time.monotonic(), name, values))

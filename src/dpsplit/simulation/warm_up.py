@@ -3,6 +3,7 @@
 import asyncio
 
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from dpsplit.audit.canary import find_canary
 from dpsplit.cluster.initialization import OPERATOR_NAME
@@ -11,6 +12,7 @@ from dpsplit.data.frames import Pixels
 from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import load_model, load_packaged_model
+from dpsplit.federation.masking import SEALING_SUITE, SEED_SIZE_BYTES, sum_masks
 from dpsplit.privacy.certificate import FACE_REGION
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechanism
 from dpsplit.protocol.configuration import LOOPBACK_HOST, AccountantEndpoint, Configuration
@@ -38,10 +40,12 @@ def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels
 
 
 def warm_update_noise(configuration: Configuration, device_count: int) -> None:
-    """Build the sampler's table for a round that invites as many devices as it can."""
+    """Build the sampler's table for a round that invites as many devices as it can, and seal a seed once."""
     planned_count = max(MIN_CONTRIBUTOR_COUNT, min(device_count, configuration.rounds.max_invited_count))
     mechanism = UpdateMechanism(clip_norm=1, noise_multiplier=1, planned_count=planned_count)
     mechanism.add_noise_share(mechanism.clip_update(np.zeros(1)))
+    # The first call imports six modules.
+    SEALING_SUITE.encrypt(sum_masks([bytes(SEED_SIZE_BYTES)], 1).tobytes(), X25519PrivateKey.generate().public_key())
 
 
 def warm_procedure_calls(configuration: Configuration) -> None:
