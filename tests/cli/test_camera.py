@@ -2,17 +2,20 @@ import json
 import os
 import subprocess
 import threading
+import time
 
 import numpy as np
 import psutil
 import pytest
 from PIL import Image
 
+from dpsplit.cli.camera_job import CameraJob
 from dpsplit.data.calibration import load_calibration
 from dpsplit.data.scenes import SceneSettings, render_clip
 from dpsplit.data.sprites import CLASS_NAMES
 from dpsplit.data.video import parse_source, probe_source, read_frames
 from dpsplit.detector.metrics import compute_accuracy
+from dpsplit.protocol.configuration import MAX_FPS
 from tests.support.video import (
     RTSP_PASSWORD,
     RtspServer,
@@ -81,6 +84,14 @@ def test_resolution_change_ends_detection_before_a_larger_frame_is_used(tmp_path
     assert "the source has 320 x 180" in result.stderr
     widths = [frame.image.shape[1] for frame in read_frames(parse_source(str(video_path)), None, threading.Event())]
     assert len(read_results(output_path)) == widths.index(320) > 0
+
+
+def test_enrolled_device_reads_a_file_no_faster_than_a_restore_assumes(tmp_path):
+    source = parse_source(str(write_test_pattern(tmp_path / "street.mp4", size="64x36", fps=240, duration_s=0.125)))
+    job = CameraJob(source, 9, None, is_enrolled=True, edge_name=None, fps=None, min_score=0)
+    start_s = time.monotonic()
+    assert len(list(read_frames(job._source, None, threading.Event()))) == 30
+    assert time.monotonic() - start_s >= 29 / MAX_FPS
 
 
 def test_calibration_is_saved_only_after_confirmation(tmp_path):

@@ -26,7 +26,7 @@ from dpsplit.federation.aggregation_helper import run_aggregation_helper
 from dpsplit.federation.coordinator import run_coordinator
 from dpsplit.federation.registry_client import RegistryClient
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
-from dpsplit.protocol.configuration import PrivacySettings, RoundSettings, load_configuration
+from dpsplit.protocol.configuration import MAX_FPS, PrivacySettings, RoundSettings, load_configuration
 from dpsplit.protocol.errors import (
     ConflictError,
     FencedError,
@@ -278,7 +278,8 @@ def test_charge_follows_the_account_and_stops_at_its_budget():
     assert CAP / 2 <= balanced.training_spend < DEFAULT_TRAINING_BUDGET
     assert accurate.feature_spend >= frame_count * get_profile("accurate").cap
     assert accurate.training_spend == DEFAULT_TRAINING_BUDGET
-    assert small.unreserved_budget == file_reader.unreserved_budget == 0
+    assert small.unreserved_budget == 0
+    assert file_reader.feature_spend >= frame_count * MAX_FPS / 15 * CAP
     assert file_reader.frame_limits == {b"source": MAX_COUNT}
 
 

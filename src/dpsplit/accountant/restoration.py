@@ -11,7 +11,7 @@ from dpsplit.accountant import ledger, records
 from dpsplit.accountant.change_log import Change
 from dpsplit.accountant.ledger import Account
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.configuration import PrivacySettings
+from dpsplit.protocol.configuration import MAX_FPS, PrivacySettings
 
 # A device keeps spending its last grant after the store is lost. A grant's unspent part covers at most this long.
 MAX_GRANT_S = 90
@@ -99,27 +99,26 @@ def restore_accounts(
     return restored_accounts
 
 
-def _compute_charges(period: LostPeriod | None, frame_cap: int) -> tuple[int, int]:
-    """Return the largest feature spend and training spend of one device in `period`."""
+def _compute_charges(period: LostPeriod | None, account: Account, frame_cap: int) -> tuple[int, int]:
+    """Return the largest feature spend and training spend of `account` in `period`."""
     if period is None:
         return 0, 0
     # A device refuses a round in which a training frame, which costs four times the update, would exceed its cap.
     training_charge = math.ceil(frame_cap / 4) * period.round_count
-    return frame_cap * math.ceil(period.max_fps * (period.active_s + MAX_GRANT_S)), training_charge
+    max_fps = max(period.max_fps, MAX_FPS if account.frame_limits else 0)  # `fleet.fps` does not limit a file
+    return frame_cap * math.ceil(max_fps * (period.active_s + MAX_GRANT_S)), training_charge
 
 
 def _restore_account(
     account: Account, snapshots: Sequence[AccountSnapshot], period: LostPeriod, frame_cap: int
 ) -> Account:
-    feature_spend, training_spend = feature_charge, training_charge = _compute_charges(period, frame_cap)
+    feature_spend, training_spend = feature_charge, training_charge = _compute_charges(period, account, frame_cap)
     for snapshot in snapshots:
-        covered_feature_charge, covered_training_charge = _compute_charges(snapshot.covered_period, frame_cap)
+        covered_feature_charge, covered_training_charge = _compute_charges(snapshot.covered_period, account, frame_cap)
         feature_spend = max(feature_spend, snapshot.account.feature_spend + feature_charge - covered_feature_charge)
         training_spend = max(
             training_spend, snapshot.account.training_spend + training_charge - covered_training_charge
         )
-    if account.frame_limits:  # no frame rate bounds a device that reads files
-        feature_spend = account.feature_budget
     return replace(
         ledger.fence_incarnation(account, increment=math.ceil(_INCARNATIONS_PER_S * period.elapsed_s)),
         feature_spend=min(account.feature_budget, feature_spend),

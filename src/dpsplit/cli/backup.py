@@ -25,8 +25,6 @@ from dpsplit.protocol.errors import DpsplitError
 if TYPE_CHECKING:
     from dpsplit.protocol.runtime import Runtime
 
-_MAX_CONFIGURABLE_FPS = 60
-
 
 @add_option_groups(runtime=build_operator_runtime)
 def create_backup(
@@ -60,7 +58,7 @@ def create_backup(
 def restore_store(
     *,
     path: Annotated[Path, typer.Argument(metavar="FILE", help="A file that `dpsplit backup` wrote.")],
-    max_fps: Annotated[float, typer.Option(help="The highest frame rate of any device.")] = _MAX_CONFIGURABLE_FPS,
+    max_fps: Annotated[float | None, typer.Option(help="The highest frame rate of any device. [default: 60]")] = None,
     stopped_at: Annotated[
         datetime.datetime | None,
         typer.Option(
@@ -77,8 +75,10 @@ def restore_store(
     """Load a backup into a new store, and charge every device the most that it can have spent since."""
     from dpsplit.cluster.backup_restore import RestoreResult, plan_restore, provide_store, restore_backup
     from dpsplit.cluster.roles import run_until_terminated
-    from dpsplit.privacy.accounting import COST_PER_RHO
+    from dpsplit.privacy.accounting import convert_cost_to_rho
+    from dpsplit.protocol.configuration import MAX_FPS
 
+    max_fps = MAX_FPS if max_fps is None else max_fps
     stopped_at_s = stopped_at.timestamp() if stopped_at else None
     plan = plan_restore(runtime, path, max_fps=max_fps, stopped_at_s=stopped_at_s, reason=reason)
     for log_path in plan.change_log_paths:
@@ -101,7 +101,7 @@ def restore_store(
         ("Training", result.max_training_charge, result.training_exhausted_count),
     ):
         print(
-            f"{name} budgets were charged up to rho {format_number(charge / COST_PER_RHO)} for "
+            f"{name} budgets were charged up to rho {format_number(convert_cost_to_rho(charge))} for "
             f"{result.charged_duration_s:,.0f} s; {exhausted_count:,} are exhausted."
         )
     print(f"The backup's model becomes version {result.first_version}. Start the servers.")

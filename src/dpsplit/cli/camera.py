@@ -115,14 +115,22 @@ def detect_objects(
     from dpsplit.cluster.roles import run_until_terminated
 
     _check_outputs([output_path, video_path], [Path(source.address), calibration_path, model_path])
-    job = CameraJob(source, face_size, calibration_path, edge_name=edge_name, fps=fps, min_score=min_score)
+    job = CameraJob(
+        source,
+        face_size,
+        calibration_path,
+        is_enrolled=configuration_path is not None,
+        edge_name=edge_name,
+        fps=fps,
+        min_score=min_score,
+    )
     runtime_context = open_device_runtime(configuration_path, device_id, profile=profile, model_path=model_path)
     columns = (*Progress.get_default_columns(), MofNCompleteColumn())
     with Progress(*columns, console=stderr_console, transient=True, disable=not stderr_console.is_terminal) as progress:
         task_id = progress.add_task("frames", total=max_frame_count or job.expected_frame_count)
         job.writers.append(lambda result, image: progress.advance(task_id))
         run_until_terminated(
-            job.run(runtime_context, output_path, video_path, max_frame_count=max_frame_count, is_service=False)
+            job.run_device(runtime_context, output_path, video_path, max_frame_count=max_frame_count, is_service=False)
         )
     summary = job.build_summary()
     if not (job.is_complete or source.is_live):
@@ -165,12 +173,15 @@ def serve_device(
         source,
         face_size,
         calibration_path,
+        is_enrolled=True,
         edge_name=edge_name,
         fps=fps,
         min_score=min_score,
         label_directory=label_directory,
     )
-    run_until_terminated(job.run(open_device_runtime(configuration_path, device_id), output_path, is_service=True))
+    run_until_terminated(
+        job.run_device(open_device_runtime(configuration_path, device_id), output_path, is_service=True)
+    )
 
 
 def _parse_source(text: str) -> "VideoSource":

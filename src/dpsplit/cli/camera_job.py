@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import dataclasses
 import logging
 from collections.abc import Callable
 from pathlib import Path
@@ -15,6 +16,7 @@ from dpsplit.device.camera_device import CameraDevice, CameraOptions, FrameResul
 from dpsplit.device.frames import Reason
 from dpsplit.device.result_files import open_annotated_video, open_result_lines
 from dpsplit.device.video_pipeline import process_video
+from dpsplit.protocol.configuration import MAX_FPS
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.runtime import Runtime
 
@@ -30,6 +32,7 @@ class CameraJob:
         face_size: int | None,
         calibration_path: Path | None,
         *,
+        is_enrolled: bool,
         edge_name: str | None,
         fps: float | None,
         min_score: float,
@@ -39,6 +42,8 @@ class CameraJob:
             raise InvalidInputError(
                 "give either --face-size or --calibration: the noise must cover the largest face in this source"
             )
+        if is_enrolled:  # the charge of a restore assumes this limit
+            source = dataclasses.replace(source, max_read_fps=MAX_FPS)
         self._source, self._edge_name, self._fps = source, edge_name, fps
         self._min_score, self._label_directory = min_score, label_directory
         self._properties = probe_source(source)
@@ -66,7 +71,7 @@ class CameraJob:
             "region_height": self._calibration.region.height,
         }
 
-    async def run(
+    async def run_device(
         self,
         runtime_context: contextlib.AbstractAsyncContextManager[Runtime],
         output_path: Path | None,

@@ -8,7 +8,7 @@ from pydantic import Field
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.privacy.accounting import COST_PER_RHO
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, Profile, ProfileName
-from dpsplit.protocol.configuration import Configuration, FleetSettings, PrivacySettings
+from dpsplit.protocol.configuration import MAX_FPS, Configuration, FleetSettings, PrivacySettings
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import Settings, describe_validation_error
 
@@ -19,7 +19,7 @@ class BudgetOptions(Settings):
     """The options of a command, or the columns of a CSV row. A missing value is the configuration's."""
 
     profile: ProfileName | None = None
-    fps: float | None = Field(default=None, gt=0, le=60)
+    fps: float | None = Field(default=None, gt=0, le=MAX_FPS)
     hours_per_day: float | None = Field(default=None, gt=0, le=24)
     lifetime_years: float | None = Field(default=None, gt=0, le=50)
     feature_rho: float | None = Field(default=None, ge=0, le=_MAX_RHO)

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import logging
+import math
 import re
 import threading
 import time
@@ -37,6 +38,7 @@ _logger = logging.getLogger(__name__)
 class VideoSource:
     kind: Literal["file", "rtsp", "v4l2"]
     address: str
+    max_read_fps: float = math.inf  # the most frames of a file per second of real time
 
     @property
     def is_live(self) -> bool:
@@ -118,11 +120,13 @@ def _read_recorded_frames(
     source: VideoSource, schedule: RecordedSchedule, stop: threading.Event
 ) -> Iterator[SourceFrame]:
     with _open_stream(source) as stream:
-        period_s = 1 / _get_fps(stream)
+        period_s, next_read_s = 1 / _get_fps(stream), 0.0
         for frame_index, frame in enumerate(_decode_frames(source, stream)):
             if stop.is_set():
                 return
             if (timestamp_s := schedule.admit_frame(frame.time, period_s)) is not None:
+                stop.wait(next_read_s - time.monotonic())
+                next_read_s = time.monotonic() + 1 / source.max_read_fps
                 yield SourceFrame(frame_index, timestamp_s, None, *_convert_frame(stream, frame))
 
 

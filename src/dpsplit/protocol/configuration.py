@@ -13,6 +13,7 @@ from dpsplit.protocol.identity import NAME_PATTERN, Role
 
 CONFIGURATION_FILE_NAME = "dpsplit.toml"
 LOOPBACK_HOST = "127.0.0.1"
+MAX_FPS = 60
 
 
 def _resolve_path(path: Path, info: ValidationInfo) -> Path:
@@ -90,7 +91,7 @@ class PrivacySettings(Settings):
 
 
 class FleetSettings(Settings):
-    fps: float = Field(default=15, gt=0, le=60)
+    fps: float = Field(default=15, gt=0, le=MAX_FPS)
     lifetime_years: float = Field(default=5, gt=0, le=50)
     hours_per_day: float = Field(default=24, gt=0, le=24)
 
@@ -124,7 +125,7 @@ class FeedSettings(Settings):
     port: Port = 8883
     authority_path: RelativePath | None = None  # signs the broker's certificate; default: the deployment's authority
     topic_prefix: str = Field(default="dpsplit", pattern=r"^[\w.-]+(/[\w.-]+)*$", max_length=200)
-    interval_s: float = Field(default=1, ge=0.1, le=60)
+    interval_s: float = Field(default=1, ge=0.1, le=MAX_FPS)
     min_score: float = Field(default=0.3, ge=0, le=1)
 
 

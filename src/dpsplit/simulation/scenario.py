@@ -11,7 +11,7 @@ from pydantic import BeforeValidator, Field, model_validator
 from dpsplit.cluster.roles import SERVER_ROLES
 from dpsplit.federation.round_state import CLOSE_EVENTS
 from dpsplit.privacy import profiles
-from dpsplit.protocol.configuration import RelativePath
+from dpsplit.protocol.configuration import MAX_FPS, RelativePath
 from dpsplit.protocol.files import Keyword, Settings, fold_case, load_settings
 from dpsplit.protocol.identity import Role
 
@@ -137,7 +137,7 @@ class ClusterSettings(Settings):
 class FleetSettings(Settings):
     device_count: Integer = Field(ge=1, le=MAX_DEVICE_COUNT)
     devices_per_process: Integer = Field(default=1, ge=1)
-    fps: Number = Field(default=15, gt=0, le=60)
+    fps: Number = Field(default=15, gt=0, le=MAX_FPS)
     district_skew: Number = Field(default=0, ge=0)
     activity_skew: Number = Field(default=0, ge=0)
     bus_fraction: Number = Field(0.5, ge=0, le=1)
