@@ -17,6 +17,7 @@ from dpsplit.data.video import parse_source, probe_source, read_frames
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.protocol.configuration import MAX_FPS
 from tests.support.video import (
+    COMMAND,
     RTSP_PASSWORD,
     RtspServer,
     read_results,
@@ -94,13 +95,18 @@ def test_enrolled_device_reads_a_file_no_faster_than_a_restore_assumes(tmp_path)
     assert time.monotonic() - start_s >= 29 / MAX_FPS
 
 
-def test_calibration_is_saved_only_after_confirmation(tmp_path):
+def test_calibration_is_saved_only_after_confirmation_and_leaves_no_raw_frame(tmp_path):
     arguments = ("calibrate", write_test_pattern(tmp_path / "street.mp4"), "--face-size", 30, "--mask", "0,0,40,20")
     for answer in ("n\n", ""):
         run_command(*arguments, cwd=tmp_path, input=answer, expected_status=1)
-        assert not (tmp_path / "calibration.toml").exists()
-    assert Image.open(tmp_path / "calibration-preview.png").size == (320, 360)
-    run_command(*arguments, cwd=tmp_path, input="y\n")
+        assert not list(tmp_path.glob("calibration*"))
+    preview_path = tmp_path / "calibration-preview.png"
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen([*COMMAND, *map(str, arguments)], cwd=tmp_path, **pipes) as process:
+        assert process.stderr.read(4) == b"Open"
+        assert Image.open(preview_path).size == (320, 360)
+        process.communicate(b"y\n")
+    assert not preview_path.exists()
     calibration = load_calibration(tmp_path / "calibration.toml")
     assert (calibration.region.width, len(calibration.masks), calibration.reference.shape) == (25, 1, (192, 256, 3))
 

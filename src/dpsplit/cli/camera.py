@@ -55,7 +55,7 @@ def calibrate_camera(
     is_moving: Annotated[
         bool, typer.Option("--moving", help="The camera moves, so it has no reference image.")
     ] = False,
-    is_confirmed: Annotated[bool, typer.Option("--yes", help="Confirm the preview without a prompt.")] = False,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Save without a preview or a prompt.")] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Make a camera's reference image, and record its masks and its largest face size."""
@@ -63,7 +63,6 @@ def calibrate_camera(
     from dpsplit.data.calibration import build_calibration, encode_png, parse_mask, save_calibration
     from dpsplit.data.calibration_capture import capture_scene, draw_preview
     from dpsplit.data.video import probe_source
-    from dpsplit.protocol.files import write_file_atomically
 
     preview_path = output_path.with_name(f"{output_path.stem}-preview.png")
     _check_outputs([output_path, preview_path], [Path(source.address)])
@@ -71,16 +70,12 @@ def calibrate_camera(
     if source.is_live and not is_moving:
         stderr_console.print(f"sampling {source} for {duration_s:g} s")
     calibration, image = capture_scene(source, calibration, duration_s=duration_s, is_moving=is_moving)
-    write_file_atomically(preview_path, encode_png(draw_preview(calibration, image)))
-    question = f"Open {preview_path}. Does every face that can appear fit into one square of the grid"
-    question += "?" if is_moving else ", and is the lower image free of faces and plates?"
-    if not (is_confirmed or typer.confirm(question, err=True)):
-        raise DpsplitError(f"the preview was not confirmed, so {output_path} was not written")
+    if not is_confirmed:
+        _confirm_preview(preview_path, encode_png(draw_preview(calibration, image)), is_moving=is_moving)
     save_calibration(output_path, calibration)
     region = calibration.region
     if as_json:
-        paths = {"calibration": str(output_path), "preview": str(preview_path)}
-        print_json(paths | {"region_width": region.width, "region_height": region.height})
+        print_json({"calibration": str(output_path), "region_width": region.width, "region_height": region.height})
     else:
         print(f"wrote {output_path}; the protected region is {region.width} x {region.height} detector pixels")
 
@@ -182,6 +177,20 @@ def serve_device(
     run_until_terminated(
         job.run_device(open_device_runtime(configuration_path, device_id), output_path, is_service=True)
     )
+
+
+def _confirm_preview(path: Path, content: bytes, *, is_moving: bool) -> None:
+    """The preview holds a raw frame, so `path` exists only until the prompt ends."""
+    from dpsplit.protocol.files import write_file_atomically
+
+    question = f"Open {path}. Does every face that can appear fit into one square of the grid"
+    question += "?" if is_moving else ", and is the lower image free of faces and plates?"
+    write_file_atomically(path, content)
+    try:
+        if not typer.confirm(question, err=True):
+            raise DpsplitError("the preview was not confirmed, so no calibration was written")
+    finally:
+        path.unlink(missing_ok=True)
 
 
 def _parse_source(text: str) -> "VideoSource":
