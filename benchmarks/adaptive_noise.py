@@ -20,8 +20,8 @@ from dpsplit.data.scenes import SceneSettings, derive_unseen_seed, render_clip
 from dpsplit.data.sprites import CLASS_NAMES
 from dpsplit.detector.evaluation_pipeline import CameraPipeline, SplitDetector
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.metrics import CYCLIST_CLASS_NAME, compute_accuracy
-from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.metrics import compute_accuracy
+from dpsplit.detector.model import CYCLIST_CLASS_NAME, load_packaged_model
 from dpsplit.detector.replies import decode_reply, get_class_scores
 from dpsplit.privacy.accounting import convert_cost_to_rho
 from dpsplit.privacy.controller import NoiseController

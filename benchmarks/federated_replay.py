@@ -92,6 +92,5 @@ class Replay:
             mask=None,
             label_directory=None,
             letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
-            use_teacher_labels=False,
         )
         return source.compute_update(detector.model, frames, mechanism)

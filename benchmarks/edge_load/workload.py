@@ -47,7 +47,10 @@ def build_workload() -> Workload:
         network = DeviceNetwork(graphs, model, clip.reference)
         mechanism = network.build_mechanism(FACE_REGION)
         payloads.append(
-            [mechanism.create_release(network.encode(frame, None).cells, cost=cost).payload for frame in clip.frames]
+            [
+                mechanism.create_release(network.encode_frame(frame, None).cells, cost=cost).payload
+                for frame in clip.frames
+            ]
         )
     return Workload(model, cost, payloads)
 

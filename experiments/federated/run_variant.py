@@ -23,7 +23,7 @@ from dpsplit.federation import model_builder, optimizer
 from dpsplit.pretraining.layers import flatten_positions
 from dpsplit.pretraining.loss import compute_detection_loss
 from dpsplit.pretraining.model_files import load_weights
-from dpsplit.pretraining.network import FRAME_INTERVAL_MS, Architecture, CameraNetwork, Sequences
+from dpsplit.pretraining.network import FRAME_INTERVAL_MS, Architecture, CameraNetwork, Sequences, build_reply_maps
 
 
 @functools.lru_cache(maxsize=2)
@@ -53,7 +53,9 @@ def compute_gradient_through_edge(graphs, model, sample):
     sequences = Sequences(pixels, references.expand_as(pixels), costs, gaps_ms, ones, noise)
     outputs = network(sequences, network.create_memory(1), projection_weight, group_size=1)
     edge = outputs.edge.flatten(0, 1)
-    predictions = (flatten_positions(edge), *network.predict_on_device(outputs.hidden, edge.detach()))
+    reply_maps = build_reply_maps(edge.detach())
+    predictions = [flatten_positions(edge)]
+    predictions += [network.compute_device_predictions(outputs.hidden, maps) for maps in (0 * reply_maps, reply_maps)]
     targets = torch.tensor(np.stack([*map(assign_targets, sample.labels)]))
     network.zero_grad()
     sum(compute_detection_loss(part, targets) for part in predictions).backward()

@@ -18,7 +18,7 @@ def measure_scene(seed):
     scene = build_scene(SceneSettings(2**42 + seed, 1, is_moving=seed % 2 == 1))
     clip = render_scene(scene)
     network = DeviceNetwork(load_graphs(), load_packaged_model("local_only"), clip.reference)
-    boxes = network.decode_result(network.encode(clip.frames[0], None), None)
+    boxes = network.decode_result(network.encode_frame(clip.frames[0], None), None)
     is_covered, fractions = np.zeros((192 + 2 * MARGIN, 256 + 2 * MARGIN), bool), []
     for track in reversed(scene.tracks):
         mask = render_sprite(track.appearance, track.first_phase)[..., 3] > 127

@@ -23,7 +23,7 @@ from dpsplit.detector.geometry import decode_predictions
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.pretraining.clip_pool import ClipPool, convert_to_cells
 from dpsplit.pretraining.layers import flatten_positions
-from dpsplit.pretraining.network import FRAME_INTERVAL_MS, Architecture, CameraNetwork, Sequences
+from dpsplit.pretraining.network import FRAME_INTERVAL_MS, Architecture, CameraNetwork, Sequences, build_reply_maps
 from dpsplit.pretraining.trainer import Recipe, Trainer
 from dpsplit.pretraining.training_clips import render_training_clip
 from dpsplit.privacy.accounting import compute_max_cost
@@ -81,7 +81,9 @@ def evaluate_network(network, is_moving):
             )
             if start < 30 or start % 4:
                 continue
-            outputs = (flatten_positions(edge[-1]), *network.predict_on_device(hidden, edge[-1]))
+            reply_maps = build_reply_maps(edge[-1])
+            outputs = [flatten_positions(edge[-1])]
+            outputs += [network.compute_device_predictions(hidden, maps) for maps in (0 * reply_maps, reply_maps)]
             for boxes, predictions in zip(detections.values(), outputs, strict=True):
                 boxes += map(decode_frame, predictions)
             labels += [clip.labels[start + 1] for clip in clips]

@@ -39,7 +39,7 @@ def test_packaged_graph_equals_the_pytorch_gradient(camera_type):
     cells = [torch.tensor(split_into_cells(images)).flatten(0, 1) - 128.0 for images in (sample.frames, references)]
     context = torch.tensor(reply[CONTEXT_START:]).reshape(12, -1).expand(4, -1, -1) * (MAX_CONTEXT / SIGNED_STEPS)
     with torch.enable_grad():
-        local, _ = network.predict_on_device(network.encoder(*cells, context)[1], torch.zeros(4, 12, 12, 16))
+        local = network.compute_device_predictions(network.encoder(*cells, context)[1], torch.zeros(4, 12, 12, 16))
         loss = compute_detection_loss(local, torch.tensor(np.stack([*map(assign_targets, sample.labels)])))
         loss.backward()
     gradients = {f"{camera_type}.{name}": parameter.grad for name, parameter in network.named_parameters()}

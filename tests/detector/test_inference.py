@@ -15,7 +15,7 @@ from dpsplit.detector.reply_encoding import encode_replies
 MODEL = load_packaged_model("balanced")
 CLIP = render_clip(SceneSettings(seed=2**41, frame_count=1))
 NETWORK = DeviceNetwork(load_graphs(), MODEL, CLIP.reference)
-ENCODING = NETWORK.encode(CLIP.frames[0], None)
+ENCODING = NETWORK.encode_frame(CLIP.frames[0], None)
 
 
 @pytest.mark.parametrize("reference", [CLIP.reference, None], ids=["fixed", "moving"])
@@ -27,7 +27,9 @@ def test_each_cell_depends_on_its_own_pixels_alone_for_any_weights_and_reply(ref
         reply, is_changed = generator.bytes(REPLY_SIZE), generator.random((48, 64)) < 0.5
         frame, other_frame = generator.integers(256, size=(2, 192, 256, 3), dtype=np.uint8)
         other_frame = np.where(is_changed.repeat(4, 0).repeat(4, 1)[..., None], other_frame, frame)
-        is_different = (network.encode(frame, reply).cells != network.encode(other_frame, reply).cells).any(axis=2)
+        is_different = (network.encode_frame(frame, reply).cells != network.encode_frame(other_frame, reply).cells).any(
+            axis=2
+        )
         assert not is_different[~is_changed].any()
         assert is_different[is_changed].mean() > 0.9
 
@@ -38,11 +40,11 @@ def test_any_reply_gives_finite_boxes_inside_the_frame(reply):
     for boxes in (fused_boxes, decode_reply(reply)):
         assert ((boxes[:, :5] >= 0) & (boxes[:, :5] <= (256, 192, 256, 192, 1))).all()
     assert (fused_boxes[:, 5] < len(MODEL.class_names)).all()
-    assert np.isfinite(NETWORK.encode(CLIP.frames[0], reply).cells).all()
+    assert np.isfinite(NETWORK.encode_frame(CLIP.frames[0], reply).cells).all()
 
 
 def test_reply_of_zeros_equals_no_reply():
-    np.testing.assert_array_equal(NETWORK.encode(CLIP.frames[0], bytes(REPLY_SIZE)).cells, ENCODING.cells)
+    np.testing.assert_array_equal(NETWORK.encode_frame(CLIP.frames[0], bytes(REPLY_SIZE)).cells, ENCODING.cells)
     np.testing.assert_array_equal(
         NETWORK.decode_result(ENCODING, bytes(REPLY_SIZE)), NETWORK.decode_result(ENCODING, None)
     )
@@ -51,7 +53,7 @@ def test_reply_of_zeros_equals_no_reply():
 def test_encoding_is_unchanged_by_later_frames_and_replies():
     cells, boxes = ENCODING.cells.copy(), NETWORK.decode_result(ENCODING, None)
     reply = np.random.default_rng(0).bytes(REPLY_SIZE)
-    NETWORK.decode_result(NETWORK.encode(~CLIP.frames[0], reply), reply)
+    NETWORK.decode_result(NETWORK.encode_frame(~CLIP.frames[0], reply), reply)
     assert len(boxes)
     np.testing.assert_array_equal(ENCODING.cells, cells)
     np.testing.assert_array_equal(NETWORK.decode_result(ENCODING, None), boxes)
@@ -60,7 +62,9 @@ def test_encoding_is_unchanged_by_later_frames_and_replies():
 def test_model_trained_without_references_ignores_the_reference():
     model = build_model(MODEL.weights, MODEL.class_names, {"uses_reference": False})
     fixed, moving = (DeviceNetwork(load_graphs(), model, reference) for reference in (CLIP.reference, None))
-    np.testing.assert_array_equal(fixed.encode(CLIP.frames[0], None).cells, moving.encode(CLIP.frames[0], None).cells)
+    np.testing.assert_array_equal(
+        fixed.encode_frame(CLIP.frames[0], None).cells, moving.encode_frame(CLIP.frames[0], None).cells
+    )
 
 
 def test_reply_does_not_depend_on_the_rest_of_the_batch():

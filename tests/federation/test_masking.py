@@ -86,5 +86,5 @@ def test_each_side_adds_the_full_noise_at_the_rounds_clip_norm(factory, helper_k
     answer = parse_residues(cache.compute_answer([upload.header for upload in uploads]), value_count)
     assert device_noise.std() < 0.9 * FULL_SIGMA_STEPS
     for noise in (device_noise + dropout_noise, unmask_sum(mask_sum, answer)):
-        assert mechanism.convert_steps(noise).std() == pytest.approx(2.0 * clip_norm, rel=0.05)
+        assert noise.std() == pytest.approx(2.0 * mechanism.clip_steps, rel=0.05)
         assert abs(np.corrcoef(noise.reshape(2, -1))[0, 1]) < 0.1

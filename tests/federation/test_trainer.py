@@ -86,7 +86,7 @@ class Fixture(Network):
         )
         trainer.observe_invitation(1)
         async with asyncio.TaskGroup() as task_group:
-            tasks = [task_group.create_task(coroutine) for coroutine in (trainer.run(), offer_frames())]
+            tasks = [task_group.create_task(coroutine) for coroutine in (trainer.join_rounds(), offer_frames())]
             yield trainer
             for task in tasks:
                 task.cancel()
@@ -201,7 +201,6 @@ def build_source(**options):
     defaults = {
         "label_directory": None,
         "mask": None,
-        "use_teacher_labels": False,
         "letterbox": training_data.Letterbox(512, 192),
     }
     return training_data.UpdateSource(graphs=load_graphs(None), reference=CLIP.reference, **defaults | options)
@@ -223,17 +222,12 @@ def test_labels_come_from_the_frame_or_the_directory_or_the_teacher(deployment, 
     )
     (tmp_path / "5.txt").write_bytes(b"\xef\xbb\xbf1 0.5 0.5 0.5 1.0\r\n\r\n")
     mechanism, own_labels = UploadFactory(deployment).build_round().mechanism, np.ones((1, 5), np.float32)
-    for index, labels, use_teacher_labels in [
-        (5, own_labels, False),
-        (5, None, False),
-        (6, None, False),
-        (5, own_labels, True),
-    ]:
-        source = build_source(label_directory=tmp_path, use_teacher_labels=use_teacher_labels)
+    source = build_source(label_directory=tmp_path)
+    for index, labels in [(5, own_labels), (5, None), (6, None)]:
         source.compute_update(MODEL, [Frame(index, 0, 0, CLIP.frames[0], labels)], mechanism)
     assert used_labels[0][0] is own_labels
     assert used_labels[1][0].tolist() == [[1, 64, 48, 192, 144]]
-    assert used_labels[2] is used_labels[3] is teacher_labels
+    assert used_labels[2] is teacher_labels
 
 
 def test_masked_cells_do_not_reach_the_gradient_or_the_teacher(deployment, monkeypatch):

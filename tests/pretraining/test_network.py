@@ -41,7 +41,7 @@ def camera(request):
 def test_packaged_device_graphs_equal_the_network(camera):
     clip, network, pixels, reference, pipeline = camera
     reply = pipeline.release_frame(clip.frames[0], COST).reply
-    encoding = pipeline.network.encode(clip.frames[1], reply)
+    encoding = pipeline.network.encode_frame(clip.frames[1], reply)
     context = torch.tensor(np.frombuffer(reply, np.int8, offset=CONTEXT_START) * (2 / 127)).float().reshape(1, 12, -1)
     cells, hidden = network.encoder(pixels[1], reference, context)
     np.testing.assert_allclose(encoding.cells, arrange_on_grid(cells.numpy()), atol=5e-3, rtol=1e-3)

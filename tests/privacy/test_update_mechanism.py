@@ -20,7 +20,7 @@ def test_clipped_update_is_within_the_norm_after_rounding(update, clip_norm, noi
 
 def test_update_within_the_norm_keeps_its_scale():
     mechanism, update = build_mechanism(clip_norm=4), np.array([0.5, -2, 1])
-    np.testing.assert_allclose(mechanism.convert_steps(mechanism.clip_update(update)), update, atol=1e-3)
+    np.testing.assert_allclose(mechanism.clip_update(update) * 4 / mechanism.clip_steps, update, atol=1e-3)
 
 
 @pytest.mark.parametrize(("clip_norm", "contributor_count"), [(1, 210), (7, 210), (1, 200), (1, 300)])
@@ -29,7 +29,7 @@ def test_sum_has_the_declared_noise_after_dropout(clip_norm, contributor_count):
     zero_update = mechanism.clip_update(np.zeros(30_000))
     total = sum(mechanism.add_noise_share(zero_update) for _ in range(contributor_count))
     total += mechanism.sample_dropout_noise(contributor_count=contributor_count, value_count=len(total))
-    assert mechanism.convert_steps(total).std() == pytest.approx(2.5 * clip_norm, rel=0.03)
+    assert total.std() == pytest.approx(2.5 * mechanism.clip_steps, rel=0.03)
     assert abs(np.corrcoef(total[:15_000], total[15_000:])[0, 1]) < 0.06
 
 

@@ -30,7 +30,6 @@ async def test_pool_returns_the_update_that_a_camera_computes(tmp_path, is_movin
         mask=None,
         label_directory=None,
         letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
-        use_teacher_labels=False,
     )
     mechanism = UpdateMechanism(clip_norm=1e-3, noise_multiplier=2, planned_count=200)
     arguments = (source, load_packaged_model("balanced"), frames, mechanism, 300)

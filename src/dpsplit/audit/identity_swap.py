@@ -42,7 +42,9 @@ def measure_swap_distances(builder: ExampleBuilder, index: int) -> list[float]:
     swaps = replace_face(scene, generator.getrandbits(48)), replace_plate(scene, sample_plate_text(generator))
     pipeline, squared_distances = CameraPipeline(builder.detector, scene.reference), np.zeros(len(swaps))
     for cost, frame, *swapped_frames in zip(builder.costs, *map(render_frames, (scene, *swaps)), strict=True):
-        swapped_cells = [pipeline.network.encode(swapped, pipeline.latest_reply).cells for swapped in swapped_frames]
+        swapped_cells = [
+            pipeline.network.encode_frame(swapped, pipeline.latest_reply).cells for swapped in swapped_frames
+        ]
         cells = pipeline.release_frame(frame, cost).encoding.cells
         values = np.stack(
             [pipeline.mechanism.compute_clean_values(entry, cost=cost) for entry in (cells, *swapped_cells)]

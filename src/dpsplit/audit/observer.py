@@ -42,7 +42,7 @@ class Observer:
         return arrange_on_grid(np.maximum(products + self._first_layer["cell_biases"] + self._first_biases, 0))
 
     def _encode_frames(self, frames: Pixels) -> Iterator[NDArray[np.float32]]:
-        return (self._network.encode(frame, self.reply).cells for frame in frames)
+        return (self._network.encode_frame(frame, self.reply).cells for frame in frames)
 
     def compute_clean_values(self, frames: Pixels, cost: int) -> NDArray[np.float32]:
         steps = np.stack(

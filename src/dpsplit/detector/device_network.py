@@ -59,7 +59,7 @@ class DeviceNetwork:
     def build_mechanism(self, region: Region, mask: NDArray[np.bool_] | None = None) -> FeatureMechanism:
         return FeatureMechanism(self._projection_weights, stride=PROJECTION_STRIDE, region=region, mask=mask)
 
-    def encode(self, frame: NDArray[np.uint8], previous_reply: bytes | None) -> Encoding:
+    def encode_frame(self, frame: NDArray[np.uint8], previous_reply: bytes | None) -> Encoding:
         """Return the cells, each a function of its own pixels, of constants and of `previous_reply`.
 
         The work is the same for every frame. It includes the local head, whose input is then still in the cache.

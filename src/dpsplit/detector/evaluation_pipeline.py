@@ -46,7 +46,7 @@ class CameraPipeline:
         self._gap_ms = min(self._gap_ms + self._frame_interval_ms, MAX_GAP_MS)
 
     def release_frame(self, frame: Pixels, cost: int) -> FrameOutcome:
-        encoding = self.network.encode(frame, self.latest_reply)
+        encoding = self.network.encode_frame(frame, self.latest_reply)
         release = self.mechanism.create_release(encoding.cells, cost=cost)
         payloads, gaps_ms = np.frombuffer(release.payload, np.uint8)[None], np.array([self._gap_ms], np.float32)
         replies = self._head.compute_replies(self._camera_type, payloads, np.array([cost]), gaps_ms, self._states)
@@ -58,4 +58,4 @@ class CameraPipeline:
 
     def detect_locally(self, frame: Pixels) -> Boxes:
         """Return the result of a device that has never received a reply."""
-        return self.network.decode_result(self.network.encode(frame, None), None)
+        return self.network.decode_result(self.network.encode_frame(frame, None), None)

@@ -8,8 +8,8 @@ import numpy as np
 from faster_coco_eval import COCO, COCOeval_faster
 
 from dpsplit.data.frames import Boxes
+from dpsplit.detector.model import CYCLIST_CLASS_NAME
 
-CYCLIST_CLASS_NAME = "cyclist"
 MIN_PRECISION = 0.9
 _RECALL_THRESHOLD_COUNT = 10_001
 _COCO_RECALL_STEP = 100  # COCO averages precision over 101 recall thresholds

@@ -21,6 +21,7 @@ Weights: TypeAlias = Mapping[str, NDArray[np.floating]]
 CAMERA_TYPES: tuple[CameraType, ...] = get_args(CameraType)
 FORMAT_VERSION = 1
 MAX_CLASS_COUNT = 128
+CYCLIST_CLASS_NAME = "cyclist"  # the noise controller's priority class, whose recall is also reported
 NOISE_FREE_COST = 10**12
 PACKAGED_DIRECTORY = Path(__file__).parent / "packaged"
 PACKAGED_MODEL_NAMES = ("strict", "balanced", "accurate", "noise_free", "local_only")
@@ -141,3 +142,8 @@ def load_packaged_model(name: str) -> Model:
     if name not in PACKAGED_MODEL_NAMES:
         raise InvalidInputError(f"a packaged model is one of {', '.join(PACKAGED_MODEL_NAMES)}, got {name!r}")
     return load_model(PACKAGED_DIRECTORY / f"{name}.safetensors")
+
+
+def load_initial_model(path: Path | None, profile_name: str) -> Model:
+    """Return the model at `path`, or the packaged model of the profile if `path` is None."""
+    return load_model(path) if path else load_packaged_model(profile_name)

@@ -43,5 +43,5 @@ def normalize_contrast(frames: Pixels, reference: Pixels | None) -> tuple[Pixels
 
 def _detect_objects(graphs: Graphs, model: Model, frames: Pixels, reference: Pixels | None) -> list[Boxes]:
     network = DeviceNetwork(graphs, model, reference)
-    detections = (network.decode_result(network.encode(frame, None), None) for frame in frames)
+    detections = (network.decode_result(network.encode_frame(frame, None), None) for frame in frames)
     return [boxes[boxes[:, _SCORE_COLUMN] >= MIN_LABEL_SCORE] for boxes in detections]

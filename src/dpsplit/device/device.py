@@ -142,7 +142,7 @@ class Device:
     def submit_frame(self, frame: Frame) -> None:
         """Start one frame. Nothing that decides whether, when or at which cost it is released reads its pixels."""
         loaded = self._models.loaded
-        encoding = loaded.network.encode(frame.pixels, self._latest_reply)
+        encoding = loaded.network.encode_frame(frame.pixels, self._latest_reply)
         pending = PendingFrame(frame, loaded, loaded.version if self._models.is_current else None, encoding)
         cost, pending.reason = self._choose_cost(frame)
         if pending.reason is None:
@@ -222,13 +222,13 @@ class Device:
                 self._budget.keep_reserved(),
                 self._keep_connected(),
                 self._models.keep_current(minimum_version),
-                self._trainer.run(),
+                self._trainer.join_rounds(),
             )
         except FencedError as error:
             _logger.warning("%s", error)
         finally:
             self._has_grant.clear()
-            self._queue.flush()
+            self._queue.flush_frames()
 
     async def _keep_connected(self) -> None:
         await self._has_grant.wait()

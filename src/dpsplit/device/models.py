@@ -12,7 +12,7 @@ import msgspec
 
 from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import Model, load_model, load_packaged_model, parse_model
+from dpsplit.detector.model import CYCLIST_CLASS_NAME, Model, load_initial_model, parse_model
 from dpsplit.device.frames import Camera
 from dpsplit.privacy.feature_mechanism import FeatureMechanism
 from dpsplit.protocol import messages
@@ -28,7 +28,6 @@ from dpsplit.protocol.signatures import Signed, verify_statement
 MODEL_FILE_NAME = "model.msgpack"
 _DOWNLOAD_TIMEOUT_S = 30
 _MAX_DOWNLOAD_SPREAD_S = 60
-_PRIORITY_CLASS_NAME = "cyclist"
 
 _logger = logging.getLogger(__name__)
 
@@ -141,7 +140,7 @@ class ModelUpdater:
                 f"the model {model.digest.hex()} has no sensitivity certificate: {error}"
             ) from error
         class_names = [name.casefold() for name in model.class_names]
-        priority_index = class_names.index(_PRIORITY_CLASS_NAME) if _PRIORITY_CLASS_NAME in class_names else None
+        priority_index = class_names.index(CYCLIST_CLASS_NAME) if CYCLIST_CLASS_NAME in class_names else None
         return LoadedModel(model, statement, network, mechanism, get_digest_prefix(model.digest), priority_index)
 
     def _load_stored_model(self) -> LoadedModel | None:
@@ -156,7 +155,4 @@ class ModelUpdater:
 
     def _load_initial_model(self) -> LoadedModel:
         configuration = self._runtime.configuration
-        path = configuration.model.path
-        return self._certify_model(
-            load_model(path) if path else load_packaged_model(configuration.privacy.profile), None
-        )
+        return self._certify_model(load_initial_model(configuration.model.path, configuration.privacy.profile), None)

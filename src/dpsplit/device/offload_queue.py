@@ -104,7 +104,7 @@ class OffloadQueue:
             if pending.offload and pending.offload.transmission_count and not (pending.reason or pending.reply):
                 self._send_offload(pending.offload, pending.frame.captured_at_s + REPLY_TIMEOUT_S)
 
-    def flush(self) -> None:
+    def flush_frames(self) -> None:
         """End an incarnation: deliver local results for the frames that still wait, and resend none of its releases."""
         self._unanswered.clear()
         for pending in self._frames:

@@ -97,7 +97,6 @@ class Trainer:
             mask=mask,
             label_directory=label_directory,
             letterbox=letterbox or Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
-            use_teacher_labels=self._settings.use_teacher_labels,
         )
         self._run_update = run_update
         self._get_model = get_model
@@ -130,7 +129,7 @@ class Trainer:
             self._has_all_frames.set()
         return self._frame_cost
 
-    async def run(self) -> None:
+    async def join_rounds(self) -> None:
         """Join each round once. A failure costs that round only."""
         round_number, task = 0, None
         async with asyncio.TaskGroup() as task_group:

@@ -29,13 +29,12 @@ class UpdateSource:
     mask: NDArray[np.bool_] | None  # the cells that no update may depend on
     label_directory: Path | None
     letterbox: Letterbox
-    use_teacher_labels: bool
 
     def compute_update(self, model: Model, frames: list[Frame], mechanism: UpdateMechanism) -> NDArray[np.int64]:
         """Return the whitened, clipped gradient of `frames`. Unless every frame has labels, the teacher labels them."""
         pixels = self._apply_mask(np.stack([frame.pixels for frame in frames]))
         reference = None if self.reference is None else self._apply_mask(self.reference)
-        candidates = [] if self.use_teacher_labels else [self._find_labels(frame, model) for frame in frames]
+        candidates = [self._find_labels(frame, model) for frame in frames]
         labels = [boxes for boxes in candidates if boxes is not None]
         if len(labels) < len(frames):
             labels = label_frames(self.graphs, model, pixels, reference)

@@ -18,13 +18,7 @@ def export_device_graphs(network: CameraNetwork) -> dict[str, onnx.ModelProto]:
     encoder = network.encoder
 
     def prepare_constants(arrays: Arrays) -> Sequence[Tensor]:
-        """Fold the whitening, the offset of 128 and the reference image into the first layer."""
-        frame_weight, difference_weight, color_weight = encoder.compute_first_weights()
-        weight = frame_weight + difference_weight
-        biases = -128 * weight.sum(0)
-        if encoder.is_fixed:
-            biases = biases - (arrays["reference"].float() - 128) @ difference_weight
-        return weight, biases, color_weight
+        return encoder.fold_first_layer(arrays["reference"])
 
     def encode_frame(arrays: Arrays) -> Sequence[Tensor]:
         context = arrays["context"].reshape(-1, CONTEXT_CHANNEL_COUNT) * (MAX_CONTEXT / SIGNED_STEPS)

@@ -65,6 +65,15 @@ class CellEncoder(nn.Module):
         color_weight = -self.context_colors @ difference_weight.unflatten(1, (-1, 3)).sum(1).T
         return (self.frame_layer.weight @ self.frame_whitening).T, difference_weight.T, color_weight
 
+    def fold_first_layer(self, reference: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+        """Return the matrix for uint8 pixels, the biases with `reference` folded in, and the context's matrix."""
+        frame_weight, difference_weight, color_weight = self.compute_first_weights()
+        weight = frame_weight + difference_weight
+        biases = -128 * weight.sum(0)
+        if self.is_fixed:
+            biases = biases - (reference.float() - 128) @ difference_weight
+        return weight, biases, color_weight
+
     def encode_cells(self, products: Tensor, context: Tensor, color_weight: Tensor) -> tuple[Tensor, Tensor]:
         """Return the cells and the local head's input, with one row for each cell of each frame, as `products` has.
 

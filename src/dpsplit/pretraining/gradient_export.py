@@ -12,7 +12,6 @@ from dpsplit.detector.geometry import CELL_COUNT, CELL_VALUE_COUNT, OUTPUT_SHAPE
 from dpsplit.detector.gradients import WINDOW_FRAME_COUNT
 from dpsplit.detector.model import TRAINABLE_PATTERN
 from dpsplit.detector.replies import CONTEXT_CHANNEL_COUNT, CONTEXT_SIZE, MAX_CONTEXT, SIGNED_STEPS
-from dpsplit.pretraining.layers import flatten_positions
 from dpsplit.pretraining.loss import compute_detection_loss
 from dpsplit.pretraining.network import CameraNetwork
 from dpsplit.pretraining.onnx_export import call_with_weights, export_function
@@ -21,17 +20,12 @@ from dpsplit.pretraining.onnx_export import call_with_weights, export_function
 def compute_window_loss(network: CameraNetwork, arrays: dict[str, Tensor]) -> Tensor:
     """Return the loss of the device's layers on frames of one camera, with the edge's context but no candidates."""
     encoder, frame_count = network.encoder, len(arrays["pixels"])
-    frame_weight, difference_weight, color_weight = encoder.compute_first_weights()
-    weight = frame_weight + difference_weight
-    biases = -128 * weight.sum(0)
-    if encoder.is_fixed:
-        biases = biases - (arrays["reference"].float() - 128) @ difference_weight
+    weight, biases, color_weight = encoder.fold_first_layer(arrays["reference"])
     products = (arrays["pixels"].float() @ weight + biases).flatten(0, 1)
     context = arrays["context"].reshape(1, -1, CONTEXT_CHANNEL_COUNT) * (MAX_CONTEXT / SIGNED_STEPS)
     _, hidden = encoder.encode_cells(products, context.expand(frame_count, -1, -1), color_weight)
     reply_maps = torch.zeros(frame_count, 4 + network.fusion.slot_count, *OUTPUT_SHAPE)
-    predictions = torch.cat(network.fusion(network.local(hidden), reply_maps), 1)
-    return compute_detection_loss(flatten_positions(predictions), arrays["targets"])
+    return compute_detection_loss(network.compute_device_predictions(hidden, reply_maps), arrays["targets"])
 
 
 def export_gradient_graph(network: CameraNetwork) -> onnx.ModelProto:

@@ -136,14 +136,9 @@ class CameraNetwork(nn.Module):
         edge = torch.cat([offsets * (MAX_OFFSET / MAX_LOGIT), logits], 1).unflatten(0, (-1, camera_count))
         return Outputs(edge, torch.cat(hidden_layers), torch.cat(contexts)[..., 0].mT, Memory(state, context))
 
-    def predict_on_device(self, hidden: Tensor, edge_predictions: Tensor) -> tuple[Tensor, Tensor]:
-        """Return the local and the fused predictions, each of shape (frames, positions, channels)."""
-        features, reply_maps = self.local(hidden), build_reply_maps(edge_predictions)
-        predictions = self.fusion(
-            torch.cat([features, features]), torch.cat([torch.zeros_like(reply_maps), reply_maps])
-        )
-        local_predictions, fused_predictions = flatten_positions(torch.cat(predictions, 1)).chunk(2)
-        return local_predictions, fused_predictions
+    def compute_device_predictions(self, hidden: Tensor, reply_maps: Tensor) -> Tensor:
+        """Return predictions of shape (frames, positions, channels). They are local where `reply_maps` is zero."""
+        return flatten_positions(torch.cat(self.fusion(self.local(hidden), reply_maps), 1))
 
 
 def build_reply_maps(edge_predictions: Tensor) -> Tensor:

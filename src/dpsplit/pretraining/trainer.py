@@ -102,8 +102,8 @@ class Trainer:
         )
 
     def _compute_device_loss(self, hidden: Tensor, reply_maps: Tensor, targets: Tensor) -> Tensor:
-        predictions = self.network.fusion(self.network.local(hidden), reply_maps)
-        return compute_detection_loss(flatten_positions(torch.cat(predictions, 1)), targets.flatten(0, 1))
+        predictions = self.network.compute_device_predictions(hidden, reply_maps)
+        return compute_detection_loss(predictions, targets.flatten(0, 1))
 
     def _compute_offline_loss(self, sequences: Sequences, targets: Tensor, frames: slice) -> Tensor:
         """Return the loss of a device that has no edge, and so neither a context nor a reply."""

@@ -80,7 +80,3 @@ class UpdateMechanism:
 
     def sample_full_noise(self, *, value_count: int) -> NDArray[np.int64]:
         return sample_discrete_gaussian(sigma=FULL_SIGMA_STEPS, count=value_count)
-
-    def convert_steps(self, steps: NDArray[np.integer]) -> NDArray[np.float64]:
-        """Return `steps` in the units of the update."""
-        return steps * (self.clip_norm / self.clip_steps)

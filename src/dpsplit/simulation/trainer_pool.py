@@ -47,7 +47,6 @@ class _Job(msgspec.Struct, frozen=True, array_like=True):
     frames: list[tuple[float, bytes | None]]
     model_digest: bytes
     mechanism: UpdateMechanism
-    use_teacher_labels: bool
     reply: bytes | None
     deadline_s: float
 
@@ -91,7 +90,6 @@ class TrainerPool:
             rows,
             model.digest,
             mechanism,
-            source.use_teacher_labels,
             frames[-1].previous_reply,
             deadline_s,
         )
@@ -128,7 +126,6 @@ class TrainerPool:
             mask=None,
             label_directory=None,
             letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
-            use_teacher_labels=job.use_teacher_labels,
         )
         frames = []
         for index, (timestamp_s, content) in enumerate(job.frames):

@@ -11,7 +11,7 @@ from dpsplit.cluster.local_configuration import generate_free_ports
 from dpsplit.data.frames import Pixels
 from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import load_model, load_packaged_model
+from dpsplit.detector.model import load_initial_model
 from dpsplit.federation.masking import SEALING_SUITE, SEED_SIZE_BYTES, sum_masks
 from dpsplit.privacy.certificate import FACE_REGION
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechanism
@@ -27,14 +27,13 @@ _REPETITION_COUNT = 12
 
 def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels) -> None:
     """Fill the caches of the inference sessions, the packaged model, the certificate and the sampler."""
-    path, privacy = configuration.model.path, configuration.privacy
-    model = load_model(path) if path else load_packaged_model(privacy.profile)
-    levels = privacy.build_profile().levels
+    model = load_initial_model(configuration.model.path, configuration.privacy.profile)
+    levels = configuration.privacy.build_profile().levels
     for reference in (None, pixels):
         network = DeviceNetwork(graphs, model, reference)
         mechanism = network.build_mechanism(FACE_REGION, None)
         for index in range(_REPETITION_COUNT):
-            encoding = network.encode(pixels, None)
+            encoding = network.encode_frame(pixels, None)
             find_canary(mechanism.create_release(encoding.cells, cost=levels[index % len(levels)]).payload)
             network.decode_result(encoding, None)
 
