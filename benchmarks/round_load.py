@@ -89,7 +89,7 @@ class RoundProgram(ServerProgram):
             runtime, get_online_devices=lambda: online_ids, on_model=report_ready, on_invitations=lambda: None
         )
         async with serve_methods(runtime, federation.handlers):
-            await federation.run()
+            await federation.follow_models()
 
     async def _run_generator(self, generator_index, notify):
         indexes = iter(range(generator_index, self._upload_count, self._generator_count))

@@ -151,7 +151,7 @@ class RoundCluster:
         self.edges[index] = federation
         async with serve_methods(runtime, federation.handlers):
             runtime.report_event(READY_EVENT)
-            await federation.run()
+            await federation.follow_models()
 
 
 @contextlib.asynccontextmanager

@@ -50,8 +50,8 @@ class EdgeFederation:
     def upload_size_bytes(self) -> int:
         return self._district_sum.size_bytes if self._district_sum else 0
 
-    async def run(self) -> None:
-        await self._models.run()
+    async def follow_models(self) -> None:
+        await self._models.follow_registry()
 
     def get_invited_round(self, device_id: str) -> int:
         return self._round_number if self._district_sum and device_id in self._district_sum.invited_ids else 0

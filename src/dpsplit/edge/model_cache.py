@@ -50,7 +50,7 @@ class ModelCache:
         statement, signed, model = self._latest
         return GetModelResponse(signed, b"" if statement.digest == request.held_digest else model.content)
 
-    async def run(self) -> None:
+    async def follow_registry(self) -> None:
         """Poll for the latest version. Hints and requests shorten the wait, to at most 10 passes a second."""
         last_error = ""
         while True:

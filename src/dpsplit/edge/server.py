@@ -27,7 +27,7 @@ _POLICY_INTERVAL_S = 2.0
 async def run_edge(runtime: Runtime) -> None:
     """Serve until cancelled. An edge has no durable state: it takes the policy and the models from other servers."""
     async with start_worker_pool(runtime) as pool:
-        await run_concurrently(_Edge(runtime, pool).run(), *(worker.read_answers() for worker in pool.workers))
+        await run_concurrently(_Edge(runtime, pool).serve_forever(), *(worker.read_answers() for worker in pool.workers))
 
 
 class _Edge:
@@ -45,7 +45,7 @@ class _Edge:
             on_invitations=lambda: pool.set_invitations(self._federation.get_invited_round),
         )
 
-    async def run(self) -> None:
+    async def serve_forever(self) -> None:
         registry = prometheus_client.CollectorRegistry()
         registry.register(EdgeCollector(self._pool.get_status))
         handlers: Handlers = {
@@ -57,7 +57,7 @@ class _Edge:
             self._runtime, handlers, registry=registry, check_health=self._check_health, check_caller=self._check_caller
         ):
             await run_concurrently(
-                self._federation.run(),
+                self._federation.follow_models(),
                 self._follow_policy(),
                 self._follow_workers(),
                 self._report_ready(),
