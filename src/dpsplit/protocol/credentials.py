@@ -1,5 +1,6 @@
 """One process's credential directory, and the TLS contexts made from it."""
 
+import contextlib
 import functools
 import hmac
 import ssl
@@ -56,7 +57,8 @@ class Credentials:
     def client_context(self) -> ssl.SSLContext:
         context = self.build_context(ssl.PROTOCOL_TLS_CLIENT, self.authority_path)
         # A host's OpenSSL settings may prefer P-384, with which a handshake takes five times the CPU on each side.
-        context.set_ecdh_curve("X25519")
+        with contextlib.suppress(ssl.SSLError):  # Python 3.11.2 cannot select this group, and keeps the host's list
+            context.set_ecdh_curve("X25519")
         return context
 
     @functools.cached_property
