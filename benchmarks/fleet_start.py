@@ -1,7 +1,8 @@
 """Measures how long a fleet that starts at one instant takes until every device holds a grant.
 
 Each device has its own certificate, TLS context and connection, and uses the production timeouts, failover and
-backoff. Devices share a few load processes. Afterwards every grant is verified, and compared with the store.
+backoff. Devices share a few load processes, and each accountant is pinned to one core that they do not use. Afterwards
+every grant is verified, and compared with the store.
 """
 
 import argparse
@@ -31,6 +32,7 @@ from dpsplit.cluster.roles import ServerProgram, raise_open_file_limit
 from dpsplit.protocol import messages
 from dpsplit.protocol.configuration import load_configuration
 from dpsplit.protocol.errors import UnavailableError
+from dpsplit.protocol.files import write_files_atomically
 from dpsplit.protocol.identity import Role, read_identity
 from dpsplit.protocol.network import Network
 from dpsplit.protocol.rpc_client import ReplicaClient
@@ -106,10 +108,14 @@ def prepare_devices(directory: Path, device_ids: list[str]) -> dict[str, bytes]:
     """In a load process: issue and load the devices' credentials, and return their key digests."""
     raise_open_file_limit()
     configuration, authority = load_configuration(directory), Authority(directory / AUTHORITY_DIRECTORY_NAME)
-    key_digests = {}
+    key_digests, contents = {}, {}
     for device_id in device_ids:
         path = configuration.get_credentials_directory(Role.DEVICE, device_id)
-        key_digests[device_id] = read_identity(authority.issue_credentials(path, Role.DEVICE, device_id)).key_digest
+        certificate, device_contents = authority.build_credentials(path, Role.DEVICE, device_id)
+        key_digests[device_id] = read_identity(certificate).key_digest
+        contents |= device_contents
+    write_files_atomically(contents)
+    for device_id in device_ids:
         _runtimes.append(Runtime(configuration, Role.DEVICE, device_id, LightNetwork()))
         _runtimes[-1].network.context = _runtimes[-1].credentials.client_context
     gc.disable()  # a real device does not pause for the garbage of thousands of others
@@ -151,6 +157,13 @@ def run_devices(start_s: float, total: int) -> tuple[list[float], int, float]:
     return [end_s - start_s for _, _, end_s in results], call_count, end_cpu_s - start_cpu_s
 
 
+def occupy_core(core: int) -> None:
+    os.sched_setaffinity(0, [core])
+    os.setsid()  # the scheduler may divide a core by session
+    while multiprocessing.parent_process().is_alive():
+        sum(range(10**6))
+
+
 async def measure_start(directory: Path, options: argparse.Namespace) -> dict:
     table = build_local_table(accountant_count=options.accountant_count, store_kind=options.store)
     configuration = initialize_deployment(directory, table)
@@ -171,7 +184,12 @@ async def measure_start(directory: Path, options: argparse.Namespace) -> dict:
         )
         plan = build_default_plan(configuration)
         await operator.enroll_devices({name: Enrollment(key, plan) for part in parts for name, key in part.items()})
-        print(f"starting {len(device_ids)} devices", file=sys.stderr)
+        process_ids = [launcher.processes[Role.ACCOUNTANT, item.name].process_id for item in configuration.accountants]
+        print(f"starting {len(device_ids)} devices; accountant process IDs:", *process_ids, file=sys.stderr)
+        for process_id, core in zip(process_ids, options.accountant_cores, strict=True):
+            os.sched_setaffinity(process_id, [core])
+            for _ in range(options.competitor_count):
+                context.Process(target=occupy_core, args=[core], daemon=True).start()
         start_cpu_seconds, start_s = launcher.measure_cpu_seconds(), time.monotonic() + START_DELAY_S
         results = await asyncio.gather(*(loop.run_in_executor(pool, run_devices, start_s, total) for pool in pools))
         cpu_seconds = {role: value - start_cpu_seconds[role] for role, value in launcher.measure_cpu_seconds().items()}
@@ -199,8 +217,12 @@ def main() -> None:
     parser.add_argument("--accountant-count", type=int, default=3)
     parser.add_argument("--store", choices=["etcd", "sqlite"], default="etcd")
     parser.add_argument("--process-count", type=int, default=max(1, len(os.sched_getaffinity(0)) - 8))
+    parser.add_argument("--competitor-count", type=int, default=0, help="busy processes on each accountant's core")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
+    cores = sorted(os.sched_getaffinity(0))
+    options.accountant_cores = cores[: options.accountant_count]
+    os.sched_setaffinity(0, cores[options.accountant_count :])
     with tempfile.TemporaryDirectory(prefix="dpsplit-") as directory:
         result = uvloop.run(measure_start(Path(directory), options))
     print(json.dumps(result, indent=None if options.json else 2))

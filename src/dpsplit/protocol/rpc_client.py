@@ -12,6 +12,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.configuration import Endpoint
 from dpsplit.protocol.credentials import Credentials
 from dpsplit.protocol.errors import DpsplitError, UnavailableError, build_error
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.protocol.network import Network
 
@@ -19,6 +20,13 @@ ERROR_CODE_HEADER = "Dpsplit-Error"
 DEFAULT_TIMEOUT_S = 3.0
 MAX_ERROR_BYTES = 4096
 _KEEPALIVE_TIMEOUT_S = 15
+# Longer than the usual time between a device's reservations, so that a renewal needs no handshake.
+_ACCOUNTANT_KEEPALIVE_TIMEOUT_S = 300
+
+
+def get_keepalive_timeout_s(server_role: Role) -> float:
+    """Return for how long a client reuses an idle connection to a server of `server_role`."""
+    return _ACCOUNTANT_KEEPALIVE_TIMEOUT_S if server_role is Role.ACCOUNTANT else _KEEPALIVE_TIMEOUT_S
 
 
 class RpcClient:
@@ -27,7 +35,7 @@ class RpcClient:
     def __init__(self, credentials: Credentials, network: Network) -> None:
         self._credentials = credentials
         self._network = network
-        self._session: aiohttp.ClientSession | None = None
+        self._sessions: dict[Role, aiohttp.ClientSession] = {}
 
     async def call_method(
         self,
@@ -51,26 +59,28 @@ class RpcClient:
         return decode_message(response, method.response_type)
 
     async def close(self) -> None:
-        if self._session is not None:
-            session, self._session = self._session, None
-            await session.close()
+        while self._sessions:
+            await self._sessions.popitem()[1].close()
 
-    async def _post_request(self, endpoint: Endpoint, method: Method[RequestT, ResponseT], body: bytes) -> bytes:
-        if self._session is None:
+    def _get_session(self, server_role: Role) -> aiohttp.ClientSession:
+        if server_role not in self._sessions:
             connector = aiohttp.TCPConnector(
                 ssl=self._credentials.client_context,
                 limit=0,
                 limit_per_host=256,
-                keepalive_timeout=_KEEPALIVE_TIMEOUT_S,
+                keepalive_timeout=get_keepalive_timeout_s(server_role),
             )
-            self._session = aiohttp.ClientSession(
+            self._sessions[server_role] = aiohttp.ClientSession(
                 connector=connector,
                 cookie_jar=aiohttp.DummyCookieJar(),
                 timeout=aiohttp.ClientTimeout(),
                 auto_decompress=False,
             )
+        return self._sessions[server_role]
+
+    async def _post_request(self, endpoint: Endpoint, method: Method[RequestT, ResponseT], body: bytes) -> bytes:
         url = URL.build(scheme="https", host=endpoint.host, port=endpoint.port, path=f"/v1/{method.name}")
-        async with self._session.post(
+        async with self._get_session(endpoint.role).post(
             url, data=body, server_hostname=endpoint.role.server_name, allow_redirects=False
         ) as response:
             max_size_bytes = method.max_response_bytes if response.ok else MAX_ERROR_BYTES
@@ -80,7 +90,6 @@ class RpcClient:
                 )
             content = await response.read()
         if not response.ok:
-            # A response without a code reports an unexpected exception, so the outcome of the request is unknown.
             code = response.headers.get(ERROR_CODE_HEADER, UnavailableError.code)
             raise build_error(code, content.decode(errors="replace"))
         return content
@@ -98,14 +107,14 @@ class ReplicaClient:
         self, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> ResponseT:
         """Try each server once, for `timeout_s` each. Raise UnavailableError if none answers."""
-        first_index, messages = self._index, []
+        first_index, error_texts = self._index, []
         for offset in range(len(self._endpoints)):
             self._index = index = (first_index + offset) % len(self._endpoints)
             try:
                 return await self._client.call_method(self._endpoints[index], method, request, timeout_s=timeout_s)
             except UnavailableError as error:
-                messages.append(str(error))
-        raise UnavailableError("; ".join(sorted(messages)))  # a stable text lets callers log an outage once
+                error_texts.append(str(error))
+        raise UnavailableError("; ".join(sorted(error_texts)))  # a stable text lets callers log an outage once
 
     async def call_until_answered(
         self, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = DEFAULT_TIMEOUT_S
