@@ -3,14 +3,18 @@
 Accountants can write accounts only. The policy and the log lie under prefixes that only an operator can write.
 """
 
+import asyncio
 from typing import TypeVar
 
 import msgspec
 
 from dpsplit.accountant.ledger import FORMAT_VERSION, Account
 from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.errors import DpsplitError
-from dpsplit.store.interface import ABSENT_REVISION, Entry, Store
+from dpsplit.protocol.messages import ModelVersion
+from dpsplit.protocol.signatures import Signed
+from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, MIN_VERSION_KEY, Entry, Store
 
 ACCOUNT_PREFIX = "accounts/"
 ACTION_PREFIX = "actions/"
@@ -72,6 +76,13 @@ async def read_switches(store: Store) -> tuple[Switches, int]:
     """Return the fleet-wide switches and the revision of their key."""
     entry = await store.get_entry(SWITCHES_KEY)
     return decode_record(SWITCHES_KEY, entry.value, Switches) if entry else Switches(), get_revision(entry)
+
+
+async def read_required_version(store: Store) -> int:
+    """Return the model version that a new run must hold before its first release, or 0 if none is committed."""
+    entry, min_entry = await asyncio.gather(store.get_entry(LATEST_VERSION_KEY), store.get_entry(MIN_VERSION_KEY))
+    latest_version = decode_message(decode_message(entry.value, Signed).body, ModelVersion).version if entry else 0
+    return max(latest_version, decode_message(min_entry.value, int) if min_entry else 0)
 
 
 async def read_revoked_key_digests(store: Store) -> frozenset[bytes]:

@@ -5,7 +5,6 @@ Replicas therefore need no coordination, and a restart loses nothing.
 """
 
 import asyncio
-import contextlib
 from collections.abc import Callable
 
 from dpsplit.accountant import ledger, records
@@ -14,22 +13,22 @@ from dpsplit.accountant.summary import summarize_fleet
 from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.protocol import messages
 from dpsplit.protocol.account_messages import GET_FLEET_SUMMARY, FleetSummary
-from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.protocol.rpc_server import Handlers, serve_methods
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
+from dpsplit.store.batching import Batcher
 from dpsplit.store.client import connect_store
-from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, MIN_VERSION_KEY, Entry, Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, Entry, Store, Transaction
 
 _MAX_COMMIT_ATTEMPT_COUNT = 16
 
 
 async def run_accountant(runtime: Runtime) -> None:
-    async with contextlib.AsyncExitStack() as stack:
-        store = connect_store(runtime)
-        stack.push_async_callback(store.close)
+    async with connect_store(runtime) as store:
         accountant = _Accountant(runtime, store)
         handlers: Handlers = {
             messages.OPEN_INCARNATION: accountant.open_incarnation,
@@ -38,11 +37,9 @@ async def run_accountant(runtime: Runtime) -> None:
             messages.GET_FLEET_POLICY: accountant.get_fleet_policy,
             GET_FLEET_SUMMARY: accountant.get_fleet_summary,
         }
-        await stack.enter_async_context(
-            serve_methods(runtime, handlers, check_health=lambda: records.read_switches(store))
-        )
-        runtime.report_event(READY_EVENT)
-        await asyncio.Future()
+        async with serve_methods(runtime, handlers, check_health=lambda: records.read_switches(store)):
+            runtime.report_event(READY_EVENT)
+            await asyncio.Future()
 
 
 class _Accountant:
@@ -53,21 +50,24 @@ class _Accountant:
         # The last revision at which offloading was seen running. Each commit compares it, which saves a read.
         self._running_revision: int | None = ABSENT_REVISION
         self._revocations: tuple[Entry | None, frozenset[bytes]] = (None, frozenset())
+        self._version_batcher = Batcher(
+            self._read_latest_versions,
+            lambda items: len(list(items)),
+            max_running_count=2,
+            max_wait_s=DEFAULT_TIMEOUT_S,
+        )
 
     async def open_incarnation(
         self, caller: Identity, request: messages.OpenIncarnationRequest
     ) -> messages.OpenIncarnationResponse:
-        account, entry, min_entry = await asyncio.gather(
+        account, latest_version = await asyncio.gather(
             self._update_account(caller, lambda account, _: ledger.open_incarnation(account, request)),
-            self._store.get_entry(LATEST_VERSION_KEY),
-            self._store.get_entry(MIN_VERSION_KEY),
+            self._version_batcher.submit_item(None),
         )
-        latest = entry and decode_message(decode_message(entry.value, Signed).body, messages.ModelVersion)
-        min_version = decode_message(min_entry.value, int) if min_entry else 0
         return messages.OpenIncarnationResponse(
             is_opened=account.nonce == request.nonce,
             incarnation=account.incarnation,
-            latest_version=max(latest.version if latest else 0, min_version),
+            latest_version=latest_version,
             frame_limit=account.frame_limits.get(request.source_id or b"", 0),
         )
 
@@ -111,6 +111,10 @@ class _Accountant:
     async def get_fleet_summary(self, caller: Identity, request: messages.Empty) -> FleetSummary:
         switches, _ = await records.read_switches(self._store)
         return summarize_fleet((await records.read_accounts(self._store)).values(), switches)
+
+    async def _read_latest_versions(self, items: list[None]) -> list[int]:
+        """Devices that start together share one read."""
+        return [await records.read_required_version(self._store)] * len(items)
 
     async def _update_account(self, caller: Identity, transition: Callable[[Account, bool], Account]) -> Account:
         """Return the caller's account after `transition(account, is_offloading_stopped)`, once that is durable."""
