@@ -8,7 +8,7 @@ import msgspec
 
 from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import synchronize_directory
+from dpsplit.protocol.files import create_private_directory, synchronize_directory
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
 
@@ -26,15 +26,15 @@ class Change(msgspec.Struct, frozen=True):
 
 def append_change(runtime: Runtime, puts: Mapping[str, bytes]) -> None:
     path = runtime.data_directory / CHANGE_LOG_FILE_NAME
-    is_new = not path.exists()
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not path.exists():
+        create_private_directory(path.parent)
+        path.touch(mode=0o600)
+        synchronize_directory(path.parent)
     with path.open("ab") as file:
         # The leading newline ends a line that a crash left incomplete.
         file.write(b"\n" + msgspec.json.encode(Change(FORMAT_VERSION, runtime.get_wall_time_s(), dict(puts))))
         file.flush()
         os.fsync(file.fileno())
-    for directory in path.parents[:3] if is_new else ():
-        synchronize_directory(directory)
 
 
 def list_change_logs(configuration: Configuration) -> list[Path]:

@@ -45,11 +45,10 @@ class Enrollment(NamedTuple):
 
 @contextlib.asynccontextmanager
 async def open_operator_client(runtime: Runtime) -> AsyncIterator["OperatorClient"]:
-    store = connect_store(runtime)
     try:
-        yield OperatorClient(runtime, store)
+        async with connect_store(runtime) as store:
+            yield OperatorClient(runtime, store)
     finally:
-        await store.close()
         await runtime.client.close()
 
 
