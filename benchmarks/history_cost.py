@@ -16,7 +16,7 @@ import msgspec
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 from dpsplit.simulation import recorder, recorder_network
-from dpsplit.simulation.checker import write_host_summary
+from dpsplit.simulation.checker.host import write_host_summary
 from dpsplit.simulation.final_read import load_final_state, write_final_state
 from dpsplit.simulation.history import read_run_record, write_run_record
 from tests.support.scripted_history import FIRST_BLOCK, Script, start_device

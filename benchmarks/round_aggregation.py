@@ -18,7 +18,7 @@ from dpsplit.cluster.local_configuration import build_local_table
 from dpsplit.edge.district_sum import DistrictSum
 from dpsplit.federation.aggregation_helper import MaskCache
 from dpsplit.federation.masking import RESIDUE_TYPE, VerifiedRound, build_manifest, parse_residues, unmask_sum
-from dpsplit.federation.round_state import UploadTable
+from dpsplit.federation.upload_table import UploadTable
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Receipt, RoundParameters
 from dpsplit.protocol.round_messages import Upload, UploadHeader, compute_upload_digest

@@ -8,10 +8,11 @@ import msgspec
 import pytest
 
 from dpsplit.device.frames import Reason
-from dpsplit.simulation.checker import check_history, host, write_host_summary
+from dpsplit.simulation.checker import check_history, host
+from dpsplit.simulation.checker.host import write_host_summary
 from dpsplit.simulation.history import FaultRecord, read_run_record, write_run_record
 from dpsplit.simulation.report import write_report
-from dpsplit.simulation.report.conditions import SAFETY_CONDITIONS
+from dpsplit.simulation.report.conditions import CONDITION_TITLES
 from dpsplit.simulation.report.content import build_report
 from tests.support.scripted_history import FPS, Script, ScriptedDevice, start_device
 from tests.support.scripted_round import close_round, send_upload
@@ -34,7 +35,7 @@ def test_report_counts_what_the_devices_did(script):
     write_report(script.directory.parent)
     report = json.loads((script.directory.parent / "report.json").read_text())
     assert report["violations"] == []
-    assert set(report["conditions_checked"]) == {*SAFETY_CONDITIONS, "D5"}
+    assert set(report["conditions_checked"]) == CONDITION_TITLES.keys() - {"P6", "L1", "L2", "L3"}
     counts = {"scheduled": 207, "captured": 202, "skipped": 5, "eligible": 206, "offloaded": 200, "local": 2, "late": 1}
     assert report["frames"] == counts
     assert [district["offloaded_fraction"] for district in report["districts"]] == [200 / 206, None]

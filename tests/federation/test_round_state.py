@@ -8,7 +8,8 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule, run_state_machine_as_test
 
 from dpsplit.federation import round_state
-from dpsplit.federation.round_state import FixedSum, UploadTable
+from dpsplit.federation.round_state import FixedSum
+from dpsplit.federation.upload_table import UploadTable
 from dpsplit.protocol.errors import ConflictError
 from dpsplit.protocol.round_messages import UploadHeader
 from dpsplit.protocol.signatures import Signed

@@ -60,8 +60,9 @@ def calibrate_camera(
 ) -> None:
     """Make a camera's reference image, and record its masks and its largest face size."""
     source = _parse_source(source_text)
-    from dpsplit.data.calibration import build_calibration, encode_png, parse_mask, save_calibration
+    from dpsplit.data.calibration import build_calibration, parse_mask, save_calibration
     from dpsplit.data.calibration_capture import capture_scene, draw_preview
+    from dpsplit.data.frames import encode_png
     from dpsplit.data.video import probe_source
 
     preview_path = output_path.with_name(f"{output_path.stem}-preview.png")

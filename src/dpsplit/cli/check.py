@@ -15,7 +15,8 @@ def check_recorded_run(
     """Check a recorded history again. The exit status is 1 if a promise is violated."""
     from dpsplit.simulation.checker import check_history
     from dpsplit.simulation.history import RUN_FILE_NAME
-    from dpsplit.simulation.report import HISTORY_DIRECTORY_NAME, build_promise_table
+    from dpsplit.simulation.layout import HISTORY_DIRECTORY_NAME
+    from dpsplit.simulation.report import build_promise_table
     from dpsplit.simulation.report.content import build_report
 
     history_directory = directory if (directory / RUN_FILE_NAME).exists() else directory / HISTORY_DIRECTORY_NAME

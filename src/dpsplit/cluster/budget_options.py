@@ -10,7 +10,7 @@ from dpsplit.privacy.accounting import COST_PER_RHO
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, Profile, ProfileName
 from dpsplit.protocol.configuration import MAX_FPS, Configuration, FleetSettings, PrivacySettings
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import Settings, describe_validation_error
+from dpsplit.protocol.settings import Settings, describe_validation_error
 
 _MAX_RHO = 1e12
 

@@ -18,8 +18,9 @@ from dpsplit.protocol.configuration import (
     RoundSettings,
 )
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import describe_validation_error, write_file_atomically, write_files_atomically
+from dpsplit.protocol.files import write_file_atomically, write_files_atomically
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.settings import describe_validation_error
 from dpsplit.store.server import initialize_store
 
 AUTHORITY_DIRECTORY_NAME = "authority"

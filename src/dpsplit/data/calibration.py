@@ -14,11 +14,12 @@ from numpy.typing import NDArray
 from PIL import Image
 from pydantic import Field
 
-from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox, Pixels
+from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox, Pixels, encode_png
 from dpsplit.privacy.certificate import FACE_REGION, Region
 from dpsplit.privacy.projection import CELL_SIZE_PIXELS, GRID_SHAPE
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import Settings, describe_validation_error, load_settings, write_file_atomically
+from dpsplit.protocol.files import write_file_atomically
+from dpsplit.protocol.settings import Settings, describe_validation_error, load_settings
 
 _FILE_COMMENT = "# One camera's calibration, in source pixels. It stays on the device. See docs/cameras.md.\n"
 
@@ -132,12 +133,6 @@ def load_calibration(path: str | os.PathLike[str]) -> Calibration:
 
 def save_calibration(path: Path, calibration: Calibration) -> None:
     write_file_atomically(path, (_FILE_COMMENT + tomli_w.dumps(calibration.model_dump(exclude_none=True))).encode())
-
-
-def encode_png(image: Pixels) -> bytes:
-    buffer = io.BytesIO()
-    Image.fromarray(image).save(buffer, "PNG", compress_level=3)
-    return buffer.getvalue()
 
 
 def _describe_geometry(letterbox: Letterbox) -> str:

@@ -14,7 +14,7 @@ from dpsplit.data.frames import FRAME_RATE_HZ, Boxes, Clip, Letterbox, Pixels
 from dpsplit.data.labelled_images import LabelledImage, read_image, read_image_size
 from dpsplit.data.yolo_format import read_label_file, read_yolo
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import Settings, load_settings
+from dpsplit.protocol.settings import Settings, load_settings
 
 SEQUENCES_FILE_NAME = "sequences.toml"
 _CACHED_FRAME_COUNT = 1024  # 144 MiB

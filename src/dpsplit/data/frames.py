@@ -1,5 +1,6 @@
 """The detector's input format: frame size, labelled clips, and letterboxing of images of any size."""
 
+import io
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -87,3 +88,9 @@ class Letterbox:
         """Convert [n, 4] rows (x0, y0, x1, y1) from input pixels to source pixels, clipped to the image."""
         fractions = np.clip((boxes - self.offset * 2) / (self.content_size * 2), 0, 1)
         return (fractions * ((self.source_width, self.source_height) * 2)).astype(np.float32)
+
+
+def encode_png(image: Pixels) -> bytes:
+    buffer = io.BytesIO()
+    Image.fromarray(image).save(buffer, "PNG", compress_level=3)
+    return buffer.getvalue()

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from dpsplit.federation.masking import VerifiedRound
 from dpsplit.federation.planning import compute_poll_interval
-from dpsplit.federation.round_state import UploadTable
+from dpsplit.federation.upload_table import UploadTable
 from dpsplit.protocol.configuration import Endpoint
 from dpsplit.protocol.errors import DpsplitError
 from dpsplit.protocol.round_messages import SYNC_EDGE, RoundAnnouncement, SyncEdgeRequest

@@ -4,14 +4,14 @@ Blobs lie under the number of their round or version. Numbers are never reused, 
 blobs of a finished number without harming a later one.
 """
 
-from collections.abc import Callable
 from typing import Literal, TypeVar
 
 from msgspec import Struct
 
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError
-from dpsplit.store.interface import ABSENT_REVISION, MAX_TRANSACTION_KEY_COUNT, Store, Transaction
+from dpsplit.store.blobs import delete_keys
+from dpsplit.store.interface import ABSENT_REVISION, Store
 
 RecordT = TypeVar("RecordT")
 
@@ -46,12 +46,6 @@ async def read_record(store: Store, key: str, record_type: type[RecordT]) -> tup
 async def read_restore_marker(store: Store) -> RestoreMarker:
     marker, _ = await read_record(store, RESTORE_KEY, RestoreMarker)
     return marker or RestoreMarker()
-
-
-async def delete_keys(store: Store, prefix: str, is_obsolete: Callable[[str], bool]) -> None:
-    keys = list(filter(is_obsolete, await store.scan_prefix(prefix)))
-    for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
-        await store.commit_transaction(Transaction({}, deletes=keys[start : start + MAX_TRANSACTION_KEY_COUNT]))
 
 
 async def delete_earlier_blobs(store: Store, prefix: str, number: int) -> None:

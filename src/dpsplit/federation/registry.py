@@ -14,13 +14,13 @@ from typing import Literal
 
 from msgspec import Struct
 
-from dpsplit.federation.records import build_key, decode_record, delete_keys, read_record, read_restore_marker
+from dpsplit.federation.records import build_key, decode_record, read_record, read_restore_marker
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.errors import NotFoundError
 from dpsplit.protocol.messages import ModelVersion
 from dpsplit.protocol.round_messages import Manifest, VersionSummary
 from dpsplit.protocol.signatures import Signed, Signer
-from dpsplit.store.blobs import delete_blob, get_blob, get_blob_prefix, put_blob
+from dpsplit.store.blobs import delete_blob, delete_keys, get_blob, get_blob_prefix, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Store, Transaction
 
 RECENT_VERSION_COUNT = 16

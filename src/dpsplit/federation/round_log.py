@@ -10,7 +10,7 @@ from dpsplit.protocol.errors import ConflictError
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import MAX_PAGE_SIZE, RoundOutcome
 from dpsplit.store.blobs import get_blob, put_blob
-from dpsplit.store.interface import Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
 
 ROUND_KEY = "rounds/current"
 RETAINED_OUTCOME_COUNT = 1024
@@ -33,7 +33,7 @@ def build_transition(current: StoredRound | None, record: RoundRecord, outcome: 
     puts = {ROUND_KEY: encode_message(record)}
     if outcome:
         puts[_build_outcome_key(outcome.round_number)] = encode_message(outcome)
-    return Transaction({ROUND_KEY: current.revision if current else 0}, puts)
+    return Transaction({ROUND_KEY: current.revision if current else ABSENT_REVISION}, puts)
 
 
 def _build_outcome_key(round_number: int) -> str:

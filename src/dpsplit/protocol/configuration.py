@@ -8,8 +8,8 @@ from pydantic import AfterValidator, Field, ValidationInfo, model_validator
 
 from dpsplit.privacy import profiles
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import Keyword, Settings, load_settings
 from dpsplit.protocol.identity import NAME_PATTERN, Role
+from dpsplit.protocol.settings import Keyword, Settings, load_settings
 
 CONFIGURATION_FILE_NAME = "dpsplit.toml"
 LOOPBACK_HOST = "127.0.0.1"

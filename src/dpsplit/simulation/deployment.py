@@ -16,7 +16,7 @@ from dpsplit.detector.model import load_model
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME, Configuration, load_configuration
 from dpsplit.protocol.errors import ConflictError, InvalidInputError
-from dpsplit.protocol.files import write_files_atomically
+from dpsplit.protocol.files import write_file_atomically, write_files_atomically
 from dpsplit.simulation.fleet import DevicePlan
 from dpsplit.simulation.layout import Layout
 from dpsplit.simulation.placement import Placement, build_cluster_table
@@ -80,12 +80,16 @@ async def prepare_deployment(
 
         archive = await hosts.broadcast_value("deployment", build_archive)
         if hosts.host_index:
-            for name, content in decode_message(archive, dict[str, bytes]).items():
-                if not (path := directory / name).resolve().is_relative_to(directory):
-                    raise InvalidInputError(f"the first host sent the file {name!r}, which is outside {directory}")
-                write_files_atomically({path: content})
-            (directory / CONFIGURATION_FILE_NAME).write_text(format_configuration(table))
-        run_id_path.write_bytes(run_id)
+            contents = {
+                directory / name: content for name, content in decode_message(archive, dict[str, bytes]).items()
+            }
+            for path in contents:
+                if not path.resolve().is_relative_to(directory):
+                    raise InvalidInputError(f"the first host sent the file {path}, which is outside {directory}")
+            write_files_atomically(
+                contents | {directory / CONFIGURATION_FILE_NAME: format_configuration(table).encode()}
+            )
+        write_file_atomically(run_id_path, run_id)
     layout.scenario_path.write_text(scenario.model_dump_json())
     return load_configuration(directory)
 

@@ -5,7 +5,8 @@ import math
 import random
 from dataclasses import dataclass
 
-from dpsplit.simulation.scenario import Condition, Fault, Scenario
+from dpsplit.data.scenes import Condition
+from dpsplit.simulation.scenario import Fault, Scenario
 
 
 @dataclass(frozen=True, slots=True)

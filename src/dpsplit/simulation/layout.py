@@ -9,6 +9,8 @@ from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.fleet import Fleet
 
+HISTORY_DIRECTORY_NAME = "history"
+
 ProcessKey = tuple[Role, str]
 
 
@@ -25,7 +27,7 @@ class Layout:
 
     @property
     def history_directory(self) -> Path:
-        return self.output_directory / "history"
+        return self.output_directory / HISTORY_DIRECTORY_NAME
 
     @property
     def log_directory(self) -> Path:

@@ -1,7 +1,6 @@
 """Which host runs each process, and the cluster configuration that follows from that."""
 
 import math
-import os
 import re
 import secrets
 import socket
@@ -9,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any, Self
 
 from dpsplit.cluster.local_configuration import build_local_table, generate_free_ports
+from dpsplit.data.parallel import count_cores
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import SIMULATED_ROLES, Action, Scenario
@@ -130,7 +130,7 @@ def _choose_worker_counts(scenario: Scenario, placement: Placement) -> list[int]
     if scenario.cluster.edge_worker_count:
         return [scenario.cluster.edge_worker_count] * edge_count
     local_edge_count = max(1, sum(placement.is_local(Role.EDGE, index) for index in range(edge_count)))
-    core_count = min(len(os.sched_getaffinity(0)) // local_edge_count, _MAX_WORKER_COUNT)
+    core_count = min(count_cores() // local_edge_count, _MAX_WORKER_COUNT)
     if placement.host_index not in placement.hosts_by_role.get(Role.DEVICE, [placement.host_index]):
         return [max(1, core_count)] * edge_count
     sizes = scenario.compute_district_sizes()

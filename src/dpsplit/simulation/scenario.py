@@ -9,11 +9,12 @@ from typing import Annotated, Any, Literal, Self
 from pydantic import BeforeValidator, Field, model_validator
 
 from dpsplit.cluster.roles import SERVER_ROLES
+from dpsplit.data.scenes import Condition
 from dpsplit.federation.round_state import CLOSE_EVENTS
 from dpsplit.privacy import profiles
 from dpsplit.protocol.configuration import MAX_FPS, RelativePath
-from dpsplit.protocol.files import Keyword, Settings, fold_case, load_settings
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.settings import Keyword, Settings, fold_case, load_settings
 
 LEADER = "leader"
 SIMULATED_ROLES = (*SERVER_ROLES, Role.DEVICE)
@@ -50,7 +51,6 @@ def _reject_boolean(value: Any) -> Any:
 
 Integer = Annotated[int, BeforeValidator(_reject_boolean)]
 Number = Annotated[float, BeforeValidator(_reject_boolean)]
-Condition = Annotated[Literal["day", "night", "rain", "fog"], Keyword]
 
 
 class Action(enum.StrEnum):
@@ -141,7 +141,7 @@ class FleetSettings(Settings):
     district_skew: Number = Field(default=0, ge=0)
     activity_skew: Number = Field(default=0, ge=0)
     bus_fraction: Number = Field(0.5, ge=0, le=1)
-    conditions: tuple[Condition, ...] = Field(default=("day",), min_length=1)
+    conditions: tuple[Annotated[Condition, Keyword], ...] = Field(default=("day",), min_length=1)
     low_budget_fraction: Number = Field(default=0, ge=0, le=1)
     clip_count: Integer | None = Field(default=None, ge=1, le=4096)  # default: from device_count
     has_labels: bool = True

@@ -4,6 +4,7 @@ A blob is not written atomically: write it first, then commit the record that na
 """
 
 import hashlib
+from collections.abc import Callable
 
 from dpsplit.protocol.errors import DpsplitError, NotFoundError
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Store, Transaction
@@ -48,6 +49,10 @@ async def get_blob(store: Store, prefix: str, digest: bytes) -> bytes:
 
 async def delete_blob(store: Store, prefix: str, digest: bytes) -> None:
     """Delete whichever chunks of the blob exist. Idempotent."""
-    keys = list(await store.scan_prefix(get_blob_prefix(prefix, digest)))
+    await delete_keys(store, get_blob_prefix(prefix, digest), lambda key: True)
+
+
+async def delete_keys(store: Store, prefix: str, is_obsolete: Callable[[str], bool]) -> None:
+    keys = list(filter(is_obsolete, await store.scan_prefix(prefix)))
     for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
         await store.commit_transaction(Transaction({}, deletes=keys[start : start + MAX_TRANSACTION_KEY_COUNT]))

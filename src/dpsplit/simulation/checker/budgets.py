@@ -82,8 +82,7 @@ def check_budgets(history: DeviceHistory, account: Account | None, summary: Summ
     )
     summary.require(
         "B7",
-        (account.feature_budget, account.training_budget) == (device.feature_budget, device.training_budget)
-        or history.has_operator_action("raise_budget"),
+        (account.feature_budget, account.training_budget) == (device.feature_budget, device.training_budget),
         f"{device.device_id}: its budgets changed to {account.feature_budget} and {account.training_budget}",
     )
     _check_incarnations(history, account, summary)
@@ -122,7 +121,6 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
     device_id, run_record = history.device.device_id, history.run_record
     first_block = max(2, math.ceil(FIRST_BLOCK_S * run_record.fps)) * run_record.profile.cap
     earlier_granted = earlier_requested = spent = max_forfeited = 0
-    is_restored = history.has_operator_action("restore")
     for incarnation in (incarnation for run in history.runs for incarnation in _list_incarnations(run)):
         label, reservations, releases, _ = incarnation
         granted = requested = 0
@@ -153,15 +151,14 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
         spent <= min(recorded, account.feature_budget),
         f"{device_id}: its runs spent {spent} in all, with {recorded} stored and a budget of {account.feature_budget}",
     )
-    if not is_restored:
-        summary.require(
-            "B5", recorded <= earlier_requested, f"{device_id}: {earlier_requested} was requested, {recorded} is stored"
-        )
-        summary.require(
-            "B6",
-            recorded - spent <= max_forfeited,
-            f"{device_id}: {recorded} is stored and {spent} was spent, which differ by more than {max_forfeited}",
-        )
+    summary.require(
+        "B5", recorded <= earlier_requested, f"{device_id}: {earlier_requested} was requested, {recorded} is stored"
+    )
+    summary.require(
+        "B6",
+        recorded - spent <= max_forfeited,
+        f"{device_id}: {recorded} is stored and {spent} was spent, which differ by more than {max_forfeited}",
+    )
     summary.add_total("recorded_feature_spend", float(recorded))
     summary.add_total("recomputed_feature_spend", float(spent))
     summary.add_maximum("feature_spend", spent)
@@ -197,14 +194,13 @@ def _check_exhaustion(history: DeviceHistory, account: Account, summary: Summary
         exhausted = run.results[run.has_reason(run.results, Reason.BUDGET_EXHAUSTED)]
         if len(exhausted):
             exhausted_at_s = min(exhausted_at_s, float(exhausted["time_s"][0]))
-        if not history.has_operator_action("raise_budget"):
-            summary.require_all(
-                "B8",
-                run.releases["time_s"] < exhausted_at_s,
-                f"{run.label}: frame {{}} was released after exhaustion",
-                run.releases["frame_index"],
-            )
-        if len(exhausted) and not history.run_record.operator_actions:
+        summary.require_all(
+            "B8",
+            run.releases["time_s"] < exhausted_at_s,
+            f"{run.label}: frame {{}} was released after exhaustion",
+            run.releases["frame_index"],
+        )
+        if len(exhausted):
             granted = spent = 0
             for _, reservations, releases, _ in _list_incarnations(run)[-1:]:
                 granted = max((reservation.granted_total for reservation in reservations), default=0)

@@ -94,9 +94,6 @@ class DeviceHistory:
         device_id = self.device.device_id
         return [fault for fault in self.run_record.faults if fault.role == "device" and device_id in fault.names]
 
-    def has_operator_action(self, name: str) -> bool:
-        return name in self.run_record.operator_actions
-
     def list_events(self, name: str) -> list[Event]:
         return [event for run in self.runs for event in run.events[name]]
 

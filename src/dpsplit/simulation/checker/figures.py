@@ -156,5 +156,4 @@ def _add_samples(history: DeviceHistory, summary: Summary) -> None:
         times_s = run_record.start_monotonic_s + np.linspace(0, run_record.duration_s, SPEND_POINT_COUNT)
         spends = np.concatenate([[0.0], np.cumsum(releases["cost"])])[releases["time_s"].searchsorted(times_s)]
         is_exhausted = any(Reason.BUDGET_EXHAUSTED in run.reason_names for run in history.runs)
-        summary.add_total("spend_curve", spends)
         summary.add_sample("exhausted_curves" if is_exhausted else "spend_curves", generator.random(), spends)

@@ -2,10 +2,10 @@
 
 import concurrent.futures
 import multiprocessing
-import os
 import secrets
 from pathlib import Path
 
+from dpsplit.data.parallel import count_cores
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import write_file_atomically
 from dpsplit.protocol.identity import Role
@@ -27,7 +27,7 @@ def summarize_history(history_directory: Path) -> Summary:
     """Run every check that needs only this host's files."""
     run_record, state = read_run_record(history_directory), load_final_state(history_directory)
     frame_count = len(run_record.devices) * (run_record.fps * run_record.duration_s + _FRAME_COUNT_PER_DEVICE_OVERHEAD)
-    worker_count = min(len(os.sched_getaffinity(0)), int(frame_count // _MIN_FRAME_COUNT_PER_WORKER))
+    worker_count = min(count_cores(), int(frame_count // _MIN_FRAME_COUNT_PER_WORKER))
     if worker_count < 2:
         summary = _check_devices(history_directory, 0, 1)
     else:

@@ -25,7 +25,7 @@ def check_training_spend(history: DeviceHistory, account: Account, summary: Summ
             if call.answered_at_s is not None:
                 acknowledged_costs[round_number] = cost
                 receipt_times_s.setdefault((round_number, request.upload_digest), call.answered_at_s)
-            elif call.error_code == BudgetExhaustedError.code and not history.has_operator_action("raise_budget"):
+            elif call.error_code == BudgetExhaustedError.code:
                 summary.require(
                     "B6",
                     account.training_spend + cost > account.training_budget,
@@ -50,11 +50,10 @@ def check_training_spend(history: DeviceHistory, account: Account, summary: Summ
             recorded >= acknowledged,
             f"{device_id}: its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored",
         )
-    if not history.has_operator_action("restore"):
-        requested = sum(requested_costs.values())
-        for condition in ("B5", "B6"):
-            summary.require(
-                condition,
-                recorded <= requested,
-                f"{device_id}: one upload for each requested round costs {requested}, and {recorded} is stored",
-            )
+    requested = sum(requested_costs.values())
+    for condition in ("B5", "B6"):
+        summary.require(
+            condition,
+            recorded <= requested,
+            f"{device_id}: one upload for each requested round costs {requested}, and {recorded} is stored",
+        )

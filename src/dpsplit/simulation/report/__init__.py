@@ -5,12 +5,11 @@ from pathlib import Path
 from typing import Any
 
 from dpsplit.simulation.checker import check_history
+from dpsplit.simulation.layout import HISTORY_DIRECTORY_NAME
 from dpsplit.simulation.report.conditions import build_promise_table
 from dpsplit.simulation.report.content import build_report
 
 __all__ = ["build_promise_table", "write_report"]
-
-HISTORY_DIRECTORY_NAME = "history"
 
 
 def write_report(output_directory: Path) -> dict[str, Any]:

@@ -40,8 +40,6 @@ CONDITION_TITLES = {
     "L3": "Other districts keep 95% of their rate",
     "L4": "Retries, queues and storage are bounded",
 }
-FIGURE_CONDITIONS = ("D5", "L1", "L2", "L3")
-SAFETY_CONDITIONS = tuple(key for key in CONDITION_TITLES if key not in (*FIGURE_CONDITIONS, "P6"))
 
 Status = Literal["held", "violated", "met", "missed", "n/a"]
 _STYLES: dict[Status, str] = {

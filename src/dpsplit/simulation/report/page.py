@@ -1,16 +1,14 @@
 """report.html: one file, with its images inside and no script."""
 
 import base64
-import io
 from importlib import resources
 from typing import Any
 
 import jinja2
 import numpy as np
 from numpy.typing import NDArray
-from PIL import Image
 
-from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH
+from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, encode_png
 from dpsplit.data.sprites import CLASS_NAMES
 from dpsplit.detector.replies import decode_reply
 from dpsplit.privacy.accounting import compute_epsilon, convert_cost_to_rho
@@ -49,9 +47,7 @@ def _build_data_url(media_type: str, content: bytes) -> str:
 
 
 def _encode_image(pixels: NDArray[np.uint8]) -> str:
-    buffer = io.BytesIO()
-    Image.fromarray(pixels).save(buffer, "PNG")
-    return _build_data_url("image/png", buffer.getvalue())
+    return _build_data_url("image/png", encode_png(pixels))
 
 
 def _describe_scene(scene: dict[str, Any]) -> dict[str, Any]:
