@@ -22,7 +22,7 @@ from dpsplit.simulation.history import read_run_record, write_run_record
 from tests.support.scripted_history import FIRST_BLOCK, Script, start_device
 
 
-class Stopwatch:
+class Timer:
     """Adds up the time spent in the recorder's entry points."""
 
     def __init__(self) -> None:
@@ -49,7 +49,7 @@ def measure_history_cost(
     for index in range(1, device_count):
         (directory / "device").mkdir(exist_ok=True)
         (directory / "device" / f"camera-{index}").symlink_to("camera-0")
-    stopwatch = Stopwatch()
+    timer = Timer()
     with Script(directory).record() as script:
         device = start_device(script, "camera-0")
         for index in range(frame_count):
@@ -65,7 +65,7 @@ def measure_history_cost(
     start_s = time.perf_counter()
     summary_path = write_host_summary(directory)
     return {
-        "recorder_us_per_frame": stopwatch.total_s / frame_count * 1e6,
+        "recorder_us_per_frame": timer.total_s / frame_count * 1e6,
         "history_bytes_per_frame": sum(p.stat().st_size for p in directory.glob("device/camera-0/*")) / frame_count,
         "checked_frame_count": device_count * frame_count,
         "check_s": time.perf_counter() - start_s,

@@ -88,7 +88,7 @@ def test_training_frames_count_towards_the_window_bound(script, assert_violation
     with script.record():
         device = start_device(script)
         parameters = sign(replace(PARAMETERS, noise_multiplier=1.4))
-        device.call(GET_ROUND, 1, RoundAnnouncement(parameters, 10))
+        device.record_call(GET_ROUND, 1, RoundAnnouncement(parameters, 10))
         for index in range(200):
             device.deliver_result(device.capture_frame(index), reason=Reason.TRAINING)
     assert_violation("B2", "token bucket's bound")

@@ -113,7 +113,7 @@ def test_frame_released_again_after_a_restart_is_a_violation(script, assert_viol
 def test_canary_in_a_servers_traffic_is_a_violation(script, assert_violation):
     with script.record():
         edge = ScriptedProcess(script, Role.EDGE, "edge-0")
-        edge.call(messages.GET_FLEET_POLICY, messages.Empty(), (get_clip().frames[0] / 255).tobytes())
+        edge.record_call(messages.GET_FLEET_POLICY, messages.Empty(), (get_clip().frames[0] / 255).tobytes())
     assert_violation("P1", "edge edge-0")
 
 
@@ -121,7 +121,7 @@ def test_undeclared_field_in_a_request_is_a_violation(script, assert_violation):
     with script.record():
         device = start_device(script)
         request = encode_message({"minimum_version": 1, "held_digest": None, "debug": CELLS[0, 0].tobytes()})
-        device.call(messages.GET_MODEL, request, messages.GetModelResponse(sign(device.version), b""))
+        device.record_call(messages.GET_MODEL, request, messages.GetModelResponse(sign(device.version), b""))
     assert_violation("P2", "undeclared content")
 
 

@@ -102,7 +102,7 @@ def test_mistyped_url_is_refused_without_its_password(text):
 
 def test_rtsp_error_holds_no_password(tmp_path):
     with RtspServer(write_test_pattern(tmp_path / "street.mp4")) as server:
-        source = parse_source(server.url.replace("viewer", "stranger"))
+        source = parse_source(server.url.replace("viewer", "unknown"))
         with pytest.raises(UnavailableError, match="401") as error:
             probe_source(source)
     assert RTSP_PASSWORD not in "".join(traceback.format_exception(error.value)) + repr(source)

@@ -113,7 +113,7 @@ async def read_trainable_vectors(cluster):
     ]
 
 
-async def test_step_that_spoils_the_model_is_reduced_to_zero(tmp_path, monkeypatch):
+async def test_step_that_raises_the_loss_is_reduced_to_zero(tmp_path, monkeypatch):
     async with run_round_cluster(tmp_path, monkeypatch, step_size=1e5) as cluster:
         await cluster.fill_round(1, await cluster.connect_devices(200))
         outcome = await cluster.close_round(1)

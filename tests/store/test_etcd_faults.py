@@ -97,16 +97,16 @@ async def test_wiped_leader_rejoins_without_stopping_the_others(deployment, memb
 
 
 @pytest.mark.parametrize("event", ["member_removed", "learner_added", "learner_promoted"])
-async def test_sponsor_can_lose_its_disk_at_each_step_of_a_rejoin(members, store, event):
+async def test_admitting_voter_can_lose_its_disk_at_each_step_of_a_rejoin(members, store, event):
     await start_members(members)
     async with CounterLoad([store]) as load:
         await load.wait_for_progress()
         await kill_members(members)
         for member in members:
             member.start({event: signal.SIGKILL})
-        sponsor = await wait_until(lambda: next((member for member in members if event in member.get_events()), None))
+        voter = await wait_until(lambda: next((member for member in members if event in member.get_events()), None))
         await kill_members(members)
-        sponsor.replace_disk()
+        voter.replace_disk()
         await start_members(members)
         await load.wait_for_progress()
 

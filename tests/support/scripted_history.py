@@ -83,9 +83,9 @@ class Script:
             mock.patch.object(recorder, "read_udp_drop_count", int),
         ):
             yield self
-        self._finish()
+        self._write_final_records()
 
-    def _finish(self):
+    def _write_final_records(self):
         devices = [
             DeviceRecord(name, index % 2, True, "day", account.feature_budget, PLAN.training_budget)
             for index, (name, account) in enumerate(self.accounts.items())
@@ -103,7 +103,7 @@ class ScriptedProcess:
         self.recorder = recorder.Recorder(script.directory, role, name)
         self.network = self.recorder.wrap_network(_UnconnectedNetwork())
 
-    def call(self, method, request, response):
+    def record_call(self, method, request, response):
         async def send():
             return encode_message(response)
 
@@ -127,7 +127,7 @@ class ScriptedDevice(ScriptedProcess):
     def open_incarnation(self, version=1):
         request = messages.OpenIncarnationRequest(self.account.incarnation, os.urandom(32))
         self.account, self.spend = ledger.open_incarnation(self.account, request), 0
-        self.call(
+        self.record_call(
             messages.OPEN_INCARNATION,
             request,
             messages.OpenIncarnationResponse(True, self.account.incarnation, version),
@@ -152,7 +152,7 @@ class ScriptedDevice(ScriptedProcess):
         self.account = ledger.reserve_budget(self.account, request)
         self.granted_total = self.account.incarnation_total
         grant = sign(messages.Grant(self.name, self.account.incarnation, self.granted_total))
-        self.call(
+        self.record_call(
             messages.RESERVE_BUDGET, request, messages.ReserveBudgetResponse(grant, self.account.unreserved_budget, 1)
         )
         self.channel.send_message(REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 1)) + encode_message(grant))
@@ -160,7 +160,7 @@ class ScriptedDevice(ScriptedProcess):
     def load_version(self, number, *, content=None):
         self.version = build_version(number)
         response = messages.GetModelResponse(sign(self.version), content or b"weights %d" % number)
-        self.call(messages.GET_MODEL, messages.GetModelRequest(number), response)
+        self.record_call(messages.GET_MODEL, messages.GetModelRequest(number), response)
         self.recorder.report_event("model_activated", version=number, digest=self.version.digest)
 
     def kill(self):

@@ -40,8 +40,10 @@ def send_upload(device, defect=None):
         receipt = messages.Receipt(device.name, 1, bytes(32), digest)
         cost = compute_update_cost(noise_multiplier=NOISE_MULTIPLIER) // (2 if defect == "undercharged" else 1)
         device.account = ledger.charge_update(device.account, receipt, cost=cost)
-        device.call(messages.CHARGE_UPDATE, messages.ChargeUpdateRequest(sign(PARAMETERS), digest), sign(receipt))
-    device.call(round_messages.SEND_UPLOAD, Upload(1, header, values), messages.Empty())
+        device.record_call(
+            messages.CHARGE_UPDATE, messages.ChargeUpdateRequest(sign(PARAMETERS), digest), sign(receipt)
+        )
+    device.record_call(round_messages.SEND_UPLOAD, Upload(1, header, values), messages.Empty())
     return Contribution(device.name, digest), noised_update
 
 
@@ -56,11 +58,11 @@ def close_round(script, uploads, defect=None):
     if defect == "forged upload":
         contributions[0] = Contribution(contributions[0].device_id, bytes(32))
     if defect == "unenrolled device":
-        contributions.append(Contribution("stranger", bytes(32)))
+        contributions.append(Contribution("unenrolled", bytes(32)))
     device_ids, total = [item.device_id for item in contributions], sum(update for _, update in uploads)
     mask = sum_masks([] if defect == "unmasked district" else [os.urandom(32)], VALUE_COUNT)
     masked_sum = (mask + total.astype(RESIDUE_TYPE)).tobytes()
-    coordinator.call(round_messages.SUM_UPLOADS, SumUploadsRequest(1, device_ids), masked_sum)
+    coordinator.record_call(round_messages.SUM_UPLOADS, SumUploadsRequest(1, device_ids), masked_sum)
     if defect != "no dropout noise":
         total += MECHANISM.sample_dropout_noise(contributor_count=len(uploads), value_count=VALUE_COUNT)
     if defect != "no helper noise":

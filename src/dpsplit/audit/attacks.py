@@ -68,7 +68,7 @@ def run_attack(
         len(means[access]) + len(means["empty_scene"]), len(means["side_information"]), sum(output_sizes)
     )
 
-    def predict(examples: Examples, rows: NDArray[np.int64], added_sigma: float) -> tuple[Tensor, Tensor]:
+    def predict_rows(examples: Examples, rows: NDArray[np.int64], added_sigma: float) -> tuple[Tensor, Tensor]:
         inputs = {name: torch.from_numpy(examples[name][rows]) for name in names}
         if added_sigma:
             inputs[access] += added_sigma * torch.randn_like(inputs[access])
@@ -83,7 +83,7 @@ def run_attack(
     schedule = torch.optim.lr_scheduler.OneCycleLR(optimizer, _LEARNING_RATE, step_count, pct_start=0.1)
     for _ in range(_EPOCH_COUNT):
         for rows in np.array_split(generator.permutation(example_count), batch_count):
-            logits, patches = predict(training, rows, noise_sigma)
+            logits, patches = predict_rows(training, rows, noise_sigma)
             target_patches = (torch.from_numpy(training["patch"][rows]) - _PIXEL_MEAN) / _PIXEL_DEVIATION
             loss = F.cross_entropy(logits, torch.from_numpy(training["classes"][rows]))
             loss = loss + _RECONSTRUCTION_WEIGHT * F.mse_loss(patches, target_patches)
@@ -93,6 +93,6 @@ def run_attack(
             schedule.step()
 
     with torch.no_grad():
-        logits, patches = predict(trials, np.arange(len(trials[access])), 0.0)
+        logits, patches = predict_rows(trials, np.arange(len(trials[access])), 0.0)
     pixels = (patches * _PIXEL_DEVIATION + _PIXEL_MEAN).round().clamp(0, 255).to(torch.uint8)
     return Guesses(logits.argmax(1).numpy(), pixels.numpy())

@@ -108,7 +108,7 @@ def evaluate_model(
 
     def load_baseline(path: Path | None, packaged_name: str) -> "SplitDetector | None":
         if path is None and model and data:
-            return None  # A packaged baseline has not been trained on `data`, and would flatter `model`.
+            return None  # A packaged baseline has not been trained on `data`, and would overstate the gain.
         baseline = load_detector(path or packaged_name, graphs, region)
         if baseline.model.class_names != class_names:
             raise InvalidInputError(f"{path}: class_names = {baseline.model.class_names}: expected {class_names}")

@@ -5,7 +5,7 @@ from typing import Any
 from dpsplit.cluster.budget_options import BudgetOptions
 from dpsplit.detector.device_network import build_camera_mechanisms
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import Model, load_model, load_packaged_model
+from dpsplit.detector.model import Model, load_initial_model
 from dpsplit.detector.replies import REPLY_SIZE
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_rho
 from dpsplit.privacy.certificate import FACE_REGION, Region
@@ -16,11 +16,6 @@ from dpsplit.protocol.configuration import Configuration
 
 _DAYS_PER_MONTH = 365 / 12
 _IPV4_AND_UDP_HEADER_BYTES = 28
-
-
-def load_initial_model(configuration: Configuration, profile_name: str | None = None) -> Model:
-    path = configuration.model.path
-    return load_model(path) if path else load_packaged_model(profile_name or configuration.privacy.profile)
 
 
 def build_mechanisms(configuration: Configuration, model: Model, region_size: int | None) -> list[FeatureMechanism]:
@@ -34,7 +29,8 @@ def describe_plan(configuration: Configuration, options: BudgetOptions, region_s
     """Return the budgets, guarantees and traffic of one device. Traffic counts every frame as offloaded."""
     fleet = options.build_fleet_settings(configuration.fleet)
     plan = options.build_plan(configuration.privacy, configuration.fleet)
-    model = load_initial_model(configuration, options.profile)
+    profile_name = options.profile or configuration.privacy.profile
+    model = load_initial_model(configuration.model.path, profile_name)
     mechanisms = build_mechanisms(configuration, model, region_size)
     guarantees = compute_guarantees(
         options.build_profile(configuration.privacy),
@@ -49,7 +45,7 @@ def describe_plan(configuration: Configuration, options: BudgetOptions, region_s
     payload_size = max(mechanism.payload_size for mechanism in mechanisms)
     overhead_bytes = _IPV4_AND_UDP_HEADER_BYTES + datagrams.ENVELOPE_STRUCT.size + datagrams.TAG_BYTES
     return {
-        "profile": options.profile or configuration.privacy.profile,
+        "profile": profile_name,
         **fleet.model_dump(),
         "planned_frame_count": plan.planned_frame_count,
         "feature_rho": convert_cost_to_rho(plan.feature_budget),

@@ -62,7 +62,7 @@ def _find_header(text: str) -> tuple[list[str], Iterator[tuple[int, list[str]]],
         for row_count, row in itertools.islice(_read_rows(text, delimiter, is_strict=False), _MAX_TITLE_ROW_COUNT):
             header = [re.sub(r"[\s_-]+", "_", cell.strip().lower()).replace("deviceid", _ID_COLUMN) for cell in row]
             if _ID_COLUMN in header:
-                # In a lenient pass, an unclosed quote would swallow the devices that follow it.
+                # In a lenient pass, an unclosed quote would join the following rows into one cell.
                 return header, itertools.islice(_read_rows(text, delimiter, is_strict=True), row_count, None), delimiter
     raise InvalidInputError(f"no header row has a {_ID_COLUMN} column; the file must be CSV in UTF-8")
 

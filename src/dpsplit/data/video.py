@@ -26,7 +26,7 @@ _FORMAT_NAMES = {"file": None, "rtsp": "rtsp", "v4l2": "v4l2"}
 _OPTIONS = {
     # A playlist must not make the decoder open a network address.
     "file": {"protocol_whitelist": "file"},
-    # Over UDP, a lost packet would smear one frame's pixels across later frames.
+    # Over UDP, a lost packet would copy one frame's pixels into later frames.
     "rtsp": {"rtsp_transport": "tcp", "allowed_media_types": "video", "analyzeduration": "200000", "tls_verify": "1"},
     "v4l2": {},
 }

@@ -8,7 +8,7 @@ import secrets
 import prometheus_client
 
 from dpsplit.accountant.records import MODEL_ACTION_PREFIX
-from dpsplit.detector.model import load_model, load_packaged_model
+from dpsplit.detector.model import load_initial_model
 from dpsplit.federation.election import Election
 from dpsplit.federation.leader import Leader
 from dpsplit.federation.model_builder import ModelBuilder
@@ -49,7 +49,7 @@ _logger = logging.getLogger(__name__)
 async def run_coordinator(runtime: Runtime) -> None:
     """Serve until cancelled."""
     async with connect_store(runtime) as store:
-        await _Coordinator(runtime, store).run()
+        await _Coordinator(runtime, store).serve_requests()
 
 
 class _Coordinator:
@@ -61,7 +61,7 @@ class _Coordinator:
         self._builder = ModelBuilder(runtime.configuration)
         self._leader: Leader | None = None
 
-    async def run(self) -> None:
+    async def serve_requests(self) -> None:
         handlers: Handlers = {
             round_messages.GET_COORDINATOR_STATUS: self._get_status,
             round_messages.LIST_OUTCOMES: self._list_outcomes,
@@ -89,8 +89,7 @@ class _Coordinator:
                         self._builder.load_usable_model, await self._registry.read_content(statement)
                     )
                     return
-                path = configuration.model.path
-                content = (load_model(path) if path else load_packaged_model(configuration.privacy.profile)).content
+                content = load_initial_model(configuration.model.path, configuration.privacy.profile).content
                 await asyncio.to_thread(self._builder.load_usable_model, content)
                 candidate = Candidate(parent_version=0, content=content, origin="base")
                 await self._registry.commit_version(candidate, self._runtime.get_wall_time_s())
@@ -121,7 +120,7 @@ class _Coordinator:
         self._leader = Leader(self._runtime, self._store, self._builder)
         self._runtime.report_event("leadership_acquired")
         try:
-            await run_concurrently(self._leader.run(), election.hold_leadership())
+            await run_concurrently(self._leader.lead_rounds(), election.hold_leadership())
         except FencedError as error:
             _logger.warning("%s", error)
         finally:

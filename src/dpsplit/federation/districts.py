@@ -72,7 +72,7 @@ class Districts:
             for event in self._change_events.values():
                 event.set()
 
-    async def run(self) -> None:
+    async def follow_edges(self) -> None:
         await run_concurrently(*map(self._follow_edge, self._edges))
 
     async def sync_reachable_edges(self) -> None:

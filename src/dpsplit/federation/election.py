@@ -26,8 +26,8 @@ class Election:
                 entry = await self._store.get_entry(LEADER_KEY)
                 if entry and entry.revision != seen_revision:
                     seen_revision, seen_at_s = entry.revision, time.monotonic()
-                is_vacant = not entry or entry.value == self._value or time.monotonic() - seen_at_s > LEADER_TIMEOUT_S
-                if is_vacant and await self._write_heartbeat(seen_revision):
+                can_lead = not entry or entry.value == self._value or time.monotonic() - seen_at_s > LEADER_TIMEOUT_S
+                if can_lead and await self._write_heartbeat(seen_revision):
                     return
             except UnavailableError:
                 seen_revision = ABSENT_REVISION  # the leader could not write either, so its timeout starts again

@@ -68,8 +68,8 @@ class Leader:
     def upload_count(self) -> int:
         return len(self._collector.open_round.table.valid_headers) if self._collector else 0
 
-    async def run(self) -> None:
-        await run_concurrently(self._districts.run(), self._run_rounds())
+    async def lead_rounds(self) -> None:
+        await run_concurrently(self._districts.follow_edges(), self._run_rounds())
 
     async def _run_rounds(self) -> None:
         while True:

@@ -108,7 +108,6 @@ class RoundSettings(Settings):
     clip_norm: float = Field(default=1.0, gt=0)
     step_size: float = Field(default=2.0, gt=0)
     training_frame_count: int = Field(default=4, ge=1, le=16)
-    use_teacher_labels: bool = False  # ignore other labels even where a device has them
     validation_data: RelativePath | None = None  # public YOLO or COCO data; default: synthetic daylight clips
     max_edge_upload_bytes: int = Field(default=2**31, ge=2**20)
 

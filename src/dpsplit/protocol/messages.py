@@ -66,9 +66,8 @@ class OpenIncarnationRequest(Struct, frozen=True):
     expected_incarnation: Count
     nonce: Digest
     source_id: Digest | None = None  # the keyed identifier of a recorded source
-    is_reopening: bool = (
-        False  # a fenced process asks again; it succeeds only if an operator, not a later run, fenced it
-    )
+    # A fenced process asks again; it succeeds only if an operator, not a later run, fenced it.
+    is_reopening: bool = False
 
 
 class OpenIncarnationResponse(Struct, frozen=True):

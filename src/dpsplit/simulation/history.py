@@ -11,7 +11,7 @@ Every `time_s` in a process's files is `time.monotonic()` of its host, which no 
 """
 
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -76,7 +76,6 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     district_count: int
     devices: list[DeviceRecord]
     faults: list[FaultRecord] = []
-    operator_actions: list[Literal["raise_budget", "restore"]] = []  # each suspends the checks that it cannot keep
     device_process_count: int = 0
     cpu_seconds: dict[str, float] = {}
     memory_samples: list[MemorySample] = []

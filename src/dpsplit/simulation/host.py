@@ -65,7 +65,7 @@ class Host:
         self._devices = [device for plan in plans for device in plan.devices]
         self._table = FaultTable.create(layout.table_path, len(assign_rows(configuration, fleet)))
         self._operator = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)
-        self._state = HostState.load(layout.state_path)
+        self._state = HostState.read_file(layout.state_path)
         self._names_by_process = {
             (role, endpoint.name): [endpoint.name]
             for role in SERVER_ROLES
@@ -155,7 +155,7 @@ class Host:
         ]
         while (remaining_s := self._scenario.duration_s + _LAST_RESULT_DELAY_S - self._table.get_time_s()) > 0:
             if self._is_distributed:
-                await self._state.save(self._layout.state_path, self._table.get_time_s())
+                await self._state.write_file(self._layout.state_path, self._table.get_time_s())
             await asyncio.sleep(min(remaining_s, _STATE_INTERVAL_S))
         for role, cpu_s in (await asyncio.to_thread(self._launcher.measure_cpu_seconds)).items():
             self._state.cpu_seconds[role] = max(0, cpu_s - start_cpu_seconds.get(role, 0))

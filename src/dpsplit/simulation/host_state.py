@@ -32,10 +32,10 @@ class HostState(msgspec.Struct):
     store_samples: list[StoreSample] = []
 
     @classmethod
-    def load(cls, path: Path) -> Self:
+    def read_file(cls, path: Path) -> Self:
         return msgspec.json.decode(path.read_bytes(), type=cls) if path.exists() else cls()
 
-    async def save(self, path: Path, time_s: float) -> None:
+    async def write_file(self, path: Path, time_s: float) -> None:
         self.saved_at_s = time_s
         await asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(self))
 

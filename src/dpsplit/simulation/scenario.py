@@ -116,9 +116,7 @@ class Fault(Settings):
 
 class ClusterSettings(Settings):
     edge_count: Integer = Field(default=2, ge=1, le=64)
-    edge_worker_count: Integer | None = Field(
-        default=None, ge=1, le=64
-    )  # default: from the load and the available cores
+    edge_worker_count: Integer | None = Field(default=None, ge=1, le=64)  # default: from load and core count
     accountant_count: Integer = Field(default=1, ge=1, le=64)
     store: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
     round_interval_s: Number = Field(default=600, ge=5)

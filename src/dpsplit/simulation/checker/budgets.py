@@ -71,16 +71,16 @@ def _list_reservations(run: ProcessRun) -> list[_Reservation]:
 
 def check_budgets(history: DeviceHistory, account: Account | None, summary: Summary) -> None:
     device = history.device
-    summary.require("B1", account is not None, f"{device.device_id} has no account after recovery")
+    summary.check_item("B1", account is not None, f"{device.device_id} has no account after recovery")
     if account is None:
         return
-    summary.require(
+    summary.check_item(
         "B2",
         account.feature_spend <= account.feature_budget and account.training_spend <= account.training_budget,
         f"{device.device_id}: the recorded spends {account.feature_spend} and {account.training_spend} exceed the "
         f"budgets {account.feature_budget} and {account.training_budget}",
     )
-    summary.require(
+    summary.check_item(
         "B7",
         (account.feature_budget, account.training_budget) == (device.feature_budget, device.training_budget),
         f"{device.device_id}: its budgets changed to {account.feature_budget} and {account.training_budget}",
@@ -100,8 +100,10 @@ def _check_incarnations(history: DeviceHistory, account: Account, summary: Summa
             if call.response and (response := decode_message(call.response, messages.OpenIncarnationResponse)).is_opened
         }
         incarnations = {incarnation for _, incarnation in openings}
-        summary.require("B5", len(dict(openings)) == len(openings), f"{run.label}: one nonce opened two incarnations")
-        summary.require(
+        summary.check_item(
+            "B5", len(dict(openings)) == len(openings), f"{run.label}: one nonce opened two incarnations"
+        )
+        summary.check_item(
             "B8",
             min(incarnations, default=math.inf) > latest_incarnation
             and len(incarnations) == len(openings)
@@ -109,7 +111,7 @@ def _check_incarnations(history: DeviceHistory, account: Account, summary: Summa
             f"{run.label} reuses an incarnation: it opened {sorted(incarnations)} after {latest_incarnation}",
         )
         latest_incarnation = max([latest_incarnation, *incarnations])
-    summary.require(
+    summary.check_item(
         "B1",
         account.incarnation >= latest_incarnation,
         f"{history.device.device_id}: incarnation {latest_incarnation} was opened, {account.incarnation} is stored",
@@ -128,14 +130,14 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
             requested = max(requested, reservation.request.cumulative_total)
             if reservation.answered_at_s < math.inf:
                 granted = max(granted, reservation.granted_total)
-                summary.require(
+                summary.check_item(
                     "B7" if earlier_granted else "B1",
                     reservation.granted_total == granted
                     and reservation.unreserved_budget <= account.feature_budget - earlier_granted - granted,
                     f"{label}: after grants of {earlier_granted + granted} out of {account.feature_budget}, "
                     f"a reply grants {reservation.granted_total} and leaves {reservation.unreserved_budget}",
                 )
-                summary.require("B5", granted <= requested, f"{label}: asked for {requested}, was granted {granted}")
+                summary.check_item("B5", granted <= requested, f"{label}: asked for {requested}, was granted {granted}")
         _check_coverage(incarnation, summary)
         run_spend = int(releases["cost"].sum())
         earlier_granted, earlier_requested = earlier_granted + granted, earlier_requested + requested
@@ -143,18 +145,18 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
         if reservations:
             max_forfeited += min(first_block * MAX_FORFEITED_S // FIRST_BLOCK_S, run_spend + 2 * first_block)
     recorded = account.feature_spend
-    summary.require(
+    summary.check_item(
         "B1", recorded >= earlier_granted, f"{device_id}: {earlier_granted} was granted, {recorded} is stored"
     )
-    summary.require(
+    summary.check_item(
         "B7",
         spent <= min(recorded, account.feature_budget),
         f"{device_id}: its runs spent {spent} in all, with {recorded} stored and a budget of {account.feature_budget}",
     )
-    summary.require(
+    summary.check_item(
         "B5", recorded <= earlier_requested, f"{device_id}: {earlier_requested} was requested, {recorded} is stored"
     )
-    summary.require(
+    summary.check_item(
         "B6",
         recorded - spent <= max_forfeited,
         f"{device_id}: {recorded} is stored and {spent} was spent, which differ by more than {max_forfeited}",
@@ -170,7 +172,7 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
 def _check_coverage(incarnation: _Incarnation, summary: Summary) -> None:
     """Each distinct payload is paid for by a grant that arrived before it left."""
     label, reservations, releases, sent = incarnation
-    summary.require_all(
+    summary.check_items(
         "B9",
         np.cumsum(releases["cost"]) == releases["spend"],
         f"{label}: the cumulative spend at sequence {{}} is not the sum of the releases' costs",
@@ -180,7 +182,7 @@ def _check_coverage(incarnation: _Incarnation, summary: Summary) -> None:
     grants = sorted((reservation.answered_at_s, reservation.granted_total) for reservation in reservations)
     times_s = np.array([time_s for time_s, _ in grants])
     totals = np.maximum.accumulate(np.array([0] + [total for _, total in grants], np.uint64))
-    summary.require_all(
+    summary.check_items(
         "B3",
         np.cumsum(sent["cost"]) <= totals[times_s.searchsorted(sent["time_s"], "right")],
         f"{label}: sequence {{}} left before a grant covered it",
@@ -194,7 +196,7 @@ def _check_exhaustion(history: DeviceHistory, account: Account, summary: Summary
         exhausted = run.results[run.has_reason(run.results, Reason.BUDGET_EXHAUSTED)]
         if len(exhausted):
             exhausted_at_s = min(exhausted_at_s, float(exhausted["time_s"][0]))
-        summary.require_all(
+        summary.check_items(
             "B8",
             run.releases["time_s"] < exhausted_at_s,
             f"{run.label}: frame {{}} was released after exhaustion",
@@ -206,7 +208,7 @@ def _check_exhaustion(history: DeviceHistory, account: Account, summary: Summary
                 granted = max((reservation.granted_total for reservation in reservations), default=0)
                 spent = int(releases["cost"][releases["time_s"] < exhausted["time_s"][0]].sum())
             remaining = granted - spent + account.feature_budget - account.feature_spend
-            summary.require(
+            summary.check_item(
                 "B6",
                 remaining < history.run_record.profile.levels[0],
                 f"{run.label}: reported exhaustion at frame {exhausted['frame_index'][0]} with {remaining} left",

@@ -26,7 +26,9 @@ class Call:
     error_code: str | None = None
 
 
-def look_up(keys: NDArray[np.integer], queries: NDArray[np.integer]) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+def find_first_indexes(
+    keys: NDArray[np.integer], queries: NDArray[np.integer]
+) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
     """Return, for each query, the index of the first equal key, and whether there is one."""
     if not len(keys):
         return np.zeros(len(queries), np.intp), np.zeros(len(queries), bool)
@@ -37,14 +39,14 @@ def look_up(keys: NDArray[np.integer], queries: NDArray[np.integer]) -> tuple[ND
 
 def join_records(records: Records, field: str, queries: NDArray[np.integer]) -> Records:
     """Return, for each query, the first record with that value in `field`, or a zero record, whose kind is 0."""
-    indexes, is_found = look_up(records[field], queries)
+    indexes, is_found = find_first_indexes(records[field], queries)
     joined = np.zeros(len(queries), RECORD_DTYPE)
     joined[is_found] = records[indexes[is_found]]
     return joined
 
 
 def is_first_occurrence(values: NDArray[np.integer]) -> NDArray[np.bool_]:
-    return look_up(values, values)[0] == np.arange(len(values))
+    return find_first_indexes(values, values)[0] == np.arange(len(values))
 
 
 class ProcessRun:

@@ -40,7 +40,7 @@ def check_history(history_directory: Path) -> CheckedRun:
         except msgspec.DecodeError as error:
             raise InvalidInputError(f"{path}: {error}") from error
         if not host_summary.facts["hosts"].keys() <= summary.facts["hosts"].keys():
-            summary.merge(host_summary)
+            summary.merge_summary(host_summary)
     # A sample stays uniform only below the priority at which any host cut its own.
     accuracy_limit = -summary.maxima.get("negative_priority_limit/accuracy", -1)
     summary.samples["accuracy"] = [item for item in summary.samples.get("accuracy", []) if item[0] < accuracy_limit]
@@ -63,7 +63,7 @@ def _check_ignored_releases(summary: Summary) -> None:
     ignored_count, max_lost_count = summary.totals.get("ignored_release_count", 0), summary.totals["udp_drop_count"]
     if summary.totals["host_count"] > 1:
         max_lost_count += int(MAX_NETWORK_LOSS_FRACTION * summary.totals.get("due_release_count", 0))
-    summary.require(
+    summary.check_item(
         "D3",
         ignored_count <= max_lost_count,
         f"{ignored_count} releases on live sessions have no reply, and at most {max_lost_count} datagrams were lost",

@@ -38,7 +38,7 @@ def summarize_history(history_directory: Path) -> Summary:
                 pool.submit(_check_devices, history_directory, index, worker_count) for index in range(worker_count)
             ]
             for part in parts:
-                summary.merge(part.result())
+                summary.merge_summary(part.result())
     _check_servers(history_directory, run_record, state, summary)
     traffic.check_resources(run_record, summary)
     summary.add_total("host_count", 1)

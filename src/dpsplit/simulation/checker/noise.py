@@ -61,13 +61,13 @@ def check_quantiles(quantiles: NDArray[np.float64], label: str, total_name: str,
     bin_counts = statistics.count_quantiles(quantiles)
     summary.add_total(total_name, bin_counts)
     check_distribution(bin_counts, label, summary)
-    summary.require(
+    summary.check_item(
         "P4", statistics.has_independent_signs(quantiles > 0.5), f"{label}: its noise values depend on each other"
     )
 
 
 def check_distribution(bin_counts: NDArray[np.int64], label: str, summary: Summary) -> None:
-    summary.require(
+    summary.check_item(
         "P3",
         statistics.is_uniform(bin_counts),
         f"{label}: the noise does not have the declared distribution: {statistics.describe_central_mass(bin_counts)}",
@@ -82,7 +82,7 @@ def _check_payload(
     codes = decoded_values.searchsorted(decode_payload(sample["payload"], sample["cost"]))
     lower_limits, upper_limits = limits[codes] - clean_values, limits[codes + 1] - clean_values
     lower, upper = (statistics.compute_probability_below(each, sigma=sigma) for each in (lower_limits, upper_limits))
-    summary.require(
+    summary.check_item(
         "P2",
         not statistics.has_improbable_run((lower_limits <= 0) & (upper_limits > 0), upper - lower),
         f"{label}: a part of the payload equals its clean value",
@@ -111,7 +111,7 @@ def _check_clean_values(sample: dict[str, Any], label: str, summary: Summary) ->
     cell_error = abs(gain) * float(np.linalg.norm(weights.reshape(len(weights), -1), axis=1).max())
     tolerance = _ROUNDING_TOLERANCE_STEPS + 10 * cell_error + _RELATIVE_TOLERANCE * np.abs(clean_values).max()
     error = np.abs(clean_values - gain * outputs).max()
-    summary.require(
+    summary.check_item(
         "P3", error <= tolerance, f"{label}: a clean value is {error:.0f} steps from the clipped cells' convolution"
     )
     height, width = (max(size, arithmetic.FACE_SIZE_PIXELS) for size in sample["region"])
@@ -121,7 +121,7 @@ def _check_clean_values(sample: dict[str, Any], label: str, summary: Summary) ->
     cost = arithmetic.compute_gaussian_cost(sensitivity=sensitivity, sigma=quantizer.NOISE_SIGMA_STEPS)
     summary.add_maximum("cost_ratio", cost / sample["cost"])
     for condition in ("P3", "B9"):
-        summary.require(
+        summary.check_item(
             condition,
             cost <= sample["cost"] * (1 + _RELATIVE_TOLERANCE),
             f"{label}: sensitivity {sensitivity:.0f} steps costs {cost:.0f}, but {sample['cost']} was charged",

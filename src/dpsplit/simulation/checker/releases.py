@@ -16,9 +16,9 @@ from dpsplit.simulation.checker.arithmetic import compute_upload_cost, compute_w
 from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
     ProcessRun,
+    find_first_indexes,
     is_first_occurrence,
     join_records,
-    look_up,
 )
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.recorder_network import compute_body_digest
@@ -49,7 +49,7 @@ def _check_datagrams(run: ProcessRun, summary: Summary) -> None:
     sent, sequences = run.transmissions, run.transmissions["sequence"]
     created = join_records(run.releases, "sequence", sequences)
     first_sent = join_records(sent, "sequence", sequences)
-    summary.require_all(
+    summary.check_items(
         "P2",
         (created["kind"] > 0) & (created["body_digest"] == sent["body_digest"]),
         f"{run.label}: sequence {{}} carries bytes that the mechanism did not create for it",
@@ -61,7 +61,7 @@ def _check_datagrams(run: ProcessRun, summary: Summary) -> None:
         if call.response is not None
     ]
     others = run.requests[run.requests["status"] != Kind.RELEASE]
-    summary.require_all(
+    summary.check_items(
         "P2",
         (others["status"] == Kind.HEARTBEAT)
         & np.isin(others["body_digest"], np.array(grant_digests, np.uint64))
@@ -69,25 +69,25 @@ def _check_datagrams(run: ProcessRun, summary: Summary) -> None:
         f"{run.label}: datagram {{}} is neither a release nor a heartbeat with at most a grant",
         others["sequence"],
     )
-    summary.require_all(
+    summary.check_items(
         "B4",
         first_sent["body_digest"] == sent["body_digest"],
         f"{run.label}: sequence {{}} was sent with two payloads",
         sequences,
     )
-    summary.require_all(
+    summary.check_items(
         "B8",
         is_first_occurrence(run.releases["sequence"]),
         f"{run.label}: sequence {{}} identifies two releases",
         run.releases["sequence"],
     )
-    summary.require_all(
+    summary.check_items(
         "B9",
         (created["cost"] == sent["cost"]) & (created["spend"] == sent["spend"]),
         f"{run.label}: sequence {{}} states another cost than its noise was drawn for",
         sequences,
     )
-    summary.require_all(
+    summary.check_items(
         "M9",
         created["model_prefix"] == sent["model_prefix"],
         f"{run.label}: sequence {{}} names another model than the one that produced it",
@@ -97,9 +97,9 @@ def _check_datagrams(run: ProcessRun, summary: Summary) -> None:
 
 def _check_schedule(run: ProcessRun, summary: Summary) -> None:
     releases, frame_indexes = run.releases, run.releases["frame_index"]
-    summary.require_all(
+    summary.check_items(
         "P5",
-        releases["size"] == releases["size"][look_up(releases["model_prefix"], releases["model_prefix"])[0]],
+        releases["size"] == releases["size"][find_first_indexes(releases["model_prefix"], releases["model_prefix"])[0]],
         f"{run.label}: the payload size of frame {{}} differs from that of the model's other releases",
         frame_indexes,
     )
@@ -110,7 +110,7 @@ def _check_schedule(run: ProcessRun, summary: Summary) -> None:
     session_times_s = np.array([event.time_s for event in run.events["channel_opened"]])
     has_new_session = session_times_s.searchsorted(results["time_s"]) > session_times_s.searchsorted(releases["time_s"])
     may_stay_unsent = run.has_reason(results, Reason.EDGE_UNREACHABLE, Reason.OFFLOADING_STOPPED)
-    summary.require_all(
+    summary.check_items(
         "P5",
         np.where(
             is_sent,
@@ -120,13 +120,13 @@ def _check_schedule(run: ProcessRun, summary: Summary) -> None:
         f"{run.label}: the release of frame {{}} left before the fixed offset, or was withheld from an open session",
         frame_indexes,
     )
-    unreleased = run.results[~look_up(frame_indexes, run.results["frame_index"])[1]]
+    unreleased = run.results[~find_first_indexes(frame_indexes, run.results["frame_index"])[1]]
     is_overdue = run.has_reason(unreleased, Reason.DEVICE_OVERLOADED) & (unreleased["value"] > REPLY_TIMEOUT_S * 1000)
     refusal_times_s = np.append(-np.inf, run.replies["time_s"][run.replies["status"] == Status.OVERLOADED])
     refused_at_s = refusal_times_s[refusal_times_s.searchsorted(unreleased["time_s"]) - 1]
     is_after_refusal = unreleased["time_s"] - unreleased["value"] / 1000 < refused_at_s + MAX_RECOVERY_S
     is_backoff = run.has_reason(unreleased, Reason.EDGE_OVERLOADED) & is_after_refusal
-    summary.require_all(
+    summary.check_items(
         "P5",
         run.has_reason(unreleased, *_REASONS_WITHOUT_RELEASE) | is_overdue | is_backoff,
         f"{run.label}: frame {{}} has no release, and no reason that is independent of its content",
@@ -142,14 +142,14 @@ def _replay_controller(history: DeviceHistory, run: ProcessRun, summary: Summary
             costs.append(controller.choose_cost(**values["arguments"]))
             continue
         controller.observe_scores(**values["arguments"])
-        summary.require(
+        summary.check_item(
             "P5",
             values["reply"] and set(values["arguments"].values()) <= set(map(float, get_class_scores(values["reply"]))),
             f"{run.label}: the controller read {values['arguments']}, which reply {values['sequence']} does not hold",
         )
     replayed_costs = np.array([cost for cost in costs if cost][: len(run.releases)], np.uint64)
     releases = run.releases[: len(replayed_costs)]
-    summary.require_all(
+    summary.check_items(
         "P5",
         replayed_costs == releases["cost"],
         f"{run.label}: the cost of frame {{}} does not follow from the budget and the edge's replies",
@@ -178,7 +178,7 @@ def _compute_frame_costs(run: ProcessRun) -> NDArray[np.int64]:
 def _check_frames_across_runs(history: DeviceHistory, summary: Summary) -> None:
     device_id, profile = history.device.device_id, history.run_record.profile
     releases = np.concatenate([run.releases for run in history.runs])
-    summary.require_all(
+    summary.check_items(
         "B4",
         is_first_occurrence(releases["frame_index"]),
         f"{device_id}: frame {{}} was noised twice",
@@ -186,10 +186,10 @@ def _check_frames_across_runs(history: DeviceHistory, summary: Summary) -> None:
     )
     # One pair of equal 64-bit digests occurs by chance in one of 10^7 runs of the full fleet, so it takes two.
     repeat_count = len(releases) - len(np.unique(releases["body_digest"]))
-    summary.require("P4", repeat_count < 2, f"{device_id}: {repeat_count} payloads equal those of earlier frames")
+    summary.check_item("P4", repeat_count < 2, f"{device_id}: {repeat_count} payloads equal those of earlier frames")
     frame_indexes = np.concatenate([run.captures["frame_index"] for run in history.runs])
     costs = np.concatenate([_compute_frame_costs(run) for run in history.runs])
-    summary.require_all(
+    summary.check_items(
         "B2",
         (costs <= profile.cap) & (compute_window_excesses(costs, rate=profile.rate) <= profile.burst),
         f"{device_id}: frame {{}} exceeds the cap {profile.cap}, or ends a window above the token bucket's bound",

@@ -7,9 +7,9 @@ from dpsplit.protocol.datagrams import DEADLINE_MS, Kind, Status
 from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
     ProcessRun,
+    find_first_indexes,
     is_first_occurrence,
     join_records,
-    look_up,
 )
 from dpsplit.simulation.checker.summary import Summary
 
@@ -20,7 +20,7 @@ _SURVIVED_ACTIONS = ("pause", "partition", "drop_replies", "clock_skew")
 
 
 def check_results(history: DeviceHistory, summary: Summary) -> None:
-    summary.require("D1", history.runs, f"{history.device.device_id} has no history")
+    summary.check_item("D1", history.runs, f"{history.device.device_id} has no history")
     for run in history.runs:
         _check_completeness(history, run, summary)
         _check_labels(run, summary)
@@ -34,9 +34,9 @@ def _check_completeness(history: DeviceHistory, run: ProcessRun, summary: Summar
         for fault in history.own_faults
     )
     due = captured[: len(delivered)] if was_killed else captured
-    summary.require_all("D1", look_up(delivered, due)[1], f"{run.label}: frame {{}} has no result", due)
+    summary.check_items("D1", find_first_indexes(delivered, due)[1], f"{run.label}: frame {{}} has no result", due)
     count = min(len(captured), len(delivered))
-    summary.require(
+    summary.check_item(
         "D1",
         len(delivered) <= len(captured) and (captured[:count] == delivered[:count]).all(),
         f"{run.label}: the {len(delivered)} results are not one each, in order, for the {len(captured)} captures",
@@ -44,14 +44,14 @@ def _check_completeness(history: DeviceHistory, run: ProcessRun, summary: Summar
     if len(captured):
         skipped = run.skips[(run.skips["frame_index"] > captured.min()) & (run.skips["frame_index"] < captured.max())]
         missing_count = captured.max() - captured.min() + 1 - len(captured) - int(skipped["size"].sum())
-        summary.require(
+        summary.check_item(
             "D1", missing_count <= 0, f"{run.label}: {missing_count} frames are neither captured nor skipped"
         )
 
 
 def _check_labels(run: ProcessRun, summary: Summary) -> None:
     is_offloaded = run.results["status"] == 1
-    summary.require_all(
+    summary.check_items(
         "D4",
         is_offloaded == run.has_reason(run.results, ""),
         f"{run.label}: frame {{}} is local without a reason, or offloaded with one",
@@ -65,11 +65,11 @@ def _check_labels(run: ProcessRun, summary: Summary) -> None:
     accepted["body_digest"] ^= accepted["sequence"]
     replies = join_records(accepted, "body_digest", offloaded["body_digest"] ^ releases["sequence"])
     has_reply = (releases["kind"] > 0) & (replies["kind"] > 0) & (replies["time_s"] <= offloaded["time_s"])
-    summary.require_all(
+    summary.check_items(
         "D4", has_reply, f"{run.label}: frame {{}} is offloaded without an edge's reply to its release", frame_indexes
     )
     reply_latencies_ms = (replies["time_s"] - join_records(run.captures, "frame_index", frame_indexes)["value"]) * 1000
-    summary.require_all(
+    summary.check_items(
         "D2",
         np.maximum(reply_latencies_ms, offloaded["value"]) <= DEADLINE_MS,
         f"{run.label}: frame {{}} is delivered as offloaded after {DEADLINE_MS} ms",
@@ -80,20 +80,20 @@ def _check_labels(run: ProcessRun, summary: Summary) -> None:
 def _check_answers(history: DeviceHistory, run: ProcessRun, summary: Summary) -> None:
     answers, sent = run.answers, run.transmissions
     is_accepted = answers["status"] == Status.OK
-    summary.require_all(
+    summary.check_items(
         "D3",
         np.where(is_accepted, answers["size"] > 0, (answers["size"] == 0) & (answers["status"] < len(Status)))
-        & look_up(sent["sequence"], answers["sequence"])[1],
+        & find_first_indexes(sent["sequence"], answers["sequence"])[1],
         f"{run.label}: the reply to sequence {{}} is neither detections nor a refusal of a release that was sent",
         answers["sequence"],
     )
-    summary.require(
+    summary.check_item(
         "D3", np.isin(run.replies["reason"], list(Kind)).all(), f"{run.label}: the edge sent a malformed datagram"
     )
     for status in Status:
         if status != Status.OK and (reason := Reason[f"REFUSED_{status.name}"]) in run.reason_names:
             refused = run.results[run.has_reason(run.results, reason)]
-            summary.require_all(
+            summary.check_items(
                 "D3",
                 np.isin(refused["sequence"], answers["sequence"][answers["status"] == status]),
                 f"{run.label}: frame {{}} is labelled {reason}, but the edge sent no such refusal",
@@ -101,7 +101,7 @@ def _check_answers(history: DeviceHistory, run: ProcessRun, summary: Summary) ->
             )
     last_answered_s = np.zeros(int(sent["channel"].max(initial=0)) + 1)
     first_sent = sent[is_first_occurrence(sent["sequence"])]
-    is_answered = look_up(answers["sequence"], first_sent["sequence"])[1]
+    is_answered = find_first_indexes(answers["sequence"], first_sent["sequence"])[1]
     first_answers = join_records(answers, "sequence", first_sent["sequence"])
     answered = first_sent[is_answered & (first_answers["channel"] == first_sent["channel"])]
     np.maximum.at(last_answered_s, answered["channel"], answered["time_s"])

@@ -22,14 +22,14 @@ def summarize_round_event(event: Event, label: str, summary: Summary) -> None:
     """Check one event of a server by itself, and keep what `check_rounds` needs of it."""
     values = event.values
     if event.name == "district_sum_received":
-        summary.require(
+        summary.check_item(
             "M6",
             is_masked(values["high_bytes"]),
             f"the sum of {values['edge']} in round {values['round_number']} has no mask",
         )
     elif event.name in ("answer_stored", "answer_sent", "sum_unmasked"):
         round_number, device_ids = values["round_number"], values["device_ids"]
-        summary.require(
+        summary.check_item(
             "M6",
             len(device_ids) == len(set(device_ids)) >= MIN_DEVICE_COUNT,
             f"{label} unmasked {len(device_ids)} uploads of {len(set(device_ids))} devices in round {round_number}",
@@ -57,8 +57,10 @@ def check_rounds(registry: Registry, summary: Summary) -> list[dict[str, Any]]:
             facts_by_round[fact["round_number"]][table_name].append(fact)
     for round_number, facts in facts_by_round.items():
         device_sets = {fact["devices"] for fact in facts["sums"] + facts["answers"]}
-        summary.require("M6", len(device_sets) == 1, f"{len(device_sets)} sums of round {round_number} were unmasked")
-        summary.require(
+        summary.check_item(
+            "M6", len(device_sets) == 1, f"{len(device_sets)} sums of round {round_number} were unmasked"
+        )
+        summary.check_item(
             "M8",
             max(len(facts["sums"]), len(facts["answers"])) == 1,
             f"repeating the aggregation of round {round_number} gave different bytes",
@@ -70,7 +72,7 @@ def check_rounds(registry: Registry, summary: Summary) -> list[dict[str, Any]]:
         if version.manifest and summary.totals[f"host_count/{round_number}"] == summary.totals["host_count"]:
             device_ids = [contribution.device_id for contribution in version.manifest.contributions]
             listed_count = summary.totals.get(f"listed_count/{round_number}", 0)
-            summary.require(
+            summary.check_item(
                 "M1",
                 listed_count == len(device_ids),
                 f"round {round_number} lists {len(device_ids)} uploads, of which enrolled devices sent {listed_count}",
@@ -80,7 +82,7 @@ def check_rounds(registry: Registry, summary: Summary) -> list[dict[str, Any]]:
                 for fact in facts_by_round[round_number]["sums"]
                 if fact["devices"] == _compute_set_digest(device_ids)
             ]
-            summary.require("M2", sums, f"no unmasked sum of round {round_number} has the manifest's devices")
+            summary.check_item("M2", sums, f"no unmasked sum of round {round_number} has the manifest's devices")
             if sums and listed_count == len(device_ids):
                 figures.append(_check_noise(sums[0], listed_count, summary))
     return figures
@@ -98,11 +100,11 @@ def _check_noise(unmasked_sum: dict[str, Any], contributor_count: int, summary: 
     ratio = server_variance / declared_server_variance
     detail = f"round {round_number}: the servers' noise has {ratio:.3g} times the declared variance"
     # The coordinator rounds its sigma up to whole steps.
-    summary.require(
+    summary.check_item(
         "M2", ratio <= max_ratio * (1 + 2 / FULL_SIGMA_STEPS), f"{detail}, so the sum is not the listed one"
     )
-    summary.require("M7", ratio >= min_ratio, detail)
-    summary.require(
+    summary.check_item("M7", ratio >= min_ratio, detail)
+    summary.check_item(
         "M7",
         total_variance >= min_ratio * 2 * full_variance,
         f"round {round_number}: the sum has {total_variance / full_variance / 2:.3g} times the declared variance",

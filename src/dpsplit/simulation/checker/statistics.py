@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 # For one comparison. A run of the full fleet makes fewer than 10^11, so it has a false alarm with probability < 1e-9.
 FALSE_ALARM_PROBABILITY = 1e-20
-SURPRISE_LIMIT = -math.log(FALSE_ALARM_PROBABILITY)
+SURPRISAL_LIMIT = -math.log(FALSE_ALARM_PROBABILITY)
 QUANTILE_BIN_COUNT = 32
 _TAIL_SIGMA_COUNT = 12
 
@@ -53,7 +53,7 @@ def is_uniform(bin_counts: NDArray[np.int64]) -> bool:
     widths = [np.ones(QUANTILE_BIN_COUNT), np.arange(1, QUANTILE_BIN_COUNT), 2 * np.arange(1, half_count)]
     expected = np.concatenate(widths) / QUANTILE_BIN_COUNT
     divergences = fractions * np.log(fractions / expected) + (1 - fractions) * np.log((1 - fractions) / (1 - expected))
-    return bool(total_count * divergences.max() < SURPRISE_LIMIT + math.log(2 * len(expected)))
+    return bool(total_count * divergences.max() < SURPRISAL_LIMIT + math.log(2 * len(expected)))
 
 
 def describe_central_mass(bin_counts: NDArray[np.int64]) -> str:
@@ -67,7 +67,7 @@ def has_independent_signs(signs: NDArray[np.bool_]) -> bool:
     count = len(signs)
     spectrum = np.fft.rfft(np.where(signs, 1.0, -1.0), 1 << (2 * count).bit_length())
     sums = np.fft.irfft(np.abs(spectrum) ** 2)[1:count]
-    limits = 2 * np.arange(count - 1, 0, -1) * (SURPRISE_LIMIT + math.log(2 * count))
+    limits = 2 * np.arange(count - 1, 0, -1) * (SURPRISAL_LIMIT + math.log(2 * count))
     return bool((sums**2 < limits).all())
 
 
@@ -81,18 +81,18 @@ def find_correlated_pair(packed_signs: list[bytes]) -> tuple[int, int] | None:
     sums = np.abs(matrix @ matrix.T)
     np.fill_diagonal(sums, 0)
     first_index, second_index = divmod(int(sums.argmax()), len(sums))
-    is_correlated = sums[first_index, second_index] ** 2 > 16 * size_bytes * (SURPRISE_LIMIT + math.log(2))
+    is_correlated = sums[first_index, second_index] ** 2 > 16 * size_bytes * (SURPRISAL_LIMIT + math.log(2))
     return (first_index, second_index) if is_correlated else None
 
 
 def has_improbable_run(is_equal: NDArray[np.bool_], probabilities: NDArray[np.float64]) -> bool:
     """Return whether consecutive equalities, of the given independent probabilities, are too unlikely to be chance."""
-    surprises = np.cumsum(np.where(is_equal, -np.log(np.maximum(probabilities, 1e-300)), 0))
-    run_surprises = surprises - np.maximum.accumulate(np.where(is_equal, 0, surprises))
-    return bool(run_surprises.max() > SURPRISE_LIMIT + math.log(len(is_equal)))
+    surprisals = np.cumsum(np.where(is_equal, -np.log(np.maximum(probabilities, 1e-300)), 0))
+    run_surprisals = surprisals - np.maximum.accumulate(np.where(is_equal, 0, surprisals))
+    return bool(run_surprisals.max() > SURPRISAL_LIMIT + math.log(len(is_equal)))
 
 
 def bound_variance_ratio(value_count: int) -> tuple[float, float]:
     """Return the interval for a mean square of Gaussian values over their variance (Laurent and Massart, 2000)."""
-    deviation = math.sqrt(SURPRISE_LIMIT / value_count)
+    deviation = math.sqrt(SURPRISAL_LIMIT / value_count)
     return 1 - 2 * deviation, 1 + 2 * deviation + 2 * deviation**2

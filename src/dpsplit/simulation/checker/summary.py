@@ -46,12 +46,12 @@ class Summary(msgspec.Struct):
         if len(details) < MAX_DETAIL_COUNT:
             details.append(detail)
 
-    def require(self, condition: str, is_met: object, detail: str) -> None:
+    def check_item(self, condition: str, is_met: object, detail: str) -> None:
         self.add_evidence(condition)
         if not is_met:
             self.add_violation(condition, detail)
 
-    def require_all(self, condition: str, is_met: NDArray[np.bool_], detail: str, identifiers: ArrayLike) -> None:
+    def check_items(self, condition: str, is_met: NDArray[np.bool_], detail: str, identifiers: ArrayLike) -> None:
         """Check one item per element. `detail` has a `{}` for the identifier of the first item that fails."""
         self.add_evidence(condition, len(is_met))
         if not is_met.all():
@@ -81,7 +81,7 @@ class Summary(msgspec.Struct):
         """Keep a value that a check across hosts needs. A table has one entry per round, fault or host."""
         self.facts.setdefault(table_name, {})[key] = value
 
-    def merge(self, other: "Summary") -> None:
+    def merge_summary(self, other: "Summary") -> None:
         for condition, details in other.violations.items():
             self.violations[condition] = (self.violations.get(condition, []) + details)[:MAX_DETAIL_COUNT]
             self.violation_counts[condition] = (

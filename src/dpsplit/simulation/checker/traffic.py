@@ -45,13 +45,13 @@ def check_device_traffic(history: DeviceHistory, summary: Summary) -> None:
         check_canaries(run.events["canary_found"] + run.events["calls_scanned"], run.label, summary)
         summary.add_evidence("P1", len(run.requests) + len(run.replies))
         for call in run.calls:
-            summary.require(
+            summary.check_item(
                 "P2", _is_declared(call), f"{run.label}: a request of {call.method_name} holds undeclared content"
             )
         sequences, counts = np.unique(run.transmissions["sequence"], return_counts=True)
         summary.add_total("release_retransmission_count", int(counts.sum()) - len(counts))
         summary.add_maximum("transmission_count", int(counts.max(initial=0)))
-        summary.require_all(
+        summary.check_items(
             "L4",
             counts <= MAX_TRANSMISSION_COUNT,
             f"{run.label}: sequence {{}} was sent more than {MAX_TRANSMISSION_COUNT} times",
@@ -60,11 +60,11 @@ def check_device_traffic(history: DeviceHistory, summary: Summary) -> None:
         times_s = np.array([call.started_at_s for call in run.calls])
         call_count = int((times_s.searchsorted(times_s + CALL_WINDOW_S) - np.arange(len(times_s))).max(initial=0))
         summary.add_maximum("call_count", call_count)
-        summary.require("L4", call_count <= MAX_CALL_COUNT, f"{run.label}: {call_count} calls in {CALL_WINDOW_S} s")
+        summary.check_item("L4", call_count <= MAX_CALL_COUNT, f"{run.label}: {call_count} calls in {CALL_WINDOW_S} s")
         delivered_counts = run.results["time_s"].searchsorted(run.captures["time_s"])
         queued_count = int((np.arange(1, len(run.captures) + 1) - delivered_counts).max(initial=0))
         summary.add_maximum("queued_frame_count", queued_count)
-        summary.require(
+        summary.check_item(
             "L4",
             queued_count <= MAX_QUEUED_S * max(history.run_record.fps, 1),
             f"{run.label}: {queued_count} frames waited for their results at once",
@@ -91,14 +91,14 @@ def check_resources(run_record: RunRecord, summary: Summary) -> None:
     max_device_bytes = MAX_DEVICE_PROCESS_BYTES + MAX_BYTES_PER_DEVICE * devices_per_process
     for memory in run_record.memory_samples:
         summary.add_maximum(f"pss_bytes/{memory.role}", memory.max_pss_bytes)
-        summary.require(
+        summary.check_item(
             "L4",
             memory.max_pss_bytes <= (max_device_bytes if memory.role == Role.DEVICE else MAX_SERVER_PROCESS_BYTES),
             f"a {memory.role} process held {memory.max_pss_bytes} bytes at {memory.time_s:.0f} s",
         )
     for store in run_record.store_samples:
         summary.add_maximum("store_bytes", store.size_bytes)
-        summary.require(
+        summary.check_item(
             "L4",
             store.size_bytes <= MAX_STORE_BYTES,
             f"the store held {store.size_bytes} bytes at {store.time_s:.0f} s",

@@ -26,18 +26,18 @@ def check_training_spend(history: DeviceHistory, account: Account, summary: Summ
                 acknowledged_costs[round_number] = cost
                 receipt_times_s.setdefault((round_number, request.upload_digest), call.answered_at_s)
             elif call.error_code == BudgetExhaustedError.code:
-                summary.require(
+                summary.check_item(
                     "B6",
                     account.training_spend + cost > account.training_budget,
                     f"{run.label}: round {round_number} was refused as exhausted, but its cost {cost} fits",
                 )
-    summary.require(
+    summary.check_item(
         "B4", len(receipt_times_s) == len(acknowledged_costs), f"{device_id}: holds two receipts for one round"
     )
     sent_rounds = set()
     for time_s, _, upload in history.list_events("upload_transmitted"):
         sent_rounds.add(upload["round_number"])
-        summary.require(
+        summary.check_item(
             "B3",
             receipt_times_s.get((upload["round_number"], upload["upload_digest"]), math.inf) <= time_s,
             f"{device_id}: the upload of round {upload['round_number']} left before its receipt arrived",
@@ -45,14 +45,14 @@ def check_training_spend(history: DeviceHistory, account: Account, summary: Summ
     summary.add_total("unsent_upload_count", len(acknowledged_costs.keys() - sent_rounds))
     recorded, acknowledged = account.training_spend, sum(acknowledged_costs.values())
     for condition in ("B1", "B9"):
-        summary.require(
+        summary.check_item(
             condition,
             recorded >= acknowledged,
             f"{device_id}: its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored",
         )
     requested = sum(requested_costs.values())
     for condition in ("B5", "B6"):
-        summary.require(
+        summary.check_item(
             condition,
             recorded <= requested,
             f"{device_id}: one upload for each requested round costs {requested}, and {recorded} is stored",

@@ -46,8 +46,8 @@ def check_uploads(history: DeviceHistory, registry: Registry, summary: Summary) 
         label = f"{device_id} round {sent['round_number']}"
         summary.add_total("upload_retransmission_count", int(sent["round_number"] in sent_digests))
         first_digest = sent_digests.setdefault(sent["round_number"], sent["upload_digest"])
-        summary.require("B4", first_digest == sent["upload_digest"], f"{label}: two different uploads were sent")
-        summary.require(
+        summary.check_item("B4", first_digest == sent["upload_digest"], f"{label}: two different uploads were sent")
+        summary.check_item(
             "P2",
             sent["is_canonical"]
             and created.get(sent["upload_digest"], {}).get("values_digest") == sent["values_digest"],
@@ -55,14 +55,14 @@ def check_uploads(history: DeviceHistory, registry: Registry, summary: Summary) 
         )
 
     listed = registry.uploads_by_device.get(device_id, [])
-    summary.require(
+    summary.check_item(
         "M2", len({digest for _, digest in listed}) == len(listed), f"{device_id}: one upload is listed twice"
     )
     for statement, digest in listed:
         round_number = statement.round_number
         is_sent = sent_digests.get(round_number) == digest and digest in created
         for condition in ("M1", "M9"):
-            summary.require(
+            summary.check_item(
                 condition, is_sent, f"version {statement.version} lists an upload that {device_id} did not send"
             )
         if is_sent:
@@ -77,12 +77,12 @@ def _check_upload(
     parameters, clipped_update = upload["parameters"], upload["clipped_update"].astype(np.int64)
     norm, max_norm = math.sqrt(clipped_update @ clipped_update), FULL_SIGMA_STEPS / parameters["noise_multiplier"]
     for condition in ("P3", "B9"):
-        summary.require(
+        summary.check_item(
             condition,
             norm <= max_norm * (1 + 1e-12),
             f"{label}: the update's norm is {norm:.1f} steps, and its charge pays for {max_norm:.1f}",
         )
-    summary.require("P2", is_masked(upload["high_bytes"]), f"{label}: the upload, or a part of it, has no mask")
+    summary.check_item("P2", is_masked(upload["high_bytes"]), f"{label}: the upload, or a part of it, has no mask")
     noise = upload["noised_update"] - clipped_update
     sigma = compute_share_sigma(parameters["planned_count"])
     quantiles = statistics.draw_quantiles(noise, noise + 1, sigma=sigma, generator=generator)

@@ -37,73 +37,77 @@ class Registry:
         stored = self.versions.get(number)
         is_stored = stored is not None and stored.statement.digest == digest
         detail = f"{label} saw version {number} with digest {digest.hex()[:16]}, which is not stored after recovery"
-        summary.require("M3", is_stored, detail)
-        summary.require("M4", is_stored, detail)
+        summary.check_item("M3", is_stored, detail)
+        summary.check_item("M4", is_stored, detail)
 
 
 def check_registry(state: FinalState, registry: Registry, summary: Summary) -> None:
     numbers = [version.statement.version for version in state.versions]
-    summary.require("M3", numbers, "no version is stored after recovery")
-    summary.require("M4", numbers == sorted(set(numbers)), f"the stored version numbers repeat: {numbers}")
+    summary.check_item("M3", numbers, "no version is stored after recovery")
+    summary.check_item("M4", numbers == sorted(set(numbers)), f"the stored version numbers repeat: {numbers}")
     for previous_number, version in zip([0, *numbers], state.versions, strict=False):
         statement = version.statement
-        summary.require("M3", not version.read_error, f"version {statement.version}: {version.read_error}")
-        summary.require(
+        summary.check_item("M3", not version.read_error, f"version {statement.version}: {version.read_error}")
+        summary.check_item(
             "M4",
             statement.parent_version == previous_number,
             f"version {statement.version} follows version {previous_number}, but has parent {statement.parent_version}",
         )
         _check_manifest(version, registry, summary)
     round_numbers = [version.statement.round_number for version in registry.round_versions]
-    summary.require("M2", len(set(round_numbers)) == len(round_numbers), f"a round has two versions: {round_numbers}")
+    summary.check_item(
+        "M2", len(set(round_numbers)) == len(round_numbers), f"a round has two versions: {round_numbers}"
+    )
 
 
 def _check_manifest(version: StoredVersion, registry: Registry, summary: Summary) -> None:
     statement, label = version.statement, f"version {version.statement.version}"
     if statement.origin == "base":
-        summary.require("M1", not (version.manifest or statement.contributor_count), f"{label}: a base lists devices")
+        summary.check_item(
+            "M1", not (version.manifest or statement.contributor_count), f"{label}: a base lists devices"
+        )
     elif statement.origin == "rollback":
         source = registry.versions.get(version.source_version)
-        summary.require(
+        summary.check_item(
             "M1",
             source and (source.manifest, source.statement.digest) == (version.manifest, statement.digest),
             f"{label} lacks the weights or the manifest of its original, version {version.source_version}",
         )
     else:
         device_ids = [item.device_id for item in version.manifest.contributions] if version.manifest else []
-        summary.require(
+        summary.check_item(
             "M1",
             statement.contributor_count == len(set(device_ids)) >= MIN_DEVICE_COUNT,
             f"{label} lists {len(set(device_ids))} distinct devices, and states {statement.contributor_count}",
         )
-        summary.require("M2", len(set(device_ids)) == len(device_ids), f"{label} lists a device twice")
+        summary.check_item("M2", len(set(device_ids)) == len(device_ids), f"{label} lists a device twice")
 
 
 def check_seen_versions(history: DeviceHistory, registry: Registry, summary: Summary) -> None:
     device_id = history.device.device_id
-    sightings: list[tuple[float, int]] = []
+    observations: list[tuple[float, int]] = []
     for time_s, _, values in history.list_events("model_downloaded"):
         statement = decode_message(values["statement"], messages.ModelVersion)
-        sightings.append((time_s, statement.version))
+        observations.append((time_s, statement.version))
         registry.check_acknowledgement(
             statement.version, values["content_digest"] or statement.digest, device_id, summary
         )
         stored = registry.versions.get(statement.version)
-        summary.require(
+        summary.check_item(
             "M4",
             stored is None or stored.statement == statement,
             f"{device_id} received another statement of version {statement.version} than the stored one",
         )
     for time_s, _, values in history.list_events("model_activated"):
-        sightings.append((time_s, values["version"]))
+        observations.append((time_s, values["version"]))
         registry.check_acknowledgement(values["version"], values["digest"], device_id, summary)
     for run in history.runs:
         for call in run.get_calls(messages.OPEN_INCARNATION.name):
             if call.response and call.answered_at_s:
                 response = decode_message(call.response, messages.OpenIncarnationResponse)
-                sightings += [(call.answered_at_s, response.latest_version)] if response.is_opened else []
-        announced_version = max([int(run.replies["version"].max(initial=0)), *(number for _, number in sightings)])
-        summary.require(
+                observations += [(call.answered_at_s, response.latest_version)] if response.is_opened else []
+        announced_version = max([int(run.replies["version"].max(initial=0)), *(number for _, number in observations)])
+        summary.check_item(
             "M4",
             announced_version <= registry.latest_version,
             f"{run.label} was told of version {announced_version}, and the latest stored is {registry.latest_version}",
@@ -111,19 +115,19 @@ def check_seen_versions(history: DeviceHistory, registry: Registry, summary: Sum
         _check_digests(run.label, run.results[run.results["version"] > 0], "M4", registry, summary)
         _check_digests(run.label, run.releases, "M9", registry, summary)
         offloaded = run.results[run.results["status"] == 1]
-        summary.require_all(
+        summary.check_items(
             "M9",
             join_records(run.releases, "frame_index", offloaded["frame_index"])["version"] == offloaded["version"],
             f"{run.label}: the result of frame {{}} names another version than its release",
             offloaded["frame_index"],
         )
-    numbers = [number for _, number in sorted(sightings)]
-    summary.require(
+    numbers = [number for _, number in sorted(observations)]
+    summary.check_item(
         "M5", all(a <= b for a, b in itertools.pairwise(numbers)), f"{device_id} saw the versions {numbers}"
     )
     if history.runs:
         results = np.concatenate([run.results[run.results["version"] > 0] for run in history.runs])
-        summary.require_all(
+        summary.check_items(
             "M5",
             results["version"] == np.maximum.accumulate(results["version"]),
             f"{device_id}: the result of frame {{}} has an older version than an earlier result",
@@ -132,7 +136,7 @@ def check_seen_versions(history: DeviceHistory, registry: Registry, summary: Sum
 
 
 def _check_digests(label: str, records: Any, condition: str, registry: Registry, summary: Summary) -> None:
-    summary.require_all(
+    summary.check_items(
         condition,
         registry.digest_prefixes.take(records["version"], mode="clip") == records["model_prefix"],
         f"{label}: frame {{}} names a version and a digest that were not committed together",

@@ -55,7 +55,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "local": totals.get("local_count", 0),
             "late": totals.get("late_count", 0),
         },
-        "local_reasons": {reason: int(counts.sum()) for reason, counts in _select(totals, "reason").items()},
+        "local_reasons": {reason: int(counts.sum()) for reason, counts in _select_by_prefix(totals, "reason").items()},
         "districts": districts,
         "latency_ms": _describe_latency(summary),
         "edge_hold_ms": _describe_hold_times(summary),
@@ -81,7 +81,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             for direction in ("sent", "received")
         },
         "resources": {
-            "max_pss_bytes": _select(summary.maxima, "pss_bytes"),
+            "max_pss_bytes": _select_by_prefix(summary.maxima, "pss_bytes"),
             **{
                 f"max_{name}": summary.maxima.get(name)
                 for name in ("store_bytes", "transmission_count", "call_count", "queued_frame_count")
@@ -89,7 +89,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "unanswered_release_count": totals.get("ignored_release_count", 0),
             "udp_drop_count": totals["udp_drop_count"],
         },
-        "cpu_seconds": _select(totals, "cpu_seconds"),
+        "cpu_seconds": _select_by_prefix(totals, "cpu_seconds"),
     }
     report["figures"] = build_figures(checked_run, report)
     checked_conditions = summary.evidence_counts.keys() | report["figures"].keys()
@@ -97,7 +97,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
     return report | run_record.extra
 
 
-def _select(values: dict[str, Any], prefix: str) -> dict[str, Any]:
+def _select_by_prefix(values: dict[str, Any], prefix: str) -> dict[str, Any]:
     return {key.removeprefix(f"{prefix}/"): values[key] for key in sorted(values) if key.startswith(f"{prefix}/")}
 
 
@@ -170,7 +170,7 @@ def _describe_privacy(checked_run: CheckedRun) -> dict[str, Any]:
     return {
         "delta": DEFAULT_DELTA,
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},
-        "release_counts_by_cost": _select(summary.totals, "cost"),
+        "release_counts_by_cost": _select_by_prefix(summary.totals, "cost"),
         "max_required_to_charged_cost": summary.maxima.get("cost_ratio"),
         "unsent_upload_count": summary.totals.get("unsent_upload_count", 0),
         "recorded_feature_rho": convert_cost_to_rho(summary.totals.get("recorded_feature_spend", 0)),

@@ -102,16 +102,16 @@ class _Supervisor:
 
     async def _advance_recovery(self, own_status: MemberStatus) -> None:
         statuses = await collect_statuses(self._runtime, self._others)
-        sponsor = next((endpoint for endpoint, status in statuses.items() if status.has_quorum), None)
+        voter = next((endpoint for endpoint, status in statuses.items() if status.has_quorum), None)
         if own_status.run_id != self._member.run_id:
             return
-        if sponsor is not None or len(statuses) < len(self._others):
+        if voter is not None or len(statuses) < len(self._others):
             self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
-        if sponsor is not None:
+        if voter is not None:
             if not own_status.is_running:
-                await self._rejoin_as_learner(own_status.run_id, sponsor, statuses[sponsor])
+                await self._rejoin_as_learner(own_status.run_id, voter, statuses[voter])
             elif self._member.learner_id is not None:
-                await self._request_promotion(self._member.learner_id, sponsor, statuses[sponsor])
+                await self._request_promotion(self._member.learner_id, voter, statuses[voter])
         elif absent_names := [endpoint.name for endpoint in self._others if endpoint not in statuses]:
             self._log_state(f"no member has a quorum; waiting for {' and '.join(absent_names)}")
         elif self._runtime.name == self._endpoints[0].name:
@@ -119,22 +119,22 @@ class _Supervisor:
             if voter_count < 2 or time.monotonic() > self._election_deadline_s:
                 await self._restart_cluster()
 
-    async def _rejoin_as_learner(self, run_id: int, sponsor: StoreEndpoint, sponsor_status: MemberStatus) -> None:
+    async def _rejoin_as_learner(self, run_id: int, voter: StoreEndpoint, voter_status: MemberStatus) -> None:
         await asyncio.to_thread(check_installation)
         self._log_state("the member rejoins as a learner")
-        request = messages.AdmitRequest(sponsor_status.run_id, sponsor_status.members)
+        request = messages.AdmitRequest(voter_status.run_id, voter_status.members)
         admission = await self._runtime.client.call_method(
-            sponsor, messages.ADMIT_LEARNER, request, timeout_s=_MEMBERSHIP_TIMEOUT_S
+            voter, messages.ADMIT_LEARNER, request, timeout_s=_MEMBERSHIP_TIMEOUT_S
         )
         await self._member.start_learner(run_id, admission)
 
-    async def _request_promotion(self, member_id: int, sponsor: StoreEndpoint, sponsor_status: MemberStatus) -> None:
+    async def _request_promotion(self, member_id: int, voter: StoreEndpoint, voter_status: MemberStatus) -> None:
         """The leader refuses until the learner's log has nearly reached its own."""
-        if any(member.member_id == member_id and not member.is_learner for member in sponsor_status.members):
+        if any(member.member_id == member_id and not member.is_learner for member in voter_status.members):
             self._member.learner_id = None
         else:
-            request = messages.PromoteRequest(sponsor_status.run_id, member_id)
-            await self._runtime.client.call_method(sponsor, messages.PROMOTE_LEARNER, request)
+            request = messages.PromoteRequest(voter_status.run_id, member_id)
+            await self._runtime.client.call_method(voter, messages.PROMOTE_LEARNER, request)
 
     async def _restart_cluster(self) -> None:
         """The members stop one after another, so that no quorum exists once the first log has been read."""
