@@ -5,6 +5,7 @@ Replicas therefore need no coordination, and a restart loses nothing.
 """
 
 import asyncio
+import gc
 from collections.abc import Callable
 
 from dpsplit.accountant import ledger, records
@@ -25,9 +26,12 @@ from dpsplit.store.client import connect_store
 from dpsplit.store.interface import ABSENT_REVISION, Entry, Store, Transaction
 
 _MAX_COMMIT_ATTEMPT_COUNT = 16
+# The default of 700 takes 6% of the CPU in a fleet's start, and 100,000 keeps 16 MiB of garbage.
+_GC_THRESHOLD_OBJECT_COUNT = 10_000
 
 
 async def run_accountant(runtime: Runtime) -> None:
+    gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
     async with connect_store(runtime) as store:
         accountant = _Accountant(runtime, store)
         handlers: Handlers = {

@@ -21,7 +21,7 @@ MIN_OVERLOAD_QUEUE_LENGTH = 128
 _MIN_BACKLOG_SIZE, _MAX_BACKLOG_SIZE = 192, 1024
 _MAX_HANDSHAKES_PER_S = 3000
 # Connections that are accepted together make their requests together, so their store operations share batches.
-_MIN_BATCH_SIZE, MAX_BATCH_SIZE = 4, 32
+_MIN_BATCH_SIZE, MAX_BATCH_SIZE = 4, 64
 # Above the cost of a handshake and two requests. However busy it is, a server accepts one connection per this time.
 MAX_CPU_PER_CONNECTION_S = 3e-3
 _MAX_IDLE_ITERATION_CPU_S = 100e-6
@@ -60,8 +60,8 @@ async def accept_connections(
                 connections[task] = connection
                 task.add_done_callback(connections.pop)
             core_fraction = await _wait_until_idle(len(batch))
-            # Below half a core, smaller batches keep the duration of a batch constant.
-            scaled_size = round(2 * core_fraction * MAX_BATCH_SIZE) if is_full else MAX_BATCH_SIZE
+            # With part of a core, smaller batches keep the duration of a batch constant.
+            scaled_size = round(core_fraction * MAX_BATCH_SIZE) if is_full else MAX_BATCH_SIZE
             batch_size = max(_MIN_BATCH_SIZE, min(scaled_size, MAX_BATCH_SIZE))
     finally:
         unclosed_connections = list(connections.values())

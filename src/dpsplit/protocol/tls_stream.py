@@ -32,7 +32,9 @@ class TlsStream:
     async def run_handshake(self) -> bytes:
         """Return the peer's verified certificate in DER encoding."""
         async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+            await self._wait_until_readable(_HANDSHAKE_TIMEOUT_S)
             await self._call_socket(self._socket.do_handshake)
+        await asyncio.sleep(0)  # a batch's handshakes run back to back, with warm caches
         certificate = self._socket.getpeercert(binary_form=True)
         assert certificate is not None
         return certificate
@@ -44,8 +46,13 @@ class TlsStream:
 
     async def send_bytes(self, data: bytes) -> None:
         unsent_data = memoryview(data)
+        has_several_records = len(data) > _MAX_RECORD_BYTES
+        if has_several_records:  # the kernel would otherwise transmit each record by itself
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
         while unsent_data:
             unsent_data = unsent_data[await self._call_socket(self._socket.write, unsent_data) :]
+        if has_several_records:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
     def close(self) -> None:
         self._loop.remove_reader(self._socket.fileno())
