@@ -17,7 +17,8 @@ Session: TypeAlias = onnxruntime.InferenceSession
 
 FORMAT_VERSION = 1
 INDEX_FILE_NAME, HEAD_INPUT_FILE_NAME, HEAD_FILE_NAME = "graphs.json", "head_input.onnx", "head.onnx"
-_SHARED_GRAPH_NAMES = ("prepare", "encode", "fuse", "gradient")
+_FRAME_GRAPH_NAMES = ("encode", "fuse")
+_SHARED_GRAPH_NAMES = ("prepare", *_FRAME_GRAPH_NAMES, "gradient")
 _DTYPES = {"tensor(float)": np.float32, "tensor(uint8)": np.uint8, "tensor(int8)": np.int8}
 
 
@@ -25,14 +26,16 @@ def get_graph_path(directory: Path, camera_type: CameraType, name: str) -> Path:
     return directory / f"{camera_type}_{name}.onnx"
 
 
-def create_session(path: Path, *, constants: Mapping[str, NDArray[np.float32]] | None = None) -> Session:
+def create_session(
+    path: Path, *, constants: Mapping[str, NDArray[np.float32]] | None = None, has_arena: bool = True
+) -> Session:
     """Return a session that starts no thread, and so survives a fork. `constants` fill its external initializers."""
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
     options.log_severity_level = 3
-    # An arena would keep each device process's peak usage allocated. Only the edge's sessions have constants.
-    # A memory pattern's one large block is slower on cold caches than reused small ones (journal/device-cpu.md).
-    options.enable_cpu_mem_arena = options.enable_mem_pattern = constants is not None
+    options.enable_cpu_mem_arena = has_arena
+    # Only the edge's sessions have constants. On a device's cold caches a pattern is slower (journal/device-cpu.md).
+    options.enable_mem_pattern = constants is not None
     values = {name: onnxruntime.OrtValue.ortvalue_from_numpy(array) for name, array in (constants or {}).items()}
     if values:
         options.add_external_initializers(list(values), list(values.values()))
@@ -45,8 +48,9 @@ def create_session(path: Path, *, constants: Mapping[str, NDArray[np.float32]] |
 class Graph:
     """A session whose weights are inputs, so that all model versions and all forked devices share it."""
 
-    def __init__(self, path: Path) -> None:
-        self.session = create_session(path)
+    def __init__(self, path: Path, *, runs_per_frame: bool) -> None:
+        # An arena avoids page faults, and keeps the peak usage allocated in each device process.
+        self.session = create_session(path, has_arena=runs_per_frame)
         self.input_names = [node.name for node in self.session.get_inputs()]
         self.output_names = [node.name for node in self.session.get_outputs()]
         nodes = [*self.session.get_inputs(), *self.session.get_outputs()]
@@ -92,7 +96,9 @@ class Graphs:
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InvalidInputError(f"{index_path}: {error}") from error
         self._graphs = {
-            (camera_type, name): Graph(get_graph_path(directory, camera_type, name))
+            (camera_type, name): Graph(
+                get_graph_path(directory, camera_type, name), runs_per_frame=name in _FRAME_GRAPH_NAMES
+            )
             for camera_type in CAMERA_TYPES
             for name in _SHARED_GRAPH_NAMES
         }

@@ -27,7 +27,9 @@ _POLICY_INTERVAL_S = 2.0
 async def run_edge(runtime: Runtime) -> None:
     """Serve until cancelled. An edge has no durable state: it takes the policy and the models from other servers."""
     async with start_worker_pool(runtime) as pool:
-        await run_concurrently(_Edge(runtime, pool).serve_forever(), *(worker.read_answers() for worker in pool.workers))
+        await run_concurrently(
+            _Edge(runtime, pool).serve_forever(), *(worker.read_answers() for worker in pool.workers)
+        )
 
 
 class _Edge:
