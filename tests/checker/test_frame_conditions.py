@@ -141,9 +141,9 @@ def test_unbounded_calls_queue_memory_and_store_are_violations(script, assert_vi
 
 
 def replace_noise(monkeypatch, sample_noise):
-    original = feature_mechanism.take_discrete_gaussian
+    original = feature_mechanism.sample_discrete_gaussian
     monkeypatch.setattr(
-        feature_mechanism, "take_discrete_gaussian", lambda **options: sample_noise(original(**options))
+        feature_mechanism, "sample_discrete_gaussian", lambda **options: sample_noise(original(**options))
     )
 
 

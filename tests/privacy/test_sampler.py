@@ -3,7 +3,6 @@ import os
 import secrets
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -81,32 +80,19 @@ def test_tails_are_not_truncated():
 
 FORKING_SCRIPT = """
 import os
-from dpsplit.privacy.sampler import sample_discrete_gaussian, take_discrete_gaussian
+from dpsplit.privacy.sampler import sample_discrete_gaussian
 
-take_discrete_gaussian(sigma=2048, count=8)
+sample_discrete_gaussian(sigma=2048, count=8)
 for _ in range(1000):
     if os.fork() == 0:
-        print(sample_discrete_gaussian(sigma=2048, count=8).tolist())
-        print(take_discrete_gaussian(sigma=2048, count=8).tolist(), flush=True)
+        print(sample_discrete_gaussian(sigma=2048, count=8).tolist(), flush=True)
         os._exit(0)
     os.wait()
-print(take_discrete_gaussian(sigma=2048, count=8).tolist())
 """
 
 
 def test_forked_processes_share_no_noise():
-    assert len(set(subprocess.check_output([sys.executable, "-c", FORKING_SCRIPT]).splitlines())) == 2001
-
-
-def test_batched_noise_is_returned_once_and_at_its_own_sigma_from_any_thread():
-    sigmas = np.tile([2048, 41], 1000)
-    with ThreadPoolExecutor(4) as executor:
-        rows = np.array(
-            [*executor.map(lambda sigma: sampler.take_discrete_gaussian(sigma=sigma, count=100), sigmas.tolist())]
-        )
-    assert len(np.unique(rows, axis=0)) == len(sigmas)
-    for sigma in (2048, 41):
-        assert compute_fit_probability(rows[sigmas == sigma].ravel(), sigma) > SIGNIFICANCE
+    assert len(set(subprocess.check_output([sys.executable, "-c", FORKING_SCRIPT]).splitlines())) == 1000
 
 
 def test_each_call_takes_a_256_bit_key_from_the_kernel(monkeypatch):

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from dpsplit.privacy import quantizer
 from dpsplit.privacy.certificate import FACE_REGION, Certificate, Region, certify_projection
 from dpsplit.privacy.projection import GRID_SHAPE, Projection, clip_cells
-from dpsplit.privacy.sampler import take_discrete_gaussian
+from dpsplit.privacy.sampler import sample_discrete_gaussian
 
 _CONSTRUCTION_TOKEN = object()
 
@@ -56,9 +56,9 @@ class FeatureMechanism:
         self.mask = mask
 
     def create_release(self, cells: NDArray[np.float32], *, cost: int) -> Release:
-        """Add unused noise to the values of `cells`. The caller has already charged `cost`."""
+        """Draw fresh noise for `cells`. The caller has already charged `cost`."""
         values = self.compute_clean_values(cells, cost=cost)
-        values += take_discrete_gaussian(sigma=quantizer.NOISE_SIGMA_STEPS, count=len(values))
+        values += sample_discrete_gaussian(sigma=quantizer.NOISE_SIGMA_STEPS, count=len(values))
         payload = quantizer.encode_payload(values, code_steps=_calibrate_grid(self.certificate, cost)[1])
         return Release(payload, cost, _CONSTRUCTION_TOKEN)
 

@@ -5,8 +5,7 @@ decide k. If they lie within the table's error of a boundary, or in a tail beyon
 bits of u and tabulates the CDF at higher precision. No outcome is approximated or truncated: the total-variation error
 is zero, and sampling adds nothing to delta.
 
-Every draw takes a new 256-bit key from the kernel. The only state is the noise that `take_discrete_gaussian` has drawn
-ahead. It exists in memory alone, is removed as it is returned, and is discarded in a forked child.
+Every call takes a new 256-bit key from the kernel. A process holds no generator state that a fork could copy.
 """
 
 import bisect
@@ -24,10 +23,6 @@ MAX_SIGMA = 2**15
 _GUARD_BIT_COUNT = 96
 _GUIDE_BIT_COUNT = 16
 _BOUNDARY_MARGIN = 3  # exceeds the table's error of 2 units
-_BATCH_SIZE = 16
-
-_unused_noise: dict[tuple[int, int], list[NDArray[np.int64]]] = {}
-os.register_at_fork(after_in_child=_unused_noise.clear)
 
 
 def tabulate_cdf(sigma: int, bit_count: int) -> list[int]:
@@ -109,13 +104,3 @@ def sample_discrete_gaussian(*, sigma: int, count: int) -> NDArray[np.int64]:
     if not 1 <= sigma <= MAX_SIGMA:
         raise ValueError(f"sigma must be between 1 and {MAX_SIGMA}, got {sigma}")
     return invert_prefixes(sigma, _draw_prefixes(count))
-
-
-def take_discrete_gaussian(*, sigma: int, count: int) -> NDArray[np.int64]:
-    """Return what `sample_discrete_gaussian` does, from a batch that is drawn once in `_BATCH_SIZE` calls."""
-    batch = _unused_noise.pop((sigma, count), None)  # Another thread finds no batch, and draws its own.
-    if not batch:
-        batch = list(sample_discrete_gaussian(sigma=sigma, count=_BATCH_SIZE * count).reshape(_BATCH_SIZE, count))
-    noise = batch.pop()
-    _unused_noise[sigma, count] = batch
-    return noise
