@@ -1,14 +1,18 @@
+import asyncio
 import contextlib
 import itertools
 import signal
+import ssl
 import threading
 import traceback
 
 import numpy as np
 import pytest
 
+from dpsplit.cluster.authority import Authority
 from dpsplit.data.video import parse_source, probe_source, read_frames
 from dpsplit.protocol.errors import InvalidInputError, UnavailableError
+from dpsplit.protocol.identity import Role
 from tests.support.video import RTSP_PASSWORD, RtspServer, run_ffmpeg, write_test_pattern, write_video
 
 
@@ -137,3 +141,22 @@ def test_rtsp_source_resumes_after_a_stall_and_a_restart(tmp_path, caplog):
     assert min(np.diff(frame_indexes)) > 0
     assert caplog.text.count("reconnecting") >= 2
     assert RTSP_PASSWORD not in caplog.text
+
+
+@pytest.mark.parametrize(("trusted_name", "expected_requests"), [("issuer", [b"OPTIONS"]), ("other", [])])
+async def test_rtsps_sends_a_request_only_to_a_trusted_camera(tmp_path, monkeypatch, trusted_name, expected_requests):
+    Authority.create(tmp_path / "other")
+    Authority.create(tmp_path / "issuer").issue_credentials(tmp_path, Role.MONITOR, "camera", ["127.0.0.1"])
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / trusted_name / "authority.pem"))
+    context, requests = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), []
+    context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
+
+    async def record_request(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+            requests.append(await reader.readexactly(len(b"OPTIONS")))
+
+    async with await asyncio.start_server(record_request, "127.0.0.1", ssl=context) as server:
+        source = parse_source(f"rtsps://127.0.0.1:{server.sockets[0].getsockname()[1]}/street")
+        with pytest.raises(UnavailableError):
+            await asyncio.to_thread(probe_source, source)
+    assert requests == expected_requests

@@ -5,6 +5,7 @@ import hashlib
 import logging
 import math
 import re
+import ssl
 import threading
 import time
 from collections.abc import Generator, Iterator
@@ -148,7 +149,7 @@ def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
         with av.open(
             source.address if source.is_live else f"file:{source.address}",
             format=_FORMAT_NAMES[source.kind],
-            container_options=_OPTIONS[source.kind],
+            container_options=_build_options(source),
             timeout=(_OPEN_TIMEOUT_S, STALL_TIMEOUT_S) if source.is_live else None,
         ) as container:
             stream = container.streams.best("video")
@@ -159,6 +160,12 @@ def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
         # FFmpeg's own message and exception chain hold the address.
         cause = "no data within the timeout" if isinstance(error, av.ExitError) else error.strerror
         raise (UnavailableError if source.kind == "rtsp" else InvalidInputError)(f"{source}: {cause}") from None
+
+
+def _build_options(source: VideoSource) -> dict[str, str]:
+    """Without `ca_file`, PyAV's wheel trusts only /etc/pki/tls/cert.pem, which Debian does not have."""
+    authority_path = source.address.startswith("rtsps://") and ssl.get_default_verify_paths().cafile
+    return _OPTIONS[source.kind] | ({"ca_file": authority_path} if authority_path else {})
 
 
 def _decode_frames(source: VideoSource, stream: av.VideoStream) -> Iterator[av.VideoFrame]:
