@@ -1,4 +1,4 @@
-# Final review: dependencies, dead code and caveats
+# Final review: dependencies, faults, caveats and structure
 
 ## Assumptions about dependencies
 
@@ -9,13 +9,13 @@
 | etcd: reads and transactions are durable and strictly serializable; a timeout leaves the outcome unknown | etcd.io/docs/v3.5/learning/api_guarantees and the v3.3 page (excerpts) | Holds. Failed calls raise `UnavailableError`. |
 | etcd: a transaction has one revision, and writes a key at most once | The `Txn` comment of `rpc.proto` (excerpt) | Holds. A batch ends before a key that it wrote. |
 | etcd checks a peer's source address | Help text of `--experimental-peer-skip-client-san-verification` | **Wrong in the deployment guide.** The supervisor sets that option. The sentence was removed. |
-| etcd: the log format that `raft_log.py` edits | Not a documented interface | **Tested with 3.4.23 only.** No 3.5 build was available, and the supervisor does not check the version. |
+| etcd: the log format that `raft_log.py` edits | Not a documented interface | Holds for [three 3.4 releases](#etcd-versions). Other series are refused. |
 | SQLite: WAL with `synchronous = FULL` survives power loss | sqlite.org/pragma.html, as quoted by other projects | Holds |
 | ONNX Runtime: uint8 x int8 saturates at 16 bits on x86 without VNNI | The quantisation guide, "When and why do I need to try U8U8?" (excerpt) | Avoided: weight codes are at most 64, and 2 x 255 x 64 = 32,640. For 8 random releases, replies and states were byte-identical on a VNNI processor and under `qemu-x86_64 -cpu Haswell`. |
 | ONNX Runtime: the arrays of `add_external_initializers` may be freed after the session is built | microsoft/onnxruntime pull request 11109 (excerpt) | Holds on 1.22.0 and 1.32.0: overwriting the arrays changed no output. |
 | cryptography: HPKE's third argument is `info`, and a failure is `InvalidTag` | `docs/hazmat/primitives/hpke.rst`, an early revision | Holds |
 | cryptography 48 has `encrypt_into`, `decrypt_into` and HPKE with AES-256-GCM | No current page was found. The edge and federation tests ran on 48.0.0. | Holds |
-| PyAV: `rtsps://` verifies the camera's certificate | No page was found. A loopback server with a self-signed certificate was refused before any request. | Holds for the bundled FFmpeg 9.1, and `tls_verify` is now explicit. A trusted certificate was not tested. |
+| PyAV: `rtsps://` verifies the camera's certificate | No page was found. A loopback server with a self-signed certificate was refused before any request. | Holds for the bundled FFmpeg 9.1, and `tls_verify` is now explicit. A trusted certificate was refused too on Debian, until `ca_file` named the host's authorities. |
 | PyAV: `VideoStream.width` and `height` | The deprecation warning of 19.2 | **Deprecated.** The codec context is used now. |
 | paho-mqtt: a subscription must be renewed in `on_connect`; QoS 0 messages queue without a limit | A copy of paho's README, and the README of carstenandrich/python_asyncio_mqtt (excerpts) | Holds. The edge drops an interval while `want_write()` is true. |
 
@@ -37,29 +37,84 @@ The round state machine's coverage assertion failed on Hypothesis 6.120. On the 
 random seeds, so it had passed by the luck of its fixed seed. 150 examples in place of 40 left 3 failures in 16. An open
 first round and 300 examples left none in 32, at 6 s. No invariant was violated in any run.
 
-## Caveats
+## Faults
 
-One covered a leak under defaults. The camera guide said that only the owner can read results and annotated videos, but a
-file that already existed kept its mode. It now gets mode 0600.
+The second pass read the operator's commands, the cluster, store, federation, data and audit packages, the simulator's
+runner, checker and report, and the device's and edge's parts of a round. Each fault has a test, except where noted.
 
-These remain, because no default can remove them:
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| `models list` said `deleted` for weights that could be exported | It applied the retention rule, but deletion runs only at committed numbers, and one commit later | It reads the store wherever the deletion may not have run |
+| A restore deleted the weights under the backup's latest number | The jump aged that version | Weights expire only at their own number |
+| A repeated operator action overcharged its device | Logged spend plus the whole period | [One bound per snapshot](restore.md) |
+| A restore undercharged a device that read its first file after the backup | No limit on the rate of a file | 60 frames/s on an enrolled device |
+| A restore's timed-out write could later put an old account back | Unconditional writes | [A fence](restore.md#atomicity) |
+| A power loss could lose an enrolled key | Neither files nor new directories were synchronised | One durable writer, below |
+| `enroll local` overwrote the key of a pending request | It tested only for the trust file | An existing key is kept |
+| The text log of actions omitted model versions | Only budgets were formatted | Versions are printed |
+| An edge with over 1,024 open descriptors could not reconnect to the feed's broker | paho's loop calls `select`, and reports its ValueError as a lost connection | The event loop drives the socket. A paused and a restarted broker were also tried under uvloop. |
+| `evaluate`, `train` and `audit` accepted a region below 13 pixels, which no camera uses | Two copies of the rule | One. Edge mAP50 on PETS is [0.38, not 0.52](real-footage.md#the-region-was-too-small). |
+| The supervisor edited the log of any etcd version | No check | Only 3.4.x runs. It is checked at the start, and before each edit or wipe. |
+| The calibration preview, a raw frame, stayed on disk | The guide asked the operator to delete it | It exists only during the prompt |
+| `evaluate` and `audit` could print an epsilon rounded downwards | A second formatter | One, which rounds upwards. No test of its own. |
+| An output file that already existed kept its mode | | It gets mode 0600 |
+
+### The cost of durable keys
+
+Seconds to enrol 2,000 local devices, timed alternately with the unsynchronised writer:
+
+| Writer | Runs | Unsynchronised |
+| --- | --- | --- |
+| Each file written atomically, devices in threads | 17.7, 20.2, 15.7 | 3.0, 3.8, 3.7 |
+| All files written, then all synchronised, then all renamed (chosen) | 3.7, 5.7, 4.9 | 2.7, 2.9, 2.2 |
+
+`sync` took 0.15 s and 1.6 s for 4,000 files, against 1.1 to 1.6 s for `fsync` in threads. It was rejected because it waits
+for every other program's data too.
+
+### etcd versions
+
+The 36 etcd tests of `tests/store` pass with 3.4.3 and 3.4.16, as with 3.4.23. A real 3.3.15 is refused. No build of 3.5 or
+3.6 was available, so those are refused as untested, not as known to be incompatible.
+
+## Two rare test failures
+
+**`test_scan_reads_one_snapshot_across_pages`** failed in its set-up, which queued 6,002 writes at once. With 24 busy
+processes on its two cores it failed 3 times of 3: twice on the 3 s queue limit, and once on the 1 s attempt timeout. The
+store shed load as designed, but the restore wrote in the same way. The set-up now uses the restore's writer, and passed 4
+times of 4 under that load. Its keys and assertions, and the store's limits, are unchanged.
+
+**The browser test's timeout was not explained.** It passed 53 times before these changes and 46 times after them, three at
+once on two cores. With 1,100 open descriptors it did hang, which is how the feed's fault was found, but a test worker holds
+at most 241. An error in its traffic task would have appeared as a timeout, and is now raised.
+
+## Caveats that remain
+
+No default can remove these:
 
 - Timing side channels of decoding, a copied device key, and a second copy of an empty store.
 - `dpsplit init` on one machine creates the aggregation helper's key, so that operator could unmask an update.
 - A broker without the documented access rules lets every device read and write the feed.
-- A replaced board releases a recorded file again, at full charge.
+- A restore without the operator's change log loses later revocations.
+- A replaced board releases a recorded file again, at full charge. So can a device that first read the file after a restored backup.
 
 ## Structure
 
-A frame passes through `data`, `device`, `detector`, `privacy`, `protocol` and `edge`, and back to `detector` for fusion. An
-update passes through `device`, `privacy`, `federation.masking`, the accountant, `edge`, the aggregation helper and the
-leader. The modules read along both paths repeat no step. No source file exceeds 300 lines, and none was split.
+A frame passes through `data`, `device`, `detector`, `privacy`, `protocol` and `edge`, and back to `detector` for fusion.
 
-Removed after a run of vulture: `Certificate.compute_sensitivity`, `letterbox_image` and `scenes.CONDITIONS`. No option was removed.
+An update is computed in `device.training_data`, clipped and noised in `privacy`, masked in `federation.masking`, stored,
+charged by an accountant, and held by `edge.district_sum`. The leader lists it in `upload_table`, the helper validates it,
+`collector` sums it, and `leader` fixes the manifest, unmasks the sum and passes it to `model_builder` and `registry`. Only
+the receipt is verified twice, by the edge and by the helper, which do not trust each other.
+
+| Change | Items |
+| --- | --- |
+| Merged | The budget options of four commands and the operator options of all; the two switches; two private-file writers and two key readers; two tables of epsilons; key deletion; the latest and the next version number; the initial model; PNG encoding; the check for PyTorch; the limits of epsilon and the list of conditions |
+| Split | `protocol/files` (settings), `federation/round_state` (upload table), `cli/evaluate` (shared options), `cli/deployment` (`serve`), `cli/operator` (text output) |
+| Removed | `rounds.use_teacher_labels`; the checker's exemptions for operator actions, which no run recorded; its unread `spend_curve`; `SAFETY_CONDITIONS`; the audit's scaling of subjects |
 
 Left:
 
-- `convert_steps`, `upload_size_bytes`, `predict_on_device` and `SAFETY_CONDITIONS`, which only tests and experiments use.
-- 31 pairs of similar passages, judged by location: most are imports, field lists and signatures. The two switches of
-  `cli/policy.py` are the closest pair, and are clearer apart.
-- `write_private_file`, beside `write_file_atomically`. It does not synchronise, so a power loss just after enrolment can lose a new key.
+- The leader's test for a negative wall time, which only a simulated clock meets. A round test depends on it.
+- `decode_record` in both the accountant and the federation, whose stored formats state their version differently.
+- The checker's own arithmetic and constants, which are independent on purpose.
+- One-word methods whose object is their receiver, such as `close`, `kill` and `create`, and the test helpers `detect` and `serve`.

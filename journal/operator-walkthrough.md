@@ -41,7 +41,8 @@ fleet had three devices, so the only training spend was the restores' own charge
 | The installation did not put `dpsplit` on the path. Two messages named a package on an index instead of the checkout. | Documents and messages |
 | A device kept a rolled-back model for up to 44 s, which looked like a fault. Downloads are spread over 60 s. | Documents |
 | A revoked device reports `edge_unreachable`, where the documents said `offloading_stopped` | Documents |
-| The one-machine example runs a file on `bus-1`, and any later restore then exhausts `bus-1` | Stated beside the example. The charge itself is required by the guarantee. |
+| The one-machine example runs a file on `bus-1`, and any later restore then exhausts `bus-1` | Stated beside the example. The charge itself is required by the guarantee. [Later removed](restore.md) by pacing file reads. |
+| After a restore, `models list` said `deleted` for weights that could be exported. A repeated board replacement was overcharged: rho 67,501, against 50,326 for its neighbour. The log did not print the version of an import or a rollback. | In the [final review](final-review.md) |
 
 ## Open
 
@@ -50,9 +51,6 @@ fleet had three devices, so the only training spend was the restores' own charge
   not reproduce it. It was very probably our own doing: within seconds of its end, a clean-up on the shared machine sent
   SIGTERM to every process whose command line held the name of a directory that this walkthrough also used. SIGTERM and a leaked `CancelledError`
   both ended a service silently with status 0, so the first is now logged and the second is an error.
-- After a restore, `models list` can say `deleted` for weights that can still be exported.
-- A restore that repeats a board replacement overcharges that device: rho 67,501, against 50,326 for its neighbour.
-- The log of operator actions does not name the version of an import or a rollback.
 - Under load, `no_faults.toml` missed D5 (98.1%), and `replicated.toml --random-faults 7` missed L3. Neither violated a safety condition.
 
 ## Input files

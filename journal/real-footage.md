@@ -24,6 +24,17 @@ it only when no better one is given, and the reported figures all use a model tr
 The training images score little better than the test images (`accurate`: fused 0.28 against 0.22), so CamVid is limited
 by training time or capacity more than by overfitting.
 
+## The region was too small
+
+Those PETS runs protected 9 x 9 pixels, while a camera never protects fewer than 13 x 13. `train` and `evaluate` now use the
+camera's rule. Both profiles were trained again from their packaged models (`--camera fixed`, 3,000 steps, 21 minutes on one
+core), and evaluated three times with each region:
+
+| Edge mAP50 | 13 x 13, as a camera runs it | The same weights at 9 x 9 |
+| --- | --- | --- |
+| `balanced` | 0.362, 0.379, 0.395 | 0.452, 0.453, 0.484 |
+| `accurate` | 0.817, 0.830, 0.835 | 0.836, 0.829, 0.822 |
+
 ## Training speed
 
 The first run made 134 steps in 4 minutes on six contended cores. One PyTorch thread instead of six gave 55 steps in 42

@@ -13,7 +13,13 @@ spent budget, lets a round be unmasked twice, and leaves edges ignoring versions
 | The `accurate` cap at 60 frames/s for everybody | About eight days | Only covers a device that contradicts its own budget's profile |
 
 The backup's spend already includes each grant in full. A device goes on spending its last grant after the store is lost,
-which adds 90 s. Files are read faster than real time, so a device with frame limits is charged everything.
+which adds 90 s. Files were first read at any speed, and a device with frame limits was charged everything. That was both harsh
+and unsound: a backup does not know of a device's first file. An enrolled device now reads at most 60 frames/s.
+
+A repeated operator action carries the account's spend up to its own time. Adding the whole period's charge to that counted
+the earlier part twice. Each snapshot of an account, the backup's and the logged ones, now gives a bound: its spend, plus the
+charge for the rest of the period. The largest counts. A device within the assumed rate pays what its neighbours pay, and
+one that exceeded it keeps the excess.
 
 Training is the expensive part. The planner's real charge is at most 1/64 of a budget when no end is planned, but the
 budget does not trust the coordinator, so the bound is the largest charge that a device accepts: a quarter of the cap,
@@ -44,7 +50,12 @@ files offline works for SQLite but not for three etcd machines. So a store serve
 `store/complete`, which `init` writes first and a restore writes last. The key is never removed, so a server reads it once.
 The inverse marker, "restoring", could be written again by an etcd member that starts late.
 
-## Measured
+The writes were first unconditional, 4,096 at once, and never repeated. A slow store failed them on the client's 3 s queue
+limit, and one that had timed out could arrive after a later restore. Each now compares the revision of `store/fence`, which
+the last transaction deletes, so it is safe to repeat. They are sent one batch at a time. For 40,000 accounts, with the start
+of the store, that took 3.5, 3.5 and 3.6 s against 5.2, 5.2 and 5.0 s on SQLite, and 6.2, 5.4 and 5.9 s against 6.8, 6.2 and 6.2 s on etcd.
+
+## Measured before the fence
 
 40,000 accounts and 100 MB of models (128 MB file), one run each, whole command, load average above 50:
 

@@ -96,9 +96,10 @@ async def test_browser_shows_a_live_cluster_and_keeps_markup_as_text(tmp_path):
         cluster.serve(),
         cluster.run_device() as device,
         serve_page(deployment) as (url, session),
+        asyncio.TaskGroup() as task_group,
     ):
         with connect_broker(feed, deployment.build_runtime(Role.EDGE).credentials) as publisher:
-            traffic_task = asyncio.create_task(produce_traffic(device, publisher))
+            traffic_task = task_group.create_task(produce_traffic(device, publisher))
             async with asyncio.timeout(120):
                 while (await (await session.get(f"{url}status.json")).json())["feed"]["device_count"] < 2:  # noqa: ASYNC110
                     await asyncio.sleep(0.2)
