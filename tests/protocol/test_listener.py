@@ -16,8 +16,7 @@ async def test_only_an_overloaded_server_closes_old_connections_and_it_keeps_the
 
     async def serve_connection(connection):
         connections.append(connection)
-        with connection:
-            await asyncio.Future()
+        await asyncio.Future()
 
     def is_closed(client):
         try:
@@ -42,7 +41,6 @@ async def test_busy_server_accepts_the_next_batch_only_after_the_cpu_time_of_the
 
     async def serve_connection(connection):
         accept_cpu_times_s.append(time.thread_time())
-        connection.close()
         while True:
             sum(range(5000))
             await asyncio.sleep(0)

@@ -1,11 +1,15 @@
 import asyncio
 import contextlib
 import dataclasses
+import os
 import ssl
 
 import aiohttp
 import pytest
+import uvloop
 
+from dpsplit.protocol import rpc_server
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.errors import (
     ConflictError,
     DpsplitError,
@@ -13,6 +17,7 @@ from dpsplit.protocol.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
+from dpsplit.protocol.http_connection import MAX_HEAD_BYTES
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.rpc_client import ReplicaClient
@@ -21,6 +26,7 @@ from tests.support.deployment import Deployment
 
 ECHO = Method("echo", bytes, bytes, [Role.DEVICE], max_request_bytes=100, max_response_bytes=100)
 ECHO_REQUEST = b"POST /v1/echo HTTP/1.1\r\nHost: server\r\nContent-Length: 3\r\n\r\n\xc4\x01!"
+ECHO_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n\xc4\x07camera!"
 
 
 async def handle_echo(caller, request):
@@ -81,10 +87,61 @@ async def test_oversized_messages_are_refused_in_both_directions(endpoint, clien
         await client.call_method(endpoint, ECHO, bytes(95), timeout_s=30)
 
 
+async def test_refusal_reaches_a_client_whose_request_exceeds_the_socket_buffers(endpoint, client):
+    with pytest.raises(InvalidInputError, match="at most 100 bytes"):
+        await client.call_method(endpoint, ECHO, bytes(2**20 - 8), timeout_s=30)
+    assert await client.call_method(endpoint, ECHO, b"", timeout_s=30) == b"camera"
+
+
 async def test_unexpected_exception_is_logged_and_reported_as_unavailable(endpoint, client, caplog):
     with pytest.raises(UnavailableError) as error:
         await client.call_method(endpoint, ECHO, b"crash", timeout_s=30)
     assert "secret" in caplog.text and "secret" not in str(error.value)
+
+
+@pytest.mark.parametrize("run_coroutine", [asyncio.run, uvloop.run])
+def test_large_response_reaches_a_slow_reader_after_another_reader_resets(tmp_path, run_coroutine, caplog):
+    deployment, content = Deployment(tmp_path), os.urandom(2**24)
+    runtime, body = deployment.build_runtime(Role.ACCOUNTANT), encode_message(content)
+    expected_body = encode_message(b"camera" + content)
+
+    async def exchange_messages():
+        async with serve_methods(runtime, {dataclasses.replace(ECHO, max_request_bytes=len(body)): handle_echo}):
+            for read_size_bytes in (1, len(expected_body)):
+                async with open_stream(deployment, runtime.endpoint) as (reader, writer):
+                    writer.write(b"POST /v1/echo HTTP/1.1\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+                    assert b"Connection: close" in await reader.readuntil(b"\r\n\r\n")
+                    await asyncio.sleep(0.1)
+                    assert await reader.readexactly(read_size_bytes) == expected_body[:read_size_bytes]
+
+    run_coroutine(exchange_messages())
+    assert not caplog.records
+
+
+@pytest.mark.parametrize("record_size_bytes", [1, 50, 1000])
+async def test_requests_are_answered_however_records_divide_them(deployment, endpoint, record_size_bytes):
+    data = 3 * ECHO_REQUEST
+    async with open_stream(deployment, endpoint) as (reader, writer):
+        for offset in range(0, len(data), record_size_bytes):
+            writer.write(data[offset : offset + record_size_bytes])
+        assert await reader.readexactly(3 * len(ECHO_RESPONSE)) == 3 * ECHO_RESPONSE
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        b"Content-Length: -1",
+        b"Content-Length: 1\r\nContent-Length: 2",
+        b"Transfer-Encoding: chunked",
+        b"no colon",
+        pytest.param(b"Name: " + b"x" * MAX_HEAD_BYTES, id="oversized"),
+    ],
+)
+async def test_malformed_head_closes_the_connection(deployment, endpoint, header):
+    async with open_stream(deployment, endpoint) as (reader, writer):
+        writer.write(b"POST /v1/echo HTTP/1.1\r\n%b\r\n\r\n" % header)
+        async with asyncio.timeout(30):
+            assert await reader.read() == b""
 
 
 async def test_handler_runs_to_its_end_after_the_caller_disconnects(deployment):
@@ -100,6 +157,16 @@ async def test_handler_runs_to_its_end_after_the_caller_disconnects(deployment):
             await barrier.wait()
         await asyncio.sleep(0.05)
         await barrier.wait()
+
+
+async def test_caller_keeps_two_idle_connections_and_loses_the_third(deployment, endpoint, monkeypatch):
+    monkeypatch.setattr(rpc_server, "_KEEPALIVE_MARGIN_S", 0.05)
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(30):
+        streams = [await stack.enter_async_context(open_stream(deployment, endpoint)) for _ in range(3)]
+        assert await streams[2][0].read() == b""
+        for reader, writer in streams[:2]:
+            writer.write(ECHO_REQUEST)
+            assert await reader.readexactly(len(ECHO_RESPONSE)) == ECHO_RESPONSE
 
 
 async def test_request_of_another_type_is_refused(endpoint, client):

@@ -5,7 +5,6 @@ Replicas therefore need no coordination, and a restart loses nothing.
 """
 
 import asyncio
-import ctypes
 import gc
 from collections.abc import Callable
 
@@ -29,14 +28,10 @@ from dpsplit.store.interface import ABSENT_REVISION, Entry, Store, Transaction
 _MAX_COMMIT_ATTEMPT_COUNT = 16
 # The default of 700 takes 6% of the CPU in a fleet's start, and 100,000 keeps 16 MiB of garbage.
 _GC_THRESHOLD_OBJECT_COUNT = 10_000
-# uvloop allocates 256 KiB per TLS connection and uses a few pages. In the heap, reuse makes all of them resident
-# over time; with a fixed threshold each buffer has its own mapping (journal/accountant-memory.md).
-_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES = -3, 2**17
 
 
 async def run_accountant(runtime: Runtime) -> None:
     gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
-    ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
     async with connect_store(runtime) as store:
         accountant = _Accountant(runtime, store)
         handlers: Handlers = {

@@ -46,8 +46,8 @@ def open_listener(host: str, port: int) -> socket.socket:
 async def accept_connections(
     listener: socket.socket, serve_connection: Callable[[socket.socket], Coroutine[Any, Any, None]]
 ) -> None:
-    """Run `serve_connection`, which owns its socket, in one task per connection. Cancellation ends them all."""
-    tasks: set[asyncio.Task[None]] = set()
+    """Run `serve_connection`, which must close its socket, in one task per connection. Cancellation ends them all."""
+    connections: dict[asyncio.Task[None], socket.socket] = {}
     backlog_size, batch_size = _MAX_BACKLOG_SIZE, MAX_BATCH_SIZE
     try:
         while True:
@@ -57,16 +57,19 @@ async def accept_connections(
             listener.listen(backlog_size)
             for connection in batch:
                 task = asyncio.create_task(serve_connection(connection))
-                tasks.add(task)
-                task.add_done_callback(tasks.discard)
+                connections[task] = connection
+                task.add_done_callback(connections.pop)
             core_fraction = await _wait_until_idle(len(batch))
             # With part of a core, smaller batches keep the duration of a batch constant.
             scaled_size = round(core_fraction * MAX_BATCH_SIZE) if is_full else MAX_BATCH_SIZE
             batch_size = max(_MIN_BATCH_SIZE, min(scaled_size, MAX_BATCH_SIZE))
     finally:
-        for task in tasks:
+        unclosed_connections = list(connections.values())
+        for task in connections:
             task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await asyncio.gather(*connections, return_exceptions=True)
+        for connection in unclosed_connections:  # a task that is cancelled before its first step closes nothing
+            connection.close()
 
 
 async def _wait_until_idle(connection_count: int) -> float:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import httptools
 
-from experiments.direct_tls_server.tls_stream import TlsStream
+from dpsplit.protocol.tls_stream import TlsStream
 
 MAX_HEAD_BYTES = 8192
 _HEAD_END = b"\r\n\r\n"
