@@ -135,8 +135,10 @@ async def _generate_load(connect, workload, fps, duration_s, has_backoff, barrie
     heartbeat_task.cancel()
     digest_prefix, cost, start_s = datagrams.get_digest_prefix(workload.model.digest), workload.cost, time.monotonic()
     for time_s, device_index, sequence in schedule:
-        while (lateness_s := time.monotonic() - start_s - time_s) < 0:  # noqa: ASYNC110
-            await asyncio.sleep(_TICK_S)
+        while (lateness_s := time.monotonic() - start_s - time_s) < 0:
+            # If this process waited on its sockets, the server's core would pay for waking it, as for no remote device.
+            time.sleep(_TICK_S)  # noqa: ASYNC251
+            await asyncio.sleep(0)
         if has_backoff and not backoffs[device_index].admit_frame(time.monotonic()):
             statuses[rows[device_index, sequence]] = _WITHHELD
             continue

@@ -62,10 +62,10 @@ def count_wrong_replies(workload: Workload, device_index: int, answers: list[tup
     for sequence, timestamp_ms, reply in answers:
         gap_ms = MAX_GAP_MS if previous_timestamp_ms is None else timestamp_ms - previous_timestamp_ms
         expected = head.compute_replies(
-            "fixed" if is_fixed_camera(device_index) else "moving",
             np.frombuffer(workload.get_payload(device_index, sequence), np.uint8)[None],
             np.array([workload.cost]),
             np.array([gap_ms], np.float32),
+            np.array([is_fixed_camera(device_index)]),
             states,
         )
         previous_timestamp_ms = timestamp_ms
@@ -81,9 +81,10 @@ def measure_inference_rate(workload: Workload, *, duration_s: float) -> float:
             [np.frombuffer(workload.get_payload(index, index), np.uint8) for index in range(batch_size)]
         )
         costs, gaps_ms = np.full(batch_size, workload.cost), np.full(batch_size, 67, np.float32)
+        is_fixed = np.zeros(batch_size, np.bool_)
         states, frame_count, start_s = np.tile(head.initial_state, (batch_size, 1)), 0, time.monotonic()
         while (elapsed_s := time.monotonic() - start_s) < duration_s:
-            head.compute_replies("moving", payloads, costs, gaps_ms, states)
+            head.compute_replies(payloads, costs, gaps_ms, is_fixed, states)
             frame_count += batch_size
         rates.append(frame_count / elapsed_s)
     return max(rates)

@@ -73,12 +73,13 @@ def test_reply_does_not_depend_on_the_rest_of_the_batch():
         generator.integers(256, size=(count, head.payload_size), dtype=np.uint8),
         generator.integers(10**4, 10**7, size=count),
         generator.uniform(0, 2000, count).astype(np.float32),
+        generator.random(count) < 0.5,
     )
     states = generator.integers(256, size=(count, len(head.initial_state)), dtype=np.uint8)
     batch_states = states.copy()
-    replies = head.compute_replies("moving", *arguments, batch_states)
+    replies = head.compute_replies(*arguments, batch_states)
     for index in range(count):
-        reply = head.compute_replies("moving", *(argument[index : index + 1] for argument in (*arguments, states)))
+        reply = head.compute_replies(*(argument[index : index + 1] for argument in (*arguments, states)))
         np.testing.assert_array_equal(reply[0], replies[index])
     np.testing.assert_array_equal(states, batch_states)
 

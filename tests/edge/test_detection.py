@@ -102,11 +102,12 @@ def without_time_limits(monkeypatch):
 
 
 def compute_expected_replies(sequences, camera_type="fixed"):
+    is_fixed = np.array([camera_type == "fixed"])
     states, replies = HEAD.initial_state[None].copy(), []
     for index, sequence in enumerate(sequences):
         payloads = np.frombuffer(build_payload(sequence), np.uint8)[None]
         gaps_ms = np.array([67 * (sequence - sequences[index - 1]) if index else 60_000], np.float32)
-        replies.append(HEAD.compute_replies(camera_type, payloads, np.array([COST]), gaps_ms, states).tobytes())
+        replies.append(HEAD.compute_replies(payloads, np.array([COST]), gaps_ms, is_fixed, states).tobytes())
     return replies
 
 
@@ -254,7 +255,8 @@ def test_chunks_keep_each_session_in_order_and_serve_the_own_district_first(requ
     assert table.is_guest[session_ids[order]].tolist() == sorted(table.is_guest[session_ids])
     for chunk in chunks:
         assert len(set(session_ids[chunk])) == len(chunk) <= 4
-        assert len(set(head_numbers[chunk])) == len(set(table.is_fixed_camera[session_ids[chunk]])) == 1
+        assert len(set(head_numbers[chunk])) == 1
+        assert (is_fixed := table.is_fixed_camera[session_ids[chunk]].tolist()) == sorted(is_fixed)
     for session_id in set(session_ids):
         assert [index for index in order if session_ids[index] == session_id] == np.flatnonzero(
             session_ids == session_id

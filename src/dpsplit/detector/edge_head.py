@@ -1,6 +1,8 @@
 """The edge's half of the detector: from releases and each device's recurrent state to replies."""
 
 import hashlib
+import itertools
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,19 +46,36 @@ class EdgeHead:
 
     def compute_replies(
         self,
-        camera_type: CameraType,
         payloads: NDArray[np.uint8],
         costs: NDArray[np.int64],
         gaps_ms: NDArray[np.float32],
+        is_fixed: NDArray[np.bool_],
         states: NDArray[np.uint8],
     ) -> NDArray[np.uint8]:
         """Return each release's reply, and update its row of `states`. Neither depends on the other rows.
 
-        `gaps_ms` is the time since the release that last updated the state.
+        `gaps_ms` is the time since the release that last updated the state. Rows sorted by `is_fixed` are fastest.
         """
+        arrays = decode_payloads(payloads, costs), costs.astype(np.float32), gaps_ms, states
+        predictions, end = [], 0
+        for is_fixed_group, group in itertools.groupby(is_fixed.tolist()):
+            rows = slice(end, end := end + len(list(group)))
+            predictions += self._run_graphs("fixed" if is_fixed_group else "moving", *(array[rows] for array in arrays))
+        codes = np.concatenate(predictions).reshape(len(states), POSITION_COUNT, -1)
+        return encode_replies(codes, states[:, -CONTEXT_SIZE:], self._class_count)
+
+    def _run_graphs(
+        self,
+        camera_type: CameraType,
+        values: NDArray[Any],
+        costs: NDArray[Any],
+        gaps_ms: NDArray[Any],
+        states: NDArray[Any],
+    ) -> list[NDArray[np.uint8]]:
+        """Update `states`, and return the predictions of each chunk."""
         input_session, session = self._sessions[camera_type]
-        arrays = {"values": decode_payloads(payloads, costs), "costs": costs.astype(np.float32), "gaps_ms": gaps_ms}
-        values, planes = input_session.run(["value_codes", "plane_codes"], arrays)
+        inputs = {"values": values, "costs": costs, "gaps_ms": gaps_ms}
+        values, planes = input_session.run(["value_codes", "plane_codes"], inputs)
         maps = states[:, :-CONTEXT_SIZE].reshape(len(states), *OUTPUT_SHAPE, -1)
         contexts = states[:, -CONTEXT_SIZE:].reshape(len(states), OUTPUT_SHAPE[0], 1, -1)
         stacked = _concatenate_channels(maps, values.reshape(len(states), *OUTPUT_SHAPE, -1), planes[:, :, None])
@@ -66,8 +85,7 @@ class EdgeHead:
             inputs = {"stacked": stacked[rows], "states": maps[rows], "contexts": contexts[rows]}
             chunk_predictions, maps[rows], contexts[rows] = session.run(_OUTPUT_NAMES, inputs)
             predictions.append(chunk_predictions)
-        codes = np.concatenate(predictions).reshape(len(states), POSITION_COUNT, -1)
-        return encode_replies(codes, states[:, -CONTEXT_SIZE:], self._class_count)
+        return predictions
 
 
 def _concatenate_channels(*parts: NDArray[np.uint8]) -> NDArray[np.uint8]:

@@ -9,7 +9,7 @@ from dpsplit.detector.device_network import DeviceNetwork, Encoding
 from dpsplit.detector.edge_head import MAX_GAP_MS, EdgeHead
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import NOISE_FREE_COST as NOISE_FREE_COST
-from dpsplit.detector.model import CameraType, Model
+from dpsplit.detector.model import Model
 from dpsplit.privacy.certificate import FACE_REGION, Region
 from dpsplit.privacy.feature_mechanism import Release
 
@@ -36,7 +36,7 @@ class CameraPipeline:
         self.mechanism = self.network.build_mechanism(detector.region)
         self.latest_reply: bytes | None = None
         self._head = detector.head
-        self._camera_type: CameraType = "moving" if reference is None else "fixed"
+        self._is_fixed = np.array([reference is not None])
         self._states = detector.head.initial_state[None].copy()
         self._frame_interval_ms = 1000 / frame_rate_hz
         self._gap_ms = MAX_GAP_MS
@@ -49,7 +49,7 @@ class CameraPipeline:
         encoding = self.network.encode_frame(frame, self.latest_reply)
         release = self.mechanism.create_release(encoding.cells, cost=cost)
         payloads, gaps_ms = np.frombuffer(release.payload, np.uint8)[None], np.array([self._gap_ms], np.float32)
-        replies = self._head.compute_replies(self._camera_type, payloads, np.array([cost]), gaps_ms, self._states)
+        replies = self._head.compute_replies(payloads, np.array([cost]), gaps_ms, self._is_fixed, self._states)
         self.latest_reply, self._gap_ms = replies.tobytes(), self._frame_interval_ms
         return FrameOutcome(encoding, release, self.latest_reply)
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.edge.sessions import SessionTable
+from dpsplit.edge.sessions import MAX_SESSION_COUNT, SessionTable
 from dpsplit.protocol.datagrams import Kind, Status
 
 RATE_WINDOW_S = 1.0
@@ -62,17 +62,18 @@ def split_into_chunks(
 ) -> Iterator[NDArray[np.intp]]:
     """Yield indexes into the arguments, in the order of service: the edge's own district first, then by arrival.
 
-    A chunk has one head, one camera type, and no session twice, because a release reads the history that the previous
-    one wrote. Only `max_chunk_size` consecutive releases are regrouped, so none waits for many that arrived later.
+    A chunk has one head, and no session twice, because a release reads the history that the previous one wrote. It is
+    sorted by camera type. Only `max_chunk_size` consecutive releases are regrouped, so none waits for many later ones.
     """
     is_guest = table.is_guest[session_ids].astype(np.int64)
-    group_keys = is_guest << 62 | head_numbers << 1 | table.is_fixed_camera[session_ids]
+    group_keys = is_guest << 62 | head_numbers
+    session_keys = table.is_fixed_camera[session_ids] * MAX_SESSION_COUNT + session_ids
     service_order = is_guest.argsort(kind="stable")
     for start in range(0, len(service_order), max_chunk_size):
         indexes = service_order[start : start + max_chunk_size]
-        indexes = indexes[session_ids[indexes].argsort(kind="stable")]
-        sorted_ids = session_ids[indexes]
-        repeat_counts = np.arange(len(indexes)) - sorted_ids.searchsorted(sorted_ids)
+        indexes = indexes[session_keys[indexes].argsort(kind="stable")]
+        sorted_keys = session_keys[indexes]
+        repeat_counts = np.arange(len(indexes)) - sorted_keys.searchsorted(sorted_keys)
         keys = group_keys[indexes] | repeat_counts << 40
         for key in sorted(set(keys.tolist())):
             yield indexes[keys == key]

@@ -51,7 +51,7 @@ class Inference:
     def run_head(
         self, head_number: int, session_ids: NDArray[np.intp], headers: NDArray[np.void], payloads: NDArray[np.uint8]
     ) -> NDArray[np.uint8]:
-        """Return the replies to releases of distinct sessions that have one camera type.
+        """Return the replies to releases of distinct sessions.
 
         A retried or reordered release is answered from the current history and does not change it, so that no release
         is counted as evidence twice.
@@ -63,10 +63,10 @@ class Inference:
         has_no_history = table.head_number[session_ids] != head_number
         states[has_no_history], gaps_ms[has_no_history] = head.initial_state, MAX_GAP_MS
         replies = head.compute_replies(
-            "fixed" if table.is_fixed_camera[session_ids[0]] else "moving",
             payloads,
             headers["cost"].astype(np.int64),
             np.minimum(gaps_ms, MAX_GAP_MS).astype(np.float32),
+            table.is_fixed_camera[session_ids],
             states,
         )
         is_new = headers["sequence"] > table.last_sequence[session_ids]
