@@ -41,3 +41,8 @@ repeated runs differ by about 0.2 MiB.
   average after one round. It now runs in a child process (training-on-the-device.md).
 - **The frame bank is a `memfd`.** It holds up to 1.4 GB, and as a file its write-back would compete with the store's
   `fsync` calls.
+- **Sealing a seed imports six modules of `cryptography`.** Every device did so at its first upload. One dry run before
+  the fork saves 0.9 MiB.
+- **Most copied pages are almost unchanged.** Of 13.7 MiB of a device's private heap pages, 3.9 MiB were identical to the
+  fork server's, and 4.1 MiB differed in at most four words. Filling the free blocks again changed neither that nor the
+  CPU time. device-cpu.md has the PSS that remains.
