@@ -83,6 +83,68 @@ not alternate with the earlier ones, and the slower two again met contention on 
 certificate change's gain. Every run granted all 40,000 and charged each exactly once. Each accountant's core is busy
 throughout, at 2.4 to 2.9 ms per device. By that figure four or five accountants would meet 30 s; this was not measured.
 
+## Goodput with part of a core
+
+`--competitor-count 4` shares the accountant's core with four busy processes, which left it 10 to 16% of that core. The
+accountant then issued **no grant at all**. It accepted 32 connections per iteration of the event loop, a start takes many
+iterations, and so every device timed out after its handshake had been paid for. One run each with 8,000 devices, cumulative:
+
+| Change | Grants per second | CPU per grant, ms |
+| --- | --- | --- |
+| Before, or with the server below alone | 0 | |
+| The next batch waits until the event loop is idle | 49 and 28 (two runs) | 3.1 and 5.4 |
+| The backlog shrinks with each expired connection, which cut accepted connections from 24,700 to 5,300 | 33, and 14 on a busier machine | 4.3 and 6.9 |
+| A batch scales with the fraction of a core, and the wait is limited to 3 ms of CPU per connection | 41 | 3.3 |
+
+With 5,000 devices the final code gave 35, 42 and 41 grants per second at 3.1 to 3.5 ms, and 93% of handshakes ended in a grant.
+The limit on the wait keeps a busy edge accepting. Sizing batches by their duration was rejected, because it would throttle that edge too.
+
+## A server without aiohttp
+
+The roofline per device is 0.4 ms of public-key operations (`openssl speed`: two X25519, one ECDSA signature, two
+verifications, and the grant's signature). OpenSSL 3.0 takes 0.9 ms for the handshake in a loop, and 1.1 ms in the server,
+which is 48% of a profile. The other half was spread over uvloop's TLS transport, aiohttp, the kernel and our code.
+
+`TlsStream` lets OpenSSL use the socket directly, and `HttpConnection` parses with httptools. By themselves they gained
+nothing measurable: 2.25, 2.42 and 2.57 ms per device before, and 2.37, 2.23 and 2.68 ms after, with admission and the shared
+version read. Each connection now ran its handshake, identity and request in turn, and reading the identity took 0.10 ms in
+place of 0.06 ms, which suggests cold caches. Further steps, alternating, with 5,000 devices at a load average near 48:
+
+| State | ms per device |
+| --- | --- |
+| Before | 2.58, 2.33 |
+| A batch's handshakes run back to back; collection threshold 10,000 | 2.36, 2.18 |
+| And batches of 64, which halve the calls to the store | 2.01, 1.66 |
+
+Against aiohttp with the same admission, side by side, that was 1.95 against 2.11 ms over four runs, so I returned to aiohttp.
+At an accountant's full share of 13,333 devices that version missed the target, and I reversed the decision. Seconds until all
+held a grant; the two entries of a column ran side by side on five cores each, with etcd:
+
+| Server | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 30.1 | 28.8 | 35.4 | | | |
+| aiohttp, admission, a fixed mmap threshold | 30.2 | 30.02 | 32.6 | 36.8 | 37.4 | 44.4 |
+| `TlsStream` (chosen) | | | | 27.0 | 28.6 | 48.3 |
+| The machine's load average | 15 | 25 | | 31 | 37 | 47 |
+
+The noise is as large as the gain. In column 6 the load processes used twice their usual CPU, and up to 39% of handshakes were repeats.
+With 40,000 devices on ten cores the load processes saturated, and neither version finished: 9,991 grants in 25 s before, and 5,605
+in 90 s after. Admission protects a slow server, not slow clients.
+
+Other effects:
+
+- **Renewals.** An idle connection takes 25 KiB, against 44 KiB [and growing](accountant-memory.md), so a device keeps it for 300 s.
+  2,000 devices that renewed together took 0.5 s and 0.28 ms of CPU each, against 3.3 s and 1.69 ms (one run).
+- **An edge's failover.** One process served 855 downloads of 621 kB and 855 new connections. 95% of the latter were answered
+  after 3.8, 3.0 and 3.7 s before, and 2.5, 1.8 and 2.5 s after. Peak RSS fell from about 220 to 65 MiB. Corking and the back-to-back
+  handshakes took the CPU from 4.1, 4.1 and 2.8 s to 3.0, 2.9 and 3.1 s. Without downloads both versions take 1.3 to 1.5 s.
+
+What failed:
+
+- pyOpenSSL, for the OpenSSL 4.0 inside `cryptography`: 1.22 ms per handshake against 1.14 ms.
+- Handshakes in two threads: 9.5 and 11.4 s against 11.9 and 12.6 s for 5,000 devices, but 3.0 ms of CPU per device against 2.1 and 2.4 ms.
+- One read of the latest version for all concurrent starts saves two of a device's four reads, and its gain was within the noise.
+
 ## Not built
 
 Worker processes inside one accountant would use more cores. Accountants are stateless, so listing two on one host in the
