@@ -13,12 +13,13 @@ from msgspec.structs import replace
 
 from dpsplit.accountant.client import Enrollment, open_operator_client
 from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, create_account
-from dpsplit.accountant.records import read_revoked_key_digests
+from dpsplit.accountant.records import ACTION_PREFIX, read_revoked_key_digests
 from dpsplit.accountant.restoration import MAX_GRANT_S, AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.accountant.server import run_accountant
 from dpsplit.cluster.backup_file import read_pages, verify_backup, write_backup
 from dpsplit.cluster.backup_restore import plan_restore, restore_backup
 from dpsplit.cluster.enrollment import build_default_plan
+from dpsplit.cluster.fenced_writer import FENCE_KEY
 from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
 from dpsplit.cluster.local_configuration import build_local_table
 from dpsplit.device.budget import FIRST_BLOCK_S, MAX_BLOCK_S
@@ -231,6 +232,30 @@ async def test_restore_repeats_timed_out_writes_and_their_late_delivery_changes_
         [send_request] = delayed_sends
         await send_request()
         assert (await operator.read_accounts())["a"].is_revoked
+
+
+@pytest.mark.parametrize(("key", "paused_index"), [(FENCE_KEY, 0), (FENCE_KEY, 1), (ACTION_PREFIX, 1)])
+async def test_paused_restore_changes_nothing_after_another_completes(deployment, backup_path, key, paused_index):
+    call_indexes, is_paused, is_resumed = itertools.count(), asyncio.Event(), asyncio.Event()
+
+    class PausingNetwork(Network):
+        async def exchange(self, endpoint, method_name, request, send):
+            if method_name == "store_commit" and key.encode() in request and next(call_indexes) == paused_index:
+                is_paused.set()
+            if is_paused.is_set():
+                await is_resumed.wait()
+            return await send()
+
+    reset_store(deployment.configuration, "store-0")
+    async with serve_store(deployment), open_store(deployment) as store:
+        task = asyncio.create_task(run_restore(deployment, backup_path, network=PausingNetwork()))
+        await is_paused.wait()
+        await run_restore(deployment, backup_path, delay_s=3600)
+        expected_entries = await store.scan_prefix("")
+        is_resumed.set()
+        await asyncio.wait([task])
+        assert await store.scan_prefix("") == expected_entries
+        assert isinstance(task.exception(), ConflictError)
 
 
 async def test_invalid_backup_is_refused(deployment, backup_path, tmp_path):

@@ -117,11 +117,6 @@ async def provide_store(configuration: Configuration, configuration_path: Path) 
 async def restore_backup(runtime: Runtime, plan: RestorePlan) -> RestoreResult:
     """An interrupted restore leaves the store closed to the other roles, and starts over when it is repeated."""
     async with open_operator_client(runtime) as client:
-        if await retry_unavailable(lambda: client.store.get_entry(COMPLETE_KEY)):
-            raise ConflictError(
-                "the store is in service, and a restore never overwrites one: stop the servers first, and on several "
-                "machines run `dpsplit reset-store` for each member and start it again"
-            )
         return await _load_backup(client, plan)
 
 
@@ -182,8 +177,9 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         "charged_duration_s": round(result.charged_duration_s),
         "first_version": marker.min_version,
     }
-    transaction = Transaction({FENCE_KEY: writer.fence_revision}, completion | build_log_put(action), [FENCE_KEY])
+    [log_key] = log_put = build_log_put(action)
+    transaction = Transaction({FENCE_KEY: writer.fence_revision}, completion | log_put, [FENCE_KEY])
     await retry_unavailable(lambda: store.commit_transaction(transaction))
-    if not await retry_unavailable(lambda: store.get_entry(COMPLETE_KEY)):
+    if not await retry_unavailable(lambda: store.get_entry(log_key)):
         raise ConflictError("another restore has started to write this store")
     return result

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from dpsplit.accountant.client import retry_unavailable
 from dpsplit.protocol.errors import ConflictError
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
-from dpsplit.store.interface import Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, Store, Transaction
 
 FENCE_KEY = "store/fence"
 
@@ -39,7 +39,12 @@ class FencedWriter:
 
 
 async def start_fenced_writer(store: Store) -> FencedWriter:
-    """Return a new writer. No write of an earlier one takes effect from then on."""
-    revision = await retry_unavailable(lambda: store.commit_transaction(Transaction({}, {FENCE_KEY: b""})))
-    assert revision is not None
+    """Return a new writer of a store that is not in service. No write of an earlier one takes effect from then on."""
+    transaction = Transaction({COMPLETE_KEY: ABSENT_REVISION}, {FENCE_KEY: b""})
+    revision = await retry_unavailable(lambda: store.commit_transaction(transaction))
+    if revision is None:
+        raise ConflictError(
+            "the store is in service, and a restore never overwrites one: stop the servers first, and on several "
+            "machines run `dpsplit reset-store` for each member and start it again"
+        )
     return FencedWriter(store, revision)
