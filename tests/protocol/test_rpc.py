@@ -3,11 +3,13 @@ import contextlib
 import dataclasses
 import os
 import ssl
+import time
 
 import aiohttp
 import pytest
 import uvloop
 
+from dpsplit.cluster.authority import CERTIFICATE_LIFETIME_DAYS
 from dpsplit.protocol import rpc_server
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.errors import (
@@ -167,6 +169,16 @@ async def test_caller_keeps_two_idle_connections_and_loses_the_third(deployment,
         for reader, writer in streams[:2]:
             writer.write(ECHO_REQUEST)
             assert await reader.readexactly(len(ECHO_RESPONSE)) == ECHO_RESPONSE
+
+
+async def test_open_connection_is_closed_once_the_certificate_has_expired(deployment, endpoint, monkeypatch):
+    expired_at_s = time.time() + (CERTIFICATE_LIFETIME_DAYS + 1) * 86_400
+    async with open_stream(deployment, endpoint) as (reader, writer):
+        writer.write(ECHO_REQUEST)
+        assert await reader.readexactly(len(ECHO_RESPONSE)) == ECHO_RESPONSE
+        monkeypatch.setattr(time, "time", lambda: expired_at_s)
+        writer.write(ECHO_REQUEST)
+        assert await reader.read(1) == b""
 
 
 async def test_request_of_another_type_is_refused(endpoint, client):

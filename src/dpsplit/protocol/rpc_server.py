@@ -5,6 +5,7 @@ import collections
 import contextlib
 import logging
 import socket
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Any
 
@@ -81,12 +82,14 @@ class _Server:
 
     async def serve_connection(self, tcp_socket: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(TlsStream(tcp_socket, self._context)) as stream:
-            caller = read_identity(x509.load_der_x509_certificate(await stream.run_handshake()))
+            caller, expires_at_s = _parse_certificate(await stream.run_handshake())
             connection = HttpConnection(stream)
             self._connection_counts[caller] += 1
             try:
                 while True:
                     head = await connection.read_head(self._get_idle_timeout_s(caller))
+                    if time.time() > expires_at_s:  # a connection in regular use never repeats its handshake
+                        return
                     await connection.send_response(await self._answer_request(connection, head, caller))
             finally:
                 self._connection_counts[caller] -= 1
@@ -137,6 +140,12 @@ class _Server:
         if self._check_health:
             await self._check_health()
         return Response(b"ok\n", headers={"Content-Type": "text/plain"})
+
+
+def _parse_certificate(der_bytes: bytes) -> tuple[Identity, float]:
+    """Return the certified identity, and the Unix time at which the certificate expires."""
+    certificate = x509.load_der_x509_certificate(der_bytes)
+    return read_identity(certificate), certificate.not_valid_after_utc.timestamp()
 
 
 def _build_error_response(error: DpsplitError) -> Response:
