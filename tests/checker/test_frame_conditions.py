@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 
+from dpsplit.device.frames import Reason
 from dpsplit.privacy import feature_mechanism
 from dpsplit.privacy.certificate import Certificate
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.datagrams import REPLY_STRUCT, Kind, Status
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.checker import check_history
 from dpsplit.simulation.history import FaultRecord, MemorySample, StoreSample
@@ -67,6 +69,20 @@ def test_correct_history_with_retries_a_kill_and_a_new_version_has_no_violation(
 def test_defect_in_one_frame_is_a_violation(script, assert_violation, defect, condition, fragment):
     record_frames(script, defect=defect)
     assert_violation(condition, fragment)
+
+
+@pytest.mark.parametrize(("delay_s", "skipped_count", "is_violation"), [(0, 4, False), (0, 5, True), (6, 1, True)])
+def test_backoff_skips_at_most_four_frames_in_five_for_six_seconds(script, delay_s, skipped_count, is_violation):
+    with script.record():
+        device = start_device(script)
+        device.process_frames(range(2))
+        for sequence in (device.sequence - 1, device.sequence):
+            device.channel.receive_message(REPLY_STRUCT.pack(Kind.RELEASE, sequence, Status.OVERLOADED, 0, 0, 1, 0))
+        script.time_s += delay_s
+        for index in range(skipped_count):
+            device.deliver_result(device.capture_frame(2 + index), reason=Reason.EDGE_OVERLOADED)
+        device.recorder.close()
+    assert [violation["condition"] for violation in check_history(script.directory).violations] == ["P5"] * is_violation
 
 
 def test_spending_the_cap_on_every_frame_exceeds_the_window_bound(script, assert_violation):

@@ -25,6 +25,7 @@ from dpsplit.simulation.recorder_network import compute_body_digest
 
 # An event loop's timers count whole milliseconds of a coarse clock.
 _TIMER_RESOLUTION_S = 0.003
+_MAX_BACKOFF_FRAME_COUNT = 4
 _REASONS_WITHOUT_RELEASE = (
     Reason.STARTING,
     Reason.TRAINING,
@@ -131,6 +132,13 @@ def _check_schedule(run: ProcessRun, summary: Summary) -> None:
         run.has_reason(unreleased, *_REASONS_WITHOUT_RELEASE) | is_overdue | is_backoff,
         f"{run.label}: frame {{}} has no release, and no reason that is independent of its content",
         unreleased["frame_index"],
+    )
+    other_indexes = np.flatnonzero(~run.has_reason(run.results, Reason.EDGE_OVERLOADED))
+    skipped_count = np.diff(other_indexes, prepend=-1, append=len(run.results)).max() - 1
+    summary.check_item(
+        "P5",
+        skipped_count <= _MAX_BACKOFF_FRAME_COUNT,
+        f"{run.label}: a backoff skipped {skipped_count} consecutive frames",
     )
 
 
