@@ -1,7 +1,7 @@
 """Check a recorded history: `python check_history.py OUTPUT_DIRECTORY`.
 
 Messages are decoded, and uploads unmasked, with this directory's own code. From the product it takes only the profile's
-constants and the aggregation helper's private key.
+constants, the aggregation helper's private key, and the head, which it runs on one release at a time.
 """
 
 import bisect
@@ -9,12 +9,12 @@ import collections
 import hashlib
 import json
 import math
-import struct
 import sys
 from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+from check_edges import RELEASE_KIND, REPLY, REQUEST, check_backoff, check_replies, check_revocations
 from check_rounds import check_rounds, check_store, check_versions, decode_statement, list_calls
 from msgspec.msgpack import decode
 
@@ -22,8 +22,7 @@ from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.credentials import Credentials
 
 PROFILE = get_profile("balanced")
-REQUEST, REPLY = struct.Struct("<BQQQQQB"), struct.Struct("<BQBBQII")
-RELEASE_KIND, NOISE_SIGMA_STEPS = 1, 2048
+NOISE_SIGMA_STEPS = 2048
 
 
 # A restore overcharges, loses versions and skips numbers (docs/storage.md), and restarts the store's revisions.
@@ -224,6 +223,9 @@ def check_history(directory, runs):
         if run.role == "device":
             runs_by_device[run.name].append(run)
             findings.figures["device runs"] += 1
+            check_replies(run, findings)
+            check_backoff(run, findings)
+    check_revocations(runs, findings)
     noises = []
     for name, device_runs in runs_by_device.items():
         noises += check_device(name, device_runs, final.accounts[name], digests_by_version, findings)

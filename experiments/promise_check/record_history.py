@@ -1,6 +1,7 @@
-"""Record a cluster under seeded faults: `python record_history.py OUTPUT_DIRECTORY SEED DURATION_S [restore]`.
+"""Record a cluster under seeded faults: `python record_history.py OUTPUT_DIRECTORY SEED DURATION_S [MODE]`.
 
-With `restore`, the whole store is replaced by a backup halfway through, while edges and devices keep running.
+In mode `restore`, the whole store is replaced by a backup halfway through, while edges and devices keep running. In
+mode `overload`, one edge periodically gets more releases than it can serve.
 """
 
 import asyncio
@@ -37,6 +38,7 @@ from dpsplit.store.server import reset_store
 
 ROUND_INTERVAL_S = 25
 STEADY_PROCESS_COUNT, DEVICES_PER_PROCESS, CRASH_LOOP_COUNT = 28, 8, 6
+REVOKED_NAMES = [f"camera-{index}" for index in (31, 42, 54, 65)]
 
 
 def build_processes():
@@ -55,8 +57,8 @@ def build_processes():
 
 
 class Driver:
-    def __init__(self, directory, seed, duration_s, has_restore):
-        self.directory, self.seed, self.duration_s, self.has_restore = directory, seed, duration_s, has_restore
+    def __init__(self, directory, seed, duration_s, modes):
+        self.directory, self.seed, self.duration_s, self.has_restore = directory, seed, duration_s, "restore" in modes
         table = build_local_table(edge_count=3, accountant_count=2, store_kind="etcd")
         for member, port in zip(table["store"]["members"], generate_free_ports(), strict=False):
             member["peer_listen_port"] = port
@@ -67,6 +69,7 @@ class Driver:
         self.roles |= dict.fromkeys(self.processes, Role.DEVICE)
         self.rows = {name: row for row, name in enumerate([*self.roles, "operator"])}
         plan = {"seed": seed, "duration_s": duration_s, "processes": self.processes, "rows": self.rows}
+        plan["has_overload"] = "overload" in modes
         (directory / "plan.json").write_bytes(msgspec.json.encode(plan))
         (directory / "history").mkdir()
         self.table = FaultTable.create(directory / "faults", len(self.rows))
@@ -194,7 +197,8 @@ class Driver:
         runtime, path = Runtime(self.configuration, Role.OPERATOR, "operator"), self.directory / "backup"
         await asyncio.sleep(0.2 * self.duration_s)
         await retry_unavailable(lambda: write_backup(runtime, connect_store(runtime), path))
-        await asyncio.sleep(0.3 * self.duration_s)
+        await self.revoke_devices(0.15 * self.duration_s)
+        await asyncio.sleep(0.15 * self.duration_s)
         names = [name for name, role in self.roles.items() if role in (Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR)]
         for name in names:
             await self.locks[name].acquire()
@@ -210,6 +214,15 @@ class Driver:
             for name in names:
                 if self.roles[name] is role:
                     self.locks[name].release()
+
+    async def revoke_devices(self, delay_s):
+        """These devices have open connections to an accountant and an edge."""
+        await asyncio.sleep(delay_s)
+        async with open_operator_client(Runtime(self.configuration, Role.OPERATOR, "operator")) as client:
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    await client.revoke_devices(REVOKED_NAMES)
+                    return self.log.append_record("revoked", names=REVOKED_NAMES)
 
     async def run_operator(self):
         registry, rollback_at_s = RegistryClient(self.runtime), 0.6 * self.duration_s
@@ -267,6 +280,8 @@ class Driver:
             if self.has_restore:
                 schedules = [schedule for schedule in schedules if schedule[0] is not Role.STORE]
                 self.start_task(self.restore_store())
+            else:
+                self.start_task(self.revoke_devices(0.3 * self.duration_s))
             supervisor = asyncio.create_task(self.restart_exited_processes())
             tasks = [asyncio.create_task(self.inject_role_faults(*schedule)) for schedule in schedules]
             if not self.has_restore:
@@ -292,5 +307,5 @@ class Driver:
 
 if __name__ == "__main__":
     os.environ["PYTHONPATH"] = os.pathsep.join([str(Path(__file__).resolve().parent), os.getenv("PYTHONPATH", "")])
-    driver = Driver(Path(sys.argv[1]).resolve(), int(sys.argv[2]), float(sys.argv[3]), "restore" in sys.argv[4:])
+    driver = Driver(Path(sys.argv[1]).resolve(), int(sys.argv[2]), float(sys.argv[3]), sys.argv[4:])
     asyncio.run(driver.run_cluster())

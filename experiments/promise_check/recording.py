@@ -31,6 +31,10 @@ from dpsplit.store import remote_backend
 FPS = 1
 DUPLICATE_PROBABILITY = 0.1
 DATAGRAM_LOSS_PROBABILITY = 0.03
+# In an overload, each session of edge-0 adds 160 releases a second for half of each period. They have sequence 0, so
+# the head runs for each and the session's history stays unchanged.
+OVERLOAD_PERIOD_S = 24
+LOAD_PREFIX = bytes([1]) + bytes(8)
 TRIGGER_EVENTS = {
     "accountant": ["charge_committed"],
     "aggregation_helper": ["answer_stored"],
@@ -63,9 +67,9 @@ class Log:
 class RecordedNetwork(Network):
     """Applies partitions and lost replies, loses datagrams, and repeats a tenth of all calls up to 8 s later."""
 
-    def __init__(self, log, table, row, rows, patterns=()):
+    def __init__(self, log, table, row, rows, patterns=(), has_overload=False):
         self._log, self._table, self._row, self._rows, self._patterns = log, table, row, rows, patterns
-        self._tasks = set()
+        self._tasks, self._has_overload = set(), has_overload
 
     async def exchange(self, endpoint, method_name, request, send):
         if method_name in RECORDED_METHODS - {"commit_model"} and random.random() < DUPLICATE_PROBABILITY:
@@ -132,25 +136,42 @@ class RecordedNetwork(Network):
             self._log.append_record("canary")
 
     def open_channel(self, endpoint, ticket, on_message, on_broken):
-        network, server_row = self, self._rows[endpoint.name]
+        network, server_row, channel_id = self, self._rows[endpoint.name], time.monotonic_ns()
 
         def is_lost():
             return self._table.is_link_cut(self._row, server_row) or random.random() < DATAGRAM_LOSS_PROBABILITY
 
         def receive_message(plaintext):
-            if not (is_lost() or self._table.drop_counts[server_row]):
-                self._log.append_record("received", message=plaintext)
+            if plaintext.startswith(LOAD_PREFIX):
+                return
+            is_dropped = is_lost() or self._table.drop_counts[server_row]
+            self._log.append_record("dropped" if is_dropped else "received", message=plaintext, channel_id=channel_id)
+            if not is_dropped:
                 on_message(plaintext)
 
         channel = super().open_channel(endpoint, ticket, receive_message, on_broken)
 
         class RecordedChannel:
-            close = channel.close
+            load_timer = None
+
+            def close(self):
+                if self.load_timer:
+                    self.load_timer.cancel()
+                channel.close()
+
+            def send_load(self, plaintext):
+                self.load_timer = asyncio.get_running_loop().call_later(0.05, self.send_load, plaintext)
+                if time.monotonic() % OVERLOAD_PERIOD_S < OVERLOAD_PERIOD_S / 2 and not is_lost():
+                    for _ in range(8):
+                        channel.send_message(plaintext)
 
             def send_message(self, plaintext):
                 network._scan_message(plaintext)
-                network._log.append_record("sent", message=plaintext, edge=endpoint.name)
-                if not is_lost():
+                is_dropped = bool(is_lost())
+                network._log.append_record("sent", message=plaintext, channel_id=channel_id, is_dropped=is_dropped)
+                if network._has_overload and endpoint.name == "edge-0" and plaintext[0] == 1 and not self.load_timer:
+                    self.send_load(LOAD_PREFIX + plaintext[len(LOAD_PREFIX) :])
+                if not is_dropped:
                     channel.send_message(plaintext)
 
         return RecordedChannel()
@@ -216,7 +237,7 @@ class CheckProgram:
         def get_wall_time_s():
             return self._table.get_wall_time_s(row, self._plan["duration_s"])
 
-        network = RecordedNetwork(log, self._table, row, self._plan["rows"], self._patterns)
+        network = RecordedNetwork(log, self._table, row, self._plan["rows"], self._patterns, self._plan["has_overload"])
         return Runtime(configuration, role, name, network, get_wall_time_s, report_event), log
 
     async def _run_device(self, process_name, plan, notify):
