@@ -22,7 +22,7 @@ from dpsplit.cluster.enrollment import build_default_plan
 from dpsplit.cluster.fenced_writer import FENCE_KEY
 from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
 from dpsplit.cluster.local_configuration import build_local_table
-from dpsplit.device.budget import FIRST_BLOCK_S, MAX_BLOCK_S
+from dpsplit.device.budget import FIRST_BLOCK_S, MAX_BLOCK_S, Budget
 from dpsplit.federation.aggregation_helper import run_aggregation_helper
 from dpsplit.federation.coordinator import run_coordinator
 from dpsplit.federation.registry_client import RegistryClient
@@ -184,6 +184,19 @@ async def test_repeated_board_replacement_counts_earlier_spend_exactly_once(depl
     assert replaced.key_digest == bytes(32) and replaced.training_spend == logged.training_spend > 0
     assert replaced.feature_spend >= logged.feature_spend + 1800 * 60 * CAP
     assert (replaced.feature_spend == unchanged.feature_spend) == (fps == 60)
+
+
+async def test_restore_covers_the_grant_for_a_file_above_the_largest_frame_rate(deployment, backup_path):
+    runtime, has_grant = deployment.build_runtime(Role.DEVICE, "a"), asyncio.Event()
+    budget = Budget(runtime, profile=get_profile("balanced"), fps=1000, source_digest=bytes(32), on_grant=has_grant.set)
+    async with serve_roles(deployment), asyncio.TaskGroup() as task_group:
+        await budget.open_incarnation()
+        task = task_group.create_task(budget.keep_reserved())
+        await has_grant.wait()
+        task.cancel()
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_accounts())["a"].feature_spend >= budget.granted_total > 0
 
 
 async def test_time_after_the_store_stopped_is_not_charged_but_its_numbers_are_skipped(deployment, backup_path):

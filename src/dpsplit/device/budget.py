@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from dpsplit.privacy.profiles import Profile
 from dpsplit.protocol import messages
+from dpsplit.protocol.configuration import MAX_FPS
 from dpsplit.protocol.errors import PermissionDeniedError
 from dpsplit.protocol.rpc_client import ReplicaClient, generate_backoff_delays
 from dpsplit.protocol.runtime import Runtime
@@ -42,7 +43,8 @@ class Budget:
         self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
         self._profile = profile
         self.min_cost = profile.levels[0]
-        self._block_frame_count = max(2, math.ceil(FIRST_BLOCK_S * fps))
+        # A file's `fps` has no limit, and a restore charges for an unspent grant at `MAX_FPS`.
+        self._block_frame_count = max(2, math.ceil(FIRST_BLOCK_S * min(fps, MAX_FPS)))
         self._first_block = self._block_frame_count * profile.cap
         self._source_id = runtime.credentials.compute_keyed_digest(source_digest) if source_digest else None
         self._on_grant = on_grant
