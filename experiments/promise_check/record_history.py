@@ -38,7 +38,7 @@ from dpsplit.store.server import reset_store
 
 ROUND_INTERVAL_S = 25
 STEADY_PROCESS_COUNT, DEVICES_PER_PROCESS, CRASH_LOOP_COUNT = 28, 8, 6
-REVOKED_NAMES = [f"camera-{index}" for index in (31, 42, 54, 65)]
+REVOKED_NAMES = [f"camera-{index}" for index in (3, 31, 42, 54, 65)]
 
 
 def build_processes():
@@ -216,7 +216,7 @@ class Driver:
                     self.locks[name].release()
 
     async def revoke_devices(self, delay_s):
-        """These devices have open connections to an accountant and an edge."""
+        """These devices have open connections to an accountant and an edge. The first also restarts often."""
         await asyncio.sleep(delay_s)
         async with open_operator_client(Runtime(self.configuration, Role.OPERATOR, "operator")) as client:
             while True:
