@@ -5,8 +5,11 @@ Each epsilon uses the packaged model with the smallest cap that covers it, or el
 
 import argparse
 import json
+import os
 import sys
 from pathlib import Path
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import numpy as np
 from matplotlib.figure import Figure

@@ -14,6 +14,8 @@ import statistics
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
 import numpy as np
 
 from dpsplit.data.scenes import SceneSettings, derive_unseen_seed, render_clip
