@@ -22,6 +22,7 @@ from dpsplit.privacy.accounting import compute_max_cost
 
 
 def train_variants(directory, duration_s, texts):
+    directory.mkdir(parents=True, exist_ok=True)
     jobs = []
     for text in texts:
         options = {"camera_count": 48} | parse_options(text)
