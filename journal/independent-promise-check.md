@@ -5,7 +5,7 @@ without having written either. It has its own recorder, fault schedule and check
 the simulator it takes only the shared fault table and the relay that cuts etcd's peer links.
 
 ```sh
-python experiments/promise_check/record_history.py OUTPUT_DIRECTORY SEED DURATION_S [restore]
+python experiments/promise_check/record_history.py OUTPUT_DIRECTORY SEED DURATION_S [restore] [overload]
 python experiments/promise_check/check_history.py OUTPUT_DIRECTORY
 ```
 
@@ -26,6 +26,9 @@ Identifiers are those of `docs/promises.md`.
 | Versions survive, have one digest, and never decrease (M3 to M5, M9) | rounds | Commits, downloads, statements and results against the final chain, and across each device's restarts. |
 | Each frame has one truthful result (D1 to D4) | architecture | Order, the reply's bytes, the stated latency, a reason for each local result. |
 | Rounds end explicitly, devices resume, retries are bounded (L1, L2, L4) | failures | Outcomes against versions. Results from 10 s after the last fault. At most 3 transmissions. |
+| A reply follows from its own session's releases, and a retry gets the first reply | architecture | Each session is replayed alone through the head, and the bytes are compared. From seed 9202 on, like the next two rows. |
+| A backoff releases one frame in five, and ends within 6 s | architecture | Each `edge_overloaded` result against the refusals received. |
+| Accountants refuse a revoked key at once | operations | No incarnation, grant or receipt for a call that began after the revocation. |
 | A restore gives back no budget and reuses no number | storage | The same checks across a restore, without B5, B6, M3 and the store's. |
 
 ## Method
@@ -75,8 +78,7 @@ that changes with a retry, and stale store reads.
 
 The first attempt caught seven. The version defect passed because of the harness: disks were copied before a device had
 stored a model, so a rollback was only a wipe. **Runs 9101 to 9103 have that gap.** With a later copy all eight fail. That
-attempt also showed a false alarm: with more contributors than planned, the sum rightly carries more noise. The other
-checks, the canary scan among them, have not been shown to fail.
+attempt also showed a false alarm: with more contributors than planned, the sum rightly carries more noise.
 
 ## Findings
 
@@ -109,12 +111,78 @@ session identifier is reused.
 | `send_signal` falls back to the process | Stricter. A signal sent before the process group existed used to be dropped. |
 | `replace_disk` ignores errors | Weaker: a wipe that left files behind would have passed. It now skips only an absent directory. |
 
+## The second check
+
+It covers the changes after 71ce328: the RPC server, long-lived accountant connections, etcd reads through the Raft log,
+the edge's stored replies and admission, the device's backoff, and the restore. Its author wrote none of those.
+
+Four devices are now revoked during a run, five from seed 9205 on; with a restore, that happens after the backup. In mode
+`overload`, the 92 sessions of one edge offer it up to 14,700 more releases a second, for 12 s in every 24. Everything ran
+on four saturated cores, so again only safety is judged.
+
+| Commit | Seed | Duration | Faults | Releases | Releases resent | Replies replayed | Rounds committed, aborted | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b113c06 | 9201 | 130 s | 247 | 31,239 | 1,767 | | 5, 2 | 0 |
+| cb0d817 | 9202 | 130 s, overload | 239 | 29,735 | 2,046 | 23,911 | 4, 1 | 0 |
+| cb0d817 | 9204 | 200 s, restore | 362 | 40,445 | 3,233 | 39,022 | 3, 2 | 0 |
+| d85e0de | 9206 | 240 s | 449 | 47,753 | 4,278 | 45,134 | 6, 2 | 0 |
+| d85e0de | 9207 | 130 s, restore and overload | 212 | 27,493 | 2,243 | 22,631 | 1, 1 | 0 |
+
+The last two runs follow all the fixes below. The two overloads gave 1,853 and 2,355 `refused_overloaded` results, and
+707 and 985 frames of backoff. A revoked device's last offloaded result came at most 1.5 s after its revocation. Up to 6
+`offloaded` results per run were recorded more than 150 ms after capture, at most 237 ms.
+
+`dpsplit simulate examples/scenarios/replicated.toml --random-faults SEED` found no violation either. On the same four
+cores it missed figures:
+
+| Commit | Seed | Faults | D5, target 99% | L1, target 10 s | L3, target 95% |
+| --- | --- | --- | --- | --- | --- |
+| cb0d817 | 9211 | 13 | 100% | 1.7 s | 44% |
+| d85e0de | 9212 | 14 | 96.6% | 6.4 s | 56% |
+| d85e0de | 9213 | 13 | 94.9% | 0.7 s | 34% |
+
+The rewritten projection equals that of 71ce328 on 900 inputs of 45 shapes, with infinities, NaN and magnitudes from
+10⁻³⁰ to 10³⁰. The clip differs by at most one step, keeps its norm bound, and a NaN cell changes no other. The sampler is
+unchanged: drawing noise ahead had been reverted.
+
+### Defects
+
+A copy of cb0d817 got seven at once (seed 9203, restore and overload): another session's stored reply, a history that
+outlasts its session, a backoff that is too deep and too long, a restore that charges nothing, canary pixels in a payload,
+a local result without a reason, and an accountant that ignores revocation. Six failed a check. The last passed, because
+a device that edges refuse spends nothing and may never ask again. With a restarting device among the revoked ones it fails
+too (seed 9205). Checks that neither set of defects reached, such as D1, D2, L4 and M1, have not been shown to fail.
+
+### Findings
+
+All came from reading. Each has a regression test that failed before its fix.
+
+| | Fault | Fix |
+| --- | --- | --- |
+| 8 | A restore undercharged a device that reads a file above 60 frames/s. Reading was limited to that rate, but the grant followed the file's own. At 1,000 frames/s the restore recorded 45% of the first grant. | A grant is sized for at most 60 frames/s. |
+| 9 | A paused restore that resumed after a second one had completed overwrote the store in service. Paused at its last write, it reported the other's success as its own. | The fence compares the completion key, and a restore looks for its own log entry. |
+| 10 | A device keeps its accountant connection between renewals, so it got grants past its certificate's expiry. | A server closes the connection at the first request after the expiry. |
+| 11 | The simulator's P5 accepted any number of unreleased frames after an overload refusal. | At most four consecutive ones pass. Which frames a backoff skips is still not checked. |
+
+### Changed tests and checks
+
+| Change | Verdict |
+| --- | --- |
+| P5 accepts `edge_overloaded` | Looser than the backoff needs: finding 11. |
+| `test_charge_follows_the_account_and_stops_at_its_budget` | Looser, with the design: a file reader's charge is now a lower bound, and was its whole budget. It assumed a grant sized for 60 frames/s, and so missed finding 8. The new test takes the grant of a real `Budget`. |
+| The scan test loads its keys in batches, with retries | The scan, its keys and its assertions are the same. The set-up no longer shows that 6,000 simultaneous commits succeed, which no document promises. |
+| `test_listener.py` | Stricter: the same counts and timing, and every socket is closed after a cancellation. |
+| `test_detection.py` | Stricter: both camera types, and the bytes of a retry's reply. The refusal test sets both new limits to zero, as it did the old one. |
+| The checker's exemptions for operator actions are gone | As strict: no run used them. Its other changes are names and figures. |
+| Two tests measure update noise in steps | Equivalent. |
+
 ## Not covered
 
-- Timing: D5, L3, and recovery times. P5 and P6. Memory and store size.
+- Timing: D5, L3, and recovery times. P5 except the backoff, and P6. Memory and store size.
 - Power loss, a full disk, several hosts, SQLite, and a helper with its own store.
 - Dropout beyond 13%, which needs more than 230 devices.
-- Real video sources, revocation and budget raises under faults, the feed, and hostile clients.
+- Real video sources, budget raises under faults, the feed, and hostile clients.
+- A partition holds calls above TCP, so only a paused server leaves a connection silent.
 - The canary scan reads requests and datagrams from their senders, above TLS, and knows no compressed or scaled encoding.
 - Clean values, clipped updates and the unmasked sum come from the product's event hook. Sensitivity is not bounded again
-  (B9), and which head an edge ran is not observed.
+  (B9). Replies are replayed with the product's own head, and all versions of a run share it.
