@@ -45,6 +45,7 @@ One seed's spend ratio moves by 0.15 with the noise alone, so only the range of 
 
 | Rounds, seed 0: gain in fused mAP50 | Old | New |
 | --- | --- | --- |
+| Cluster with labels; largest training spend | 0.050; rho 0.91 | 0.050; rho 0.91, on 18 cores |
 | Offline without noise: labels, teacher | 0.052, 0.057 | 0.056, 0.058 |
 | Offline with noise: labels, teacher | Seeds 1 and 2 only | 0.050, 0.059 |
 | Noise and public data only | -0.009 | -0.011 |
@@ -88,7 +89,7 @@ Commands:
 - `useradd`, `systemctl`, `ssh`, `apt-get` and the installation under `/opt` and `/etc`. The several hosts were directories
   with their own loopback addresses, each running `dpsplit serve`. The feed and the restore ran there.
 - V4L2 and RTSP sources. `calibrate` and `serve device` read a file instead.
-- `models export --manifest` of a version with device updates. Export and rollback ran on versions 2 and 1.
+- `models rollback` ran for version 1 instead of 12.
 - `train` ran for 10 steps, and `torchrun` for 12 s as two nodes of two processes on one machine.
 - The timing benchmarks and `distill_head*.py` ran only with `--help`, `fault_schedules.py` was only imported, and
   `compare_head_precision.py` was stopped after 25 s. `first_design/variants.py` does not import: it needs the commit that it names.
