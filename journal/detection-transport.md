@@ -81,3 +81,5 @@ On-time frames/s on one core, with the head's own rate in brackets. The pairs al
 | Idle but slow; the run was cut off before its report, and the first of its three results was lost | 4,839 (about 6,100), 6,643 (about 8,400) | mosec: 5,053, 4,618 |
 
 Nearly all the gain over `v0.1.0` is the smaller int8 head. The next run gave 7,320, or 1.7 times mosec's rate. The head takes over 70% of our time, so a smaller head is the next step, not the transport. The 99.9% criterion also pays for every stall of a shared core: one overload trial sustained 13,348 frames/s right after a search had found 7,320.
+
+With all later changes, and the polling generator on both sides, a processor without VNNI gave 7,294, 7,400 and 7,184 against 6,591, 5,886 and 6,918 for commit 71ce328, alternately. On 8 cores it gave 51,092, 47,367 and 49,590 against 45,555, 41,517 and 44,126. These steps were not timed against `v0.1.0` (commit 4673525) again.

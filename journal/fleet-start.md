@@ -131,6 +131,9 @@ The noise is as large as the gain. In column 6 the load processes used twice the
 With 40,000 devices on ten cores the load processes saturated, and neither version finished: 9,991 grants in 25 s before, and 5,605
 in 90 s after. Admission protects a slow server, not slow clients.
 
+On an idle 32-core machine, alternately, all 40,000 held grants after 37.5, 32.8 and 32.2 s before, and 26.7, 29.0 and 26.9 s after.
+The accountants used 111, 96 and 94 CPU-seconds, against 79, 86 and 80. Only the newer benchmark pins each to a core.
+
 Other effects:
 
 - **Renewals.** An idle connection takes 25 KiB, against 44 KiB [and growing](accountant-memory.md), so a device keeps it for 300 s.

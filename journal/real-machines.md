@@ -96,3 +96,16 @@ The failover's 2.7 s, with 73 devices per surviving edge, includes the shorter h
 
 Each host read all 40,000 accounts at the end and downloaded every other host's memory samples; both were changed before they
 were measured. `--placement` now takes lists, so that small edges can share a machine.
+
+## A mean district at the full rate, and the three failures again
+
+After the work on the edge, the device and the accountant, 45 core-hours remained, against about 570 for the full fleet. 22 of
+them ran two scenarios on 23 machines at commit a426f61.
+
+- One mean district at 15 frames/s offloaded 99.85%, at 3,100 frames/s per edge core. The step with six districts was not run.
+- In the three-failures scenario the failover fell from 7.8 to 5.2 s, and late results from 14 to 10 in 10,000. The devices had 128 cores,
+  up from 112. One figure got worse: 7,385 frames were not offloaded during the accountant's outage, against 1. None lacked budget.
+  We suspect the downloads and trainings after the version at 67 s, and did not verify that.
+
+Models were about 85% of the bytes that those devices received, although a round changes only 32 kB of 620. Sending the changed values
+alone is the next step for the failover; it is not built.

@@ -51,3 +51,19 @@ sends heartbeats instead, so a skip does not save a whole frame's cost.
 
 Skipping changes no figure in the fleet's favour but one. A skipped frame counts as eligible and not offloaded, but it
 has no result, so it is not late. The count of late results therefore means little in a run that skipped many frames.
+
+## Does a cheaper device help a saturated host?
+
+Not measurably. With devices 16% cheaper than at 71ce328, the three-failures scenario on 32 cores offloaded 12%, against 28% on an
+earlier day. We suspected a regression, and ran 71ce328 right afterwards: 16%, with 3.4% late results against 11%. Then 35 s of the
+scenario without faults, alternately on another machine:
+
+| | 71ce328 | After |
+| --- | --- | --- |
+| Eligible frames offloaded | 37%, 45%, 17% | 47%, 20%, 34% |
+| Seconds for which the cores waited for the hypervisor | 16, 9, 324 | 21, 370, 42 |
+| Captured frames, thousands | 197, 222, 150 | 255, 179, 261 |
+| Timeouts, thousands | 18, 16, 53 | 29, 71, 75 |
+
+The hypervisor explains most of the spread. The newer code captures more frames, and more of them time out. The skipping rule watches only
+the devices' timers, so it may leave the edges too little CPU; we did not test that.
