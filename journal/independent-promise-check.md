@@ -186,3 +186,9 @@ All came from reading. Each has a regression test that failed before its fix.
 - The canary scan reads requests and datagrams from their senders, above TLS, and knows no compressed or scaled encoding.
 - Clean values, clipped updates and the unmasked sum come from the product's event hook. Sensitivity is not bounded again
   (B9). Replies are replayed with the product's own head, and all versions of a run share it.
+
+## On commit b9ee957
+
+The same harness, on the same source as d85e0de. Seed 9301 passed 1,101,152 checks, and seed 9302, with a restore and an overload, 609,914; none failed.
+With 10 or more cores each, simulator seeds 9211, 9212, 9213 and 9311 had no violation, and L3 was 96.7%, 99.7%, 64.1% and 70.8%. In the last two, every
+value under 95% coincides with a fault in another district, which the figure does not exclude. The figure is unchanged.

@@ -67,3 +67,6 @@ scenario without faults, alternately on another machine:
 
 The hypervisor explains most of the spread. The newer code captures more frames, and more of them time out. The skipping rule watches only
 the devices' timers, so it may leave the edges too little CPU; we did not test that.
+
+On 2 cores it does help. Side by side, the worst district of 240 processes at 1 frame/s offloaded 38%, 36% and 40% at 71ce328, and 59%, 66% and
+64% after. The 91.5% measured earlier used another skipping rule on another day, and neither commit repeated it.
