@@ -82,6 +82,7 @@ def test_reply_does_not_depend_on_the_rest_of_the_batch():
         reply = head.compute_replies(*(argument[index : index + 1] for argument in (*arguments, states)))
         np.testing.assert_array_equal(reply[0], replies[index])
     np.testing.assert_array_equal(states, batch_states)
+    assert head.compute_replies(*(argument[:0] for argument in (*arguments, states))).shape == (0, head.reply_size)
 
 
 def test_targets_decode_to_their_labels():

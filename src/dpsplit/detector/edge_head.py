@@ -14,7 +14,7 @@ from dpsplit.detector.replies import CONTEXT_SIZE, REPLY_SIZE
 from dpsplit.detector.reply_encoding import ZERO_CODE, encode_replies
 from dpsplit.privacy.quantizer import decode_payloads, get_payload_size
 
-# The activations of this many releases fit in a core's L2 cache.
+# Releases per run of the recurrent graph. 16 is about 2% slower (journal/detection-transport.md).
 _CHUNK_SIZE = 32
 # The gap that stands for no history, and the largest that a caller passes.
 MAX_GAP_MS = 60_000.0
@@ -56,6 +56,8 @@ class EdgeHead:
 
         `gaps_ms` is the time since the release that last updated the state. Rows sorted by `is_fixed` are fastest.
         """
+        if not len(payloads):
+            return np.empty((0, REPLY_SIZE), np.uint8)
         arrays = decode_payloads(payloads, costs), costs.astype(np.float32), gaps_ms, states
         predictions, end = [], 0
         for is_fixed_group, group in itertools.groupby(is_fixed.tolist()):
