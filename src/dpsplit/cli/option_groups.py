@@ -18,8 +18,8 @@ def add_option_groups(**builders: Callable[..., object]) -> Callable[[Command], 
         own_parameters = inspect.signature(command).parameters
 
         def run_command(**values: Any) -> None:
-            results = {name: builders[name](**{key: values[key] for key in group}) for name, group in groups.items()}
-            command(**{name: (values | results)[name] for name in own_parameters})
+            values |= {name: builders[name](**{key: values[key] for key in group}) for name, group in groups.items()}
+            command(**{name: values[name] for name in own_parameters})
 
         options: dict[str, inspect.Parameter] = {}
         for name, parameter in own_parameters.items():

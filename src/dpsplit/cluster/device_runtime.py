@@ -52,14 +52,14 @@ async def open_device_runtime(
         build_deployment_table,
         initialize_deployment,
     )
-    from dpsplit.cluster.launcher import run_servers
+    from dpsplit.cluster.launcher import LOG_DIRECTORY_NAME, run_servers
 
     device_id = device_id or EMBEDDED_DEVICE_ID
     with tempfile.TemporaryDirectory(prefix="dpsplit-") as directory_name:
         directory = Path(directory_name)
         table = build_deployment_table(profile=profile, model_path=model_path, is_detection_only=True, worker_count=1)
         configuration = initialize_deployment(directory, table)
-        async with run_servers(directory, directory / "logs"):
+        async with run_servers(directory, directory / LOG_DIRECTORY_NAME):
             operator = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)
             authority = Authority(directory / AUTHORITY_DIRECTORY_NAME)
             try:

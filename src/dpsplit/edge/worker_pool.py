@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Collection
@@ -11,6 +10,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
+from dpsplit.data.parallel import count_cores
 from dpsplit.edge import worker_messages
 from dpsplit.edge.detection import HOLD_BUCKET_COUNT
 from dpsplit.edge.worker_client import WorkerClient, spawn_worker
@@ -137,7 +137,7 @@ async def start_worker_pool(runtime: Runtime) -> AsyncIterator[WorkerPool]:
     assert isinstance(endpoint, EdgeEndpoint)
     trust_json = msgspec.json.encode(runtime.credentials.trust)
     async with contextlib.AsyncExitStack() as stack:
-        worker_count = endpoint.worker_count or len(os.sched_getaffinity(0))
+        worker_count = endpoint.worker_count or count_cores()
         workers = [await stack.enter_async_context(spawn_worker()) for _ in range(worker_count)]
         for index, worker in enumerate(workers):
             port = endpoint.datagram_port + index if endpoint.datagram_port else 0

@@ -124,7 +124,7 @@ class FeedSettings(Settings):
     port: Port = 8883
     authority_path: RelativePath | None = None  # signs the broker's certificate; default: the deployment's authority
     topic_prefix: str = Field(default="dpsplit", pattern=r"^[\w.-]+(/[\w.-]+)*$", max_length=200)
-    interval_s: float = Field(default=1, ge=0.1, le=MAX_FPS)
+    interval_s: float = Field(default=1, ge=0.1, le=60)
     min_score: float = Field(default=0.3, ge=0, le=1)
 
 

@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 
 from dpsplit.data.frame_bank import BankCamera
 from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox
+from dpsplit.data.parallel import count_cores
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model, load_model
 from dpsplit.device.frames import Frame
@@ -52,7 +53,7 @@ class _Job(msgspec.Struct, frozen=True, array_like=True):
 
 
 def list_trainer_names(device_count: int) -> list[str]:
-    count = min(1 + device_count // _DEVICES_PER_TRAINER, len(os.sched_getaffinity(0)), _MAX_TRAINER_COUNT)
+    count = min(1 + device_count // _DEVICES_PER_TRAINER, count_cores(), _MAX_TRAINER_COUNT)
     return [f"{TRAINER_NAME_PREFIX}{index}" for index in range(count)]
 
 
