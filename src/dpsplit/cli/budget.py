@@ -69,7 +69,7 @@ def print_plan(
     sizes = {name: f"{size_bytes / 1e9:.2f} GB" for name, size_bytes in plan["monthly_bytes"].items()}
     print(
         f"\nPer device and month: {sizes['releases']} of releases up, {sizes['replies']} of replies down, "
-        f"and at most {sizes['models']} of model versions down"
+        f"and about {sizes['models']} of model versions down"
     )
 
 

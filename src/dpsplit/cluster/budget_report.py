@@ -6,6 +6,7 @@ from dpsplit.cluster.budget_options import BudgetOptions
 from dpsplit.detector.device_network import build_camera_mechanisms
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, load_initial_model
+from dpsplit.detector.model_delta import estimate_delta_size
 from dpsplit.detector.replies import REPLY_SIZE
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_rho
 from dpsplit.privacy.certificate import FACE_REGION, Region
@@ -55,6 +56,6 @@ def describe_plan(configuration: Configuration, options: BudgetOptions, region_s
         "monthly_bytes": {
             "releases": round(frame_count * (overhead_bytes + datagrams.REQUEST_STRUCT.size + payload_size)),
             "replies": round(frame_count * (overhead_bytes + datagrams.REPLY_STRUCT.size + REPLY_SIZE)),
-            "models": round(version_count * len(model.content)),
+            "models": round(version_count * estimate_delta_size(model)),
         },
     }

@@ -16,17 +16,20 @@ from dpsplit.protocol.errors import InvalidInputError
 AXIS_DAMPING, WEIGHT_DAMPING = 0.2, 0.1
 
 
+def count_preconditioner_values(model: Model) -> int:
+    return sum(size**2 for shape in _list_shapes(model) for size in shape)
+
+
 def apply_preconditioner(model: Model, vector: NDArray[np.floating]) -> NDArray[np.float32]:
     """Multiply `vector` by the model's preconditioner. A model without one leaves it unchanged."""
     if (values := model.weights.get(PRECONDITIONER_NAME)) is None:
         return vector.astype(np.float32)
-    shapes = _list_shapes(model)
-    if values.shape != (expected_shape := (sum(size**2 for shape in shapes for size in shape),)):
+    if values.shape != (expected_shape := (count_preconditioner_values(model),)):
         raise InvalidInputError(
             f"the model's {PRECONDITIONER_NAME} has shape {values.shape}, expected {expected_shape}"
         )
     values, start, parts = values.astype(np.float32), 0, []
-    for part in _split_weights(vector.astype(np.float32)[None], shapes):
+    for part in _split_weights(vector.astype(np.float32)[None], _list_shapes(model)):
         # Each product moves the first axis to the end, so the last one restores the order of the axes.
         for size in part.shape[1:]:
             part = part.reshape(size, -1).T @ values[start : start + size**2].reshape(size, size)

@@ -13,6 +13,7 @@ import msgspec
 from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import CYCLIST_CLASS_NAME, Model, load_initial_model, parse_model
+from dpsplit.detector.model_delta import apply_delta
 from dpsplit.device.frames import Camera
 from dpsplit.privacy.feature_mechanism import FeatureMechanism
 from dpsplit.protocol import messages
@@ -107,13 +108,14 @@ class ModelUpdater:
         response = await self._runtime.client.call_method(
             edge, messages.GET_MODEL, request, timeout_s=_DOWNLOAD_TIMEOUT_S
         )
-        loaded = self._verify_model(response.version, response.content or self.loaded.model)
+        content = apply_delta(self.loaded.model.content, response.delta) if response.delta else response.content
+        loaded = self._verify_model(response.version, content or self.loaded.model)
         if loaded.version < minimum_version:
             raise DpsplitError(f"expected at least version {minimum_version}, got {loaded.version}")
-        if response.content:
+        if content:
             try:
-                content = encode_message(_StoredModel(1, response.version, response.content))
-                await asyncio.to_thread(write_file_atomically, self._path, content, self._report_file_written)
+                file_content = encode_message(_StoredModel(1, response.version, content))
+                await asyncio.to_thread(write_file_atomically, self._path, file_content, self._report_file_written)
             except OSError as error:
                 _logger.warning(
                     "version %d is not saved, and is downloaded again after a restart: %s", loaded.version, error

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from dpsplit.detector.model import Model, parse_model
+from dpsplit.detector.model_delta import encode_delta
 from dpsplit.federation.registry_client import RegistryClient
 from dpsplit.protocol.errors import DpsplitError, UnavailableError
 from dpsplit.protocol.identity import Identity
@@ -27,6 +28,7 @@ class ModelCache:
         self._registry = RegistryClient(runtime)
         self._on_model = on_model
         self._latest: tuple[ModelVersion, Signed, Model] | None = None
+        self._deltas: dict[bytes, bytes] = {}  # to the latest version, by the digest of the model that a device holds
         self._is_outdated = asyncio.Event()
         self._requested_prefixes: set[int] = set()
 
@@ -47,8 +49,10 @@ class ModelCache:
         self.observe_version(request.minimum_version)
         if self._latest is None or self.latest_version < request.minimum_version:
             raise UnavailableError(f"this edge has version {self.latest_version}, not yet {request.minimum_version}")
-        statement, signed, model = self._latest
-        return GetModelResponse(signed, b"" if statement.digest == request.held_digest else model.content)
+        _, signed, model = self._latest
+        if request.held_digest in self._deltas:
+            return GetModelResponse(signed, b"", self._deltas[request.held_digest])
+        return GetModelResponse(signed, model.content)
 
     async def follow_registry(self) -> None:
         """Poll for the latest version. Hints and requests shorten the wait, to at most 10 passes a second."""
@@ -81,4 +85,7 @@ class ModelCache:
             model = parse_model(await self._registry.get_content(statement))
         await self._on_model(statement, model)
         if statement.version > self.latest_version:
-            self._latest = statement, signed, model
+            deltas = {}
+            if self._latest and len((previous := self._latest[2]).content) == len(model.content):
+                deltas[previous.digest] = await asyncio.to_thread(encode_delta, previous.content, model.content)
+            self._latest, self._deltas = (statement, signed, model), deltas | {model.digest: b""}

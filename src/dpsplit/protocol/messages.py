@@ -130,10 +130,14 @@ class GetModelRequest(Struct, frozen=True):
 
 
 class GetModelResponse(Struct, frozen=True):
-    """A committed version of at least `minimum_version`. `content` is empty if its digest is `held_digest`."""
+    """A committed version of at least `minimum_version`.
+
+    It comes as `content`, as a `delta` from the model of `held_digest`, or as neither if it has that digest.
+    """
 
     version: Signed
     content: bytes
+    delta: bytes = b""
 
 
 # Served by the accountants.

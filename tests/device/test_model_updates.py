@@ -1,0 +1,81 @@
+"""A device follows new versions by deltas from the model that it holds."""
+
+import contextlib
+import zlib
+
+import msgspec
+import numpy as np
+import pytest
+
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.model_delta import apply_delta, encode_delta, estimate_delta_size
+from dpsplit.detector.preconditioner import attach_preconditioner
+from dpsplit.federation.registry_client import RegistryClient
+from dpsplit.protocol import messages
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.identity import Role
+from tests.support.detection import DetectionCluster
+
+
+def build_next_model(parent, seed):
+    """Change what a round changes."""
+    random, vector = np.random.default_rng(seed), parent.get_trainable_vector()
+    model = attach_preconditioner(parent, random.standard_normal((8, len(vector)), np.float32))
+    return model.replace_trainable_vector(vector + random.normal(0, 0.01, len(vector)))
+
+
+@contextlib.asynccontextmanager
+async def run_device(cluster, responses, alter_message=lambda message: message):
+    """Append each model response to `responses`."""
+
+    def alter_response(method_name, response):
+        if method_name != messages.GET_MODEL.name:
+            return response
+        responses.append(decode_message(response, messages.GetModelResponse))
+        return encode_message(alter_message(responses[-1]))
+
+    runtime = await cluster.enroll_device()
+    runtime.network.alter_response = alter_response
+    async with cluster.run_device(runtime) as running:
+        await running.detect_until_offloaded()
+        yield running
+
+
+async def test_device_gets_a_delta_only_from_the_previous_version_and_verifies_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("dpsplit.device.models._MAX_DOWNLOAD_SPREAD_S", 0)
+    models, responses = {1: load_packaged_model("balanced")}, []
+    for version in range(2, 7):
+        models[version] = build_next_model(models[version - 1], version)
+    async with DetectionCluster(tmp_path).run_servers() as cluster:
+        registry = RegistryClient(cluster.deployment.build_runtime(Role.OPERATOR))
+        async with run_device(cluster, responses) as running:
+            for version in (2, 3):
+                await registry.commit_model(content=models[version].content)
+                await running.detect_until(lambda result, version=version: result.model_version == version)
+        assert [response.content for response in responses] == [b"", models[2].content, b""]
+        assert 0.7 < len(responses[-1].delta) / estimate_delta_size(models[1]) < 1
+
+        # The restarted device has stored version 3, and a valid delta to other weights does not replace it.
+        responses.clear()
+        other_delta = encode_delta(models[3].content, models[6].content)
+        async with run_device(
+            cluster, responses, lambda message: msgspec.structs.replace(message, delta=other_delta)
+        ) as running:
+            assert not responses
+            await registry.commit_model(content=models[4].content)
+            assert (await running.detect_until(lambda _: len(responses) > 2)).model_version == 3
+
+        await registry.commit_model(content=models[5].content)
+        async with run_device(cluster, responses) as running:
+            assert (running.results[-1].model_version, responses[-1].content) == (5, models[5].content)
+
+
+@pytest.mark.parametrize(("delta", "message"), [(b"other", "damaged"), (zlib.compress(bytes(7)), "expands to 7 bytes")])
+def test_malformed_delta_is_refused(delta, message):
+    with pytest.raises(InvalidInputError, match=message):
+        apply_delta(bytes(8), delta)
+
+
+def test_delta_expands_no_further_than_the_held_model():
+    assert apply_delta(b"weights", zlib.compress(bytes(2**24))) == b"weights"
