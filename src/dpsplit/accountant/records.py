@@ -10,11 +10,9 @@ import msgspec
 
 from dpsplit.accountant.ledger import FORMAT_VERSION, Account
 from dpsplit.protocol.account_messages import OperatorAction
-from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.errors import DpsplitError
-from dpsplit.protocol.messages import ModelVersion
-from dpsplit.protocol.signatures import Signed
-from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, MIN_VERSION_KEY, Entry, Store
+from dpsplit.store import records as store_records
+from dpsplit.store.interface import ABSENT_REVISION, MIN_VERSION_KEY, Entry, Store
 
 ACCOUNT_PREFIX = "accounts/"
 ACTION_PREFIX = "actions/"
@@ -31,7 +29,7 @@ class Switches(msgspec.Struct, frozen=True, kw_only=True):
     is_training_paused: bool = False
 
 
-class _Header(msgspec.Struct):
+class RecordHeader(msgspec.Struct):
     format_version: int
 
 
@@ -47,16 +45,12 @@ def get_revision(entry: Entry | None) -> int:
 
 
 def decode_record(key: str, value: bytes, record_type: type[RecordT]) -> RecordT:
-    """Return the record stored at `key`. An unknown format is an error, never a default value."""
-    try:
-        format_version = msgspec.msgpack.decode(value, type=_Header).format_version
-        if format_version == FORMAT_VERSION:
-            return msgspec.msgpack.decode(value, type=record_type)
-    except msgspec.DecodeError as error:
-        raise DpsplitError(f"the store's record {key} is not a valid {record_type.__name__}: {error}") from error
-    raise DpsplitError(
-        f"the store's record {key} has format_version {format_version}; this release reads {FORMAT_VERSION}"
-    )
+    format_version = store_records.decode_record(key, value, RecordHeader).format_version
+    if format_version != FORMAT_VERSION:
+        raise DpsplitError(
+            f"the store's record {key} has format_version {format_version}; this release reads {FORMAT_VERSION}"
+        )
+    return store_records.decode_record(key, value, record_type)
 
 
 async def read_accounts(store: Store) -> dict[str, Account]:
@@ -80,9 +74,10 @@ async def read_switches(store: Store) -> tuple[Switches, int]:
 
 async def read_required_version(store: Store) -> int:
     """Return the model version that a new run must hold before its first release, or 0 if none is committed."""
-    entry, min_entry = await asyncio.gather(store.get_entry(LATEST_VERSION_KEY), store.get_entry(MIN_VERSION_KEY))
-    latest_version = decode_message(decode_message(entry.value, Signed).body, ModelVersion).version if entry else 0
-    return max(latest_version, decode_message(min_entry.value, int) if min_entry else 0)
+    (latest_version, _), (min_version, _) = await asyncio.gather(
+        store_records.read_latest_entry(store), store_records.read_record(store, MIN_VERSION_KEY, int)
+    )
+    return max(latest_version, min_version or 0)
 
 
 async def read_revoked_key_digests(store: Store) -> frozenset[bytes]:

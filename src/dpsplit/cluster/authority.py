@@ -15,7 +15,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from dpsplit.protocol import credentials
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import write_files_atomically
+from dpsplit.protocol.files import read_small_file, write_files_atomically
 from dpsplit.protocol.identity import Role, build_subject
 
 CERTIFICATE_LIFETIME_DAYS = 2 * 365
@@ -51,7 +51,7 @@ def encode_tls_key(key: ec.EllipticCurvePrivateKey) -> bytes:
 
 def read_tls_key(path: Path) -> ec.EllipticCurvePrivateKey:
     try:
-        key = serialization.load_pem_private_key(path.read_bytes(), None)
+        key = serialization.load_pem_private_key(read_small_file(path), None)
     except (OSError, ValueError, TypeError, UnsupportedAlgorithm) as error:
         raise InvalidInputError(f"{path}: cannot read the private key: {error}") from error
     if not isinstance(key, ec.EllipticCurvePrivateKey):
@@ -100,6 +100,14 @@ class Authority:
         contents[directory / credentials.AUTHORITY_FILE_NAME] = b"".join(root.public_bytes(_PEM) for root in roots)
         write_files_atomically(contents)
         return cls(directory)
+
+    def replace_helper_key(self, helper_key: bytes) -> None:
+        """Put an independent helper's public key into all later credentials, and delete any helper key held here."""
+        trust = msgspec.json.decode(self.trust_json, type=credentials.Trust)
+        trust.public_keys[Role.AGGREGATION_HELPER] = helper_key
+        self.trust_json = msgspec.json.encode(trust)
+        (self.directory / f"{Role.AGGREGATION_HELPER}.key").unlink(missing_ok=True)
+        write_files_atomically({self.directory / credentials.TRUST_FILE_NAME: self.trust_json})
 
     def sign_certificate(
         self, role: Role, name: str, public_key: ec.EllipticCurvePublicKey, hosts: Iterable[str] = ()

@@ -13,11 +13,10 @@ from dpsplit.accountant.client import (
     build_log_put,
     check_reason,
     open_operator_client,
-    retry_unavailable,
 )
 from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, decode_accounts, merge_changes, restore_accounts
 from dpsplit.cluster.backup_file import BackupHeader, read_pages, verify_backup
-from dpsplit.cluster.fenced_writer import FENCE_KEY, start_fenced_writer
+from dpsplit.cluster.fenced_writer import start_fenced_writer
 from dpsplit.cluster.launcher import LOG_DIRECTORY_NAME, Launcher, wait_until_all_ready
 from dpsplit.cluster.roles import ServerProgram
 from dpsplit.federation.aggregation_helper import ANSWER_KEY
@@ -27,10 +26,10 @@ from dpsplit.federation.round_log import ROUND_KEY
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.configuration import LOOPBACK_HOST, Configuration, get_deployment_directory
 from dpsplit.protocol.credentials import Credentials
-from dpsplit.protocol.errors import ConflictError, InvalidInputError
+from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
-from dpsplit.store.interface import COMPLETE_KEY, Transaction
+from dpsplit.store.interface import COMPLETE_KEY
 from dpsplit.store.server import is_member_running, reset_store
 
 # The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
@@ -178,8 +177,5 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         "first_version": marker.min_version,
     }
     [log_key] = log_put = build_log_put(action)
-    transaction = Transaction({FENCE_KEY: writer.fence_revision}, completion | log_put, [FENCE_KEY])
-    await retry_unavailable(lambda: store.commit_transaction(transaction))
-    if not await retry_unavailable(lambda: store.get_entry(log_key)):
-        raise ConflictError("another restore has started to write this store")
+    await writer.commit_last_write(completion | log_put, unique_key=log_key)
     return result

@@ -19,13 +19,12 @@ from dpsplit.cluster.enrollment import check_name
 from dpsplit.protocol import credentials
 from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import write_file_atomically, write_files_atomically
+from dpsplit.protocol.files import read_small_file, write_file_atomically, write_files_atomically
 from dpsplit.protocol.identity import Identity, Role, build_subject, read_identity
 
 REQUEST_SUFFIX = ".csr"
 BUNDLE_SUFFIX = ".bundle"
 BROKER_NAME = "feed-broker"  # the monitor whose certificate also names the host of the MQTT broker
-_MAX_FILE_BYTES = 2**16
 _PEM = serialization.Encoding.PEM
 _SEALING_SUITE = hpke.Suite(hpke.KEM.P256, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _SEALING_CONTEXT = b"dpsplit/1/role_key"
@@ -122,13 +121,16 @@ def renew_bundle(configuration: Configuration, authority: Authority, path: Path,
 
 
 def renew_local_certificate(configuration: Configuration, authority: Authority, path: Path) -> None:
-    """Replace the certificate file at `path` with a new one for the same key."""
+    """Replace the certificate file at `path` with a new one for the same key, and update the trust file beside it."""
     try:
-        certificate = x509.load_pem_x509_certificate(_read_small_file(path))
+        certificate = x509.load_pem_x509_certificate(read_small_file(path))
     except _PARSE_ERRORS as error:
         raise InvalidInputError(f"{path}: not a certificate: {error}") from error
     _verify_certificate(certificate, authority.certificate_pem, path)
     write_file_atomically(path, _sign_certificate(configuration, authority, _build_applicant(certificate, path)))
+    trust_path = path.with_name(credentials.TRUST_FILE_NAME)
+    if trust_path.exists() and trust_path.read_bytes() != authority.trust_json:
+        write_file_atomically(trust_path, authority.trust_json)
 
 
 def list_files(paths: Iterable[Path], suffix: str) -> list[Path]:
@@ -152,7 +154,7 @@ def _sign_certificate(configuration: Configuration, authority: Authority, applic
 
 def _read_request(path: Path) -> Applicant:
     try:
-        request = x509.load_pem_x509_csr(_read_small_file(path))
+        request = x509.load_pem_x509_csr(read_small_file(path))
         if not request.is_signature_valid:
             raise ValueError("its key did not sign it")
     except _PARSE_ERRORS as error:
@@ -173,7 +175,7 @@ def _build_applicant(source: x509.Certificate | x509.CertificateSigningRequest, 
 
 def _read_bundle(path: Path) -> tuple[Bundle, x509.Certificate]:
     try:
-        bundle = msgspec.json.decode(_read_small_file(path), type=Bundle)
+        bundle = msgspec.json.decode(read_small_file(path), type=Bundle)
         if bundle.format_version != credentials.FORMAT_VERSION:
             raise ValueError(f"format_version must be {credentials.FORMAT_VERSION}, got {bundle.format_version}")
         msgspec.json.decode(bundle.trust, type=credentials.Trust)
@@ -188,11 +190,3 @@ def _verify_certificate(certificate: x509.Certificate, authority_pem: bytes, pat
         key.verify(certificate.signature, certificate.tbs_certificate_bytes, ec.ECDSA(hashes.SHA256()))
     except (*_PARSE_ERRORS, InvalidSignature) as error:
         raise InvalidInputError(f"{path}: the deployment's authority did not sign this certificate") from error
-
-
-def _read_small_file(path: Path) -> bytes:
-    with path.open("rb") as file:
-        content = file.read(_MAX_FILE_BYTES + 1)
-    if len(content) > _MAX_FILE_BYTES:
-        raise ValueError(f"the file is larger than {_MAX_FILE_BYTES} bytes")
-    return content

@@ -5,12 +5,14 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric import ec, x25519
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from dpsplit.cluster.authority import encode_tls_key, generate_tls_key
+from dpsplit.accountant.client import OperatorClient
+from dpsplit.cluster.authority import Authority, encode_tls_key, generate_tls_key
+from dpsplit.cluster.certificate_requests import Applicant, write_bundle
 from dpsplit.cluster.enrollment import check_name
 from dpsplit.protocol.credentials import KEY_FILE_NAME, ROLE_KEY_FILE_NAME
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import create_private_directory, write_files_atomically
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.identity import Role, read_identity
 from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
 
 
@@ -29,6 +31,24 @@ def initialize_helper(directory: Path, name: str) -> str:
     write_files_atomically({credentials_directory / file_name: content for file_name, content in contents.items()})
     tls_point = tls_key.public_key().public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
     return f"{role_key.public_key().public_bytes_raw().hex()}:{tls_point.hex()}"
+
+
+async def enroll_helper(client: OperatorClient, authority: Authority, output_directory: Path, reason: str) -> str:
+    """Trust the configuration's helper in place of the earlier one, write its bundle, and return its name.
+
+    It cannot open a seed that was sealed to the earlier key, so its empty store lets it answer no round twice.
+    """
+    configuration = client.runtime.configuration
+    if not (helper := configuration.aggregation_helper) or not helper.public_keys:
+        raise InvalidInputError("aggregation_helper.public_keys is not set; `dpsplit init-helper` prints its value")
+    role_key, tls_key = parse_public_keys(helper.public_keys)
+    identity = read_identity(authority.sign_certificate(Role.AGGREGATION_HELPER, helper.name, tls_key))
+    action = client.build_action("enroll_helper", reason)
+    action.changes[helper.name] = {"public_keys": helper.public_keys}
+    await client.log_action(action)
+    authority.replace_helper_key(role_key)
+    write_bundle(configuration, authority, Applicant(identity, tls_key), output_directory)
+    return helper.name
 
 
 def parse_public_keys(public_keys: str) -> tuple[bytes, ec.EllipticCurvePublicKey]:

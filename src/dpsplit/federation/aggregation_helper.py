@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec import Struct
 
 from dpsplit.federation.masking import RESIDUE_TYPE, VerifiedRound, build_manifest, sum_masks
-from dpsplit.federation.records import build_key, delete_earlier_blobs, read_record
+from dpsplit.federation.records import build_key, delete_earlier_blobs
 from dpsplit.federation.round_state import check_contributors
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import encode_message
@@ -31,6 +31,7 @@ from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.embedded_backend import connect_helper_store
 from dpsplit.store.interface import Store, Transaction
+from dpsplit.store.records import read_record
 
 ANSWER_KEY = "answers/latest"
 _BLOB_PREFIX = "answers/blobs/"
@@ -94,6 +95,12 @@ class _AggregationHelper:
         self._runtime = runtime
         self._store = store
         self._private_key = X25519PrivateKey.from_private_bytes(runtime.credentials.role_key)
+        trusted_key = runtime.credentials.trust.public_keys[runtime.role]
+        if self._private_key.public_key().public_bytes_raw() != trusted_key:
+            raise InvalidInputError(
+                f"{runtime.credentials.directory}: the fleet trusts the key {trusted_key.hex()}, which is not this "
+                "helper's; its operator runs `dpsplit enroll helper`"
+            )
         self._cache: MaskCache | None = None
         self._lock = asyncio.Lock()
         self.handlers: Handlers = {

@@ -1,19 +1,16 @@
-"""Typed records and numbered blobs in a store.
+"""The restore marker, and numbered blobs in a store.
 
 Blobs lie under the number of their round or version. Numbers are never reused, so even a stale server can delete the
 blobs of a finished number without harming a later one.
 """
 
-from typing import Literal, TypeVar
+from typing import Literal
 
 from msgspec import Struct
 
-from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 from dpsplit.store.blobs import delete_keys
-from dpsplit.store.interface import ABSENT_REVISION, Store
-
-RecordT = TypeVar("RecordT")
+from dpsplit.store.interface import Store
+from dpsplit.store.records import read_record
 
 RESTORE_KEY = "rounds/restore"
 
@@ -28,19 +25,6 @@ class RestoreMarker(Struct, frozen=True):
 
 def build_key(prefix: str, number: int) -> str:
     return f"{prefix}{number:012d}/"
-
-
-def decode_record(key: str, value: bytes, record_type: type[RecordT]) -> RecordT:
-    try:
-        return decode_message(value, record_type)
-    except InvalidInputError as error:
-        raise DpsplitError(f"the store's key {key} has an unknown format: {error}") from error
-
-
-async def read_record(store: Store, key: str, record_type: type[RecordT]) -> tuple[RecordT | None, int]:
-    """Return the record, or None if the key is absent, and the revision that a transaction must expect."""
-    entry = await store.get_entry(key)
-    return (decode_record(key, entry.value, record_type), entry.revision) if entry else (None, ABSENT_REVISION)
 
 
 async def read_restore_marker(store: Store) -> RestoreMarker:

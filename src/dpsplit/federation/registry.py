@@ -14,7 +14,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from dpsplit.federation.records import build_key, decode_record, read_record, read_restore_marker
+from dpsplit.federation.records import build_key, read_restore_marker
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.errors import NotFoundError
 from dpsplit.protocol.messages import ModelVersion
@@ -22,6 +22,7 @@ from dpsplit.protocol.round_messages import Manifest, VersionSummary
 from dpsplit.protocol.signatures import Signed, Signer
 from dpsplit.store.blobs import delete_blob, delete_keys, get_blob, get_blob_prefix, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Store, Transaction
+from dpsplit.store.records import decode_record, read_latest_entry, read_record
 
 RECENT_VERSION_COUNT = 16
 _VERSION_PREFIX = "models/versions/"
@@ -61,12 +62,6 @@ class Candidate:
 def compute_expiry_version(version: int) -> int:
     """A version's weights stay for 16 times the largest power of two that divides its number."""
     return version + RECENT_VERSION_COUNT * (version & -version)
-
-
-async def read_latest_entry(store: Store) -> tuple[int, int]:
-    """Return the latest version, or 0 if there is none, and the revision of its key."""
-    signed, revision = await read_record(store, LATEST_VERSION_KEY, Signed)
-    return decode_message(signed.body, ModelVersion).version if signed else 0, revision
 
 
 class Registry:

@@ -4,10 +4,10 @@ import math
 
 from dpsplit.federation.aggregation_helper import ANSWER_KEY, AnswerRecord
 from dpsplit.federation.records import RESTORE_KEY, RestoreMarker, read_restore_marker
-from dpsplit.federation.registry import read_latest_entry
 from dpsplit.federation.round_log import RoundLog
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.interface import MIN_VERSION_KEY, Store
+from dpsplit.store.records import read_latest_entry
 
 # Rounds are at least 5 s apart. A jump grows faster than that, so a second restore, of any backup, passes the first.
 _NUMBERS_PER_S = 1

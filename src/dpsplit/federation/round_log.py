@@ -3,7 +3,7 @@
 import asyncio
 from dataclasses import dataclass
 
-from dpsplit.federation.records import build_key, delete_earlier_blobs, read_record
+from dpsplit.federation.records import build_key, delete_earlier_blobs
 from dpsplit.federation.round_state import RoundRecord
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.errors import ConflictError
@@ -11,6 +11,7 @@ from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import MAX_PAGE_SIZE, RoundOutcome
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
+from dpsplit.store.records import read_record
 
 ROUND_KEY = "rounds/current"
 RETAINED_OUTCOME_COUNT = 1024

@@ -1,4 +1,4 @@
-"""Writing files so that a crash leaves the old content or the new."""
+"""Bounded reads of files, and writes after which a crash leaves the old content or the new."""
 
 import contextlib
 import itertools
@@ -7,6 +7,17 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
+
+_MAX_SMALL_FILE_BYTES = 2**16
+
+
+def read_small_file(path: Path) -> bytes:
+    """Return a key, certificate, request or bundle, or raise ValueError if the file is too large to be one."""
+    with path.open("rb") as file:
+        content = file.read(_MAX_SMALL_FILE_BYTES + 1)
+    if len(content) > _MAX_SMALL_FILE_BYTES:
+        raise ValueError(f"the file is larger than {_MAX_SMALL_FILE_BYTES} bytes")
+    return content
 
 
 def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], None] = lambda: None) -> None:

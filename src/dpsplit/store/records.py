@@ -1,0 +1,30 @@
+"""Typed records in a store. An unknown format is an error, never a default value."""
+
+from typing import TypeVar
+
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
+from dpsplit.protocol.messages import ModelVersion
+from dpsplit.protocol.signatures import Signed
+from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Store
+
+RecordT = TypeVar("RecordT")
+
+
+def decode_record(key: str, value: bytes, record_type: type[RecordT]) -> RecordT:
+    try:
+        return decode_message(value, record_type)
+    except InvalidInputError as error:
+        raise DpsplitError(f"the store's key {key} has an unknown format: {error}") from error
+
+
+async def read_record(store: Store, key: str, record_type: type[RecordT]) -> tuple[RecordT | None, int]:
+    """Return the record, or None if the key is absent, and the revision that a transaction must expect."""
+    entry = await store.get_entry(key)
+    return (decode_record(key, entry.value, record_type), entry.revision) if entry else (None, ABSENT_REVISION)
+
+
+async def read_latest_entry(store: Store) -> tuple[int, int]:
+    """Return the latest model version, or 0 if there is none, and the revision of its key."""
+    signed, revision = await read_record(store, LATEST_VERSION_KEY, Signed)
+    return decode_record(LATEST_VERSION_KEY, signed.body, ModelVersion).version if signed else 0, revision

@@ -1,0 +1,56 @@
+"""The documented steps that replace the aggregation helper, as after the loss of its disk."""
+
+import asyncio
+import json
+import shutil
+
+import pytest
+import tomli_w
+
+from dpsplit.protocol.errors import InvalidInputError
+from dpsplit.protocol.identity import Role
+from tests.support.accountant import open_operator
+from tests.support.command import run_command
+from tests.support.rounds import UploadFactory
+
+
+async def test_rounds_resume_with_a_new_helper_and_without_uploads_for_the_old_one(cluster, tmp_path):
+    async def run_in_deployment(*arguments, **options):
+        return await asyncio.to_thread(run_command, *arguments, cwd=tmp_path, **options)
+
+    configuration, old_factory = cluster.deployment.configuration, cluster.factory
+    table = configuration.model_dump(mode="json", exclude_none=True)
+    (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
+    assert "public_keys is not set" in (await run_in_deployment("enroll", "helper", expected_status=2)).stderr
+    old_device_id, *device_ids = await cluster.connect_devices(201)
+    await cluster.fill_round(1, device_ids)
+
+    await cluster.stop_role(Role.AGGREGATION_HELPER)
+    credentials_directory = configuration.get_credentials_directory(Role.AGGREGATION_HELPER, "helper-0")
+    old_role_key = (credentials_directory / "role.key").read_bytes()
+    shutil.rmtree(credentials_directory)
+    output = (await run_in_deployment("init-helper", tmp_path, "--name", "helper-0", "--json")).stdout
+    table["aggregation_helper"] |= json.loads(output)
+    (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
+    await run_in_deployment("enroll", "helper", "--reason", "lost disk")
+    await run_in_deployment("enroll", "install", "helper-0.bundle")
+    await run_in_deployment("enroll", "renew")
+    assert not (tmp_path / "authority/aggregation_helper.key").exists()
+    await cluster.start_role(Role.AGGREGATION_HELPER)
+
+    assert (await cluster.close_round(1)).state == "aborted"
+    assert not cluster.events["answer_stored"]
+    cluster.factory = UploadFactory(cluster.deployment)
+    old_round = old_factory.verify_round((await cluster.wait_for_round(2)).parameters)
+    await cluster.send_uploads([old_factory.build_upload(old_round, old_device_id)])
+    await cluster.fill_round(2, device_ids)
+    assert (await cluster.close_round(2)).state == "committed"
+    assert [sorted(event["device_ids"]) for event in cluster.events["answer_stored"]] == [device_ids]
+    async with open_operator(cluster.deployment) as operator:
+        [action] = await operator.read_actions()
+    assert action.changes == {"helper-0": {"public_keys": table["aggregation_helper"]["public_keys"]}}
+
+    await cluster.stop_role(Role.AGGREGATION_HELPER)
+    (credentials_directory / "role.key").write_bytes(old_role_key)
+    with pytest.raises(InvalidInputError, match="dpsplit enroll helper"):
+        await cluster.start_role(Role.AGGREGATION_HELPER)
