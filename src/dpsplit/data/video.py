@@ -17,7 +17,7 @@ import av
 import numpy as np
 
 from dpsplit.data.frames import Letterbox, Pixels
-from dpsplit.data.video_schedule import STALL_TIMEOUT_S, LiveSchedule, RecordedSchedule
+from dpsplit.data.video_schedule import STALL_TIMEOUT_S, LiveSchedule, RecordedSchedule, compute_peak_fps
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError, UnavailableError
 
 _OPEN_TIMEOUT_S = 10
@@ -25,8 +25,9 @@ _RECONNECT_DELAY_S = 1
 _DEFAULT_FPS = 25
 _FORMAT_NAMES = {"file": None, "rtsp": "rtsp", "v4l2": "v4l2"}
 _OPTIONS = {
-    # A playlist must not make the decoder open a network address.
-    "file": {"protocol_whitelist": "file"},
+    # FFmpeg gets an open file and no protocol, so a playlist cannot add frames that the file's digest does not cover.
+    # PyAV's default `genpts` gives B-frames in AVI and ASF presentation timestamps in decoding order.
+    "file": {"protocol_whitelist": "none", "fflags": "-genpts"},
     # Over UDP, a lost packet would copy one frame's pixels into later frames.
     "rtsp": {"rtsp_transport": "tcp", "allowed_media_types": "video", "analyzeduration": "200000", "tls_verify": "1"},
     "v4l2": {},
@@ -68,13 +69,16 @@ class SourceFrame(NamedTuple):
 
 class VideoProperties(NamedTuple):
     letterbox: Letterbox
-    fps: float
+    fps: float  # of a file, at least the mean rate during any one appearance
     duration_s: float | None
 
 
 def parse_source(text: str) -> VideoSource:
     if match := re.match(r"([A-Za-z][A-Za-z0-9+.-]*)://(.*)", text.strip()):
         if (scheme := match[1].lower()) in ("rtsp", "rtsps"):
+            # FFmpeg would take the user name for the host, and send it the rest of the password as a path.
+            if re.match(r"[^/?#@:\[]*:(?!\d+[/?])[^/?#@]*[/?#].*@", match[2]):
+                raise InvalidInputError("write /, ? and # in an RTSP password as %2F, %3F and %23")
             return VideoSource("rtsp", f"{scheme}://{match[2]}")
         raise InvalidInputError(f"a source is a file, an rtsp:// or rtsps:// URL or a V4L2 device, got {scheme}://")
     path = Path(text)
@@ -87,12 +91,17 @@ def parse_source(text: str) -> VideoSource:
 
 
 def probe_source(source: VideoSource) -> VideoProperties:
-    """Decode one frame, or raise an error that says why the source is unusable."""
+    """Decode one frame and read a file's timestamps, or raise an error that says why the source is unusable."""
     with _open_stream(source) as stream:
-        for frame in _decode_frames(source, stream):
-            duration = None if source.is_live else stream.container.duration  # type: ignore[attr-defined]
-            return VideoProperties(_convert_frame(stream, frame)[1], _get_fps(stream), duration and duration / 1e6)
-    raise InvalidInputError(f"{source}: no frame can be decoded")
+        if (frame := next(_decode_frames(source, stream), None)) is None:
+            raise InvalidInputError(f"{source}: no frame can be decoded")
+        letterbox = _convert_frame(stream, frame)[1]
+        if source.is_live:
+            return VideoProperties(letterbox, _get_fps(stream), None)
+    with _open_stream(source) as stream:
+        duration = stream.container.duration  # type: ignore[attr-defined]
+        fps = compute_peak_fps(_read_packet_times_s(stream), _get_fps(stream))
+        return VideoProperties(letterbox, fps, duration and duration / 1e6)
 
 
 def read_frames(source: VideoSource, fps: float | None, stop: threading.Event) -> Generator[SourceFrame]:
@@ -125,7 +134,7 @@ def _read_recorded_frames(
         for frame_index, frame in enumerate(_decode_frames(source, stream)):
             if stop.is_set():
                 return
-            if (timestamp_s := schedule.admit_frame(frame.time, period_s)) is not None:
+            if (timestamp_s := schedule.admit_frame(_get_recorded_time_s(frame), period_s)) is not None:
                 stop.wait(next_read_s - time.monotonic())
                 next_read_s = time.monotonic() + 1 / source.max_read_fps
                 yield SourceFrame(frame_index, timestamp_s, None, *_convert_frame(stream, frame))
@@ -146,17 +155,22 @@ def _read_connection(source: VideoSource, schedule: LiveSchedule, stop: threadin
 @contextlib.contextmanager
 def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
     try:
-        with av.open(
-            source.address if source.is_live else f"file:{source.address}",
-            format=_FORMAT_NAMES[source.kind],
-            container_options=_build_options(source),
-            timeout=(_OPEN_TIMEOUT_S, STALL_TIMEOUT_S) if source.is_live else None,
-        ) as container:
+        with (
+            contextlib.nullcontext(source.address)
+            if source.is_live
+            else Path(source.address).open("rb") as url_or_file,
+            av.open(
+                url_or_file,
+                format=_FORMAT_NAMES[source.kind],
+                container_options=_build_options(source),
+                timeout=(_OPEN_TIMEOUT_S, STALL_TIMEOUT_S) if source.is_live else None,
+            ) as container,
+        ):
             stream = container.streams.best("video")
             if not isinstance(stream, av.VideoStream):
                 raise InvalidInputError(f"{source}: has no video stream")
             yield stream
-    except av.FFmpegError as error:
+    except (av.FFmpegError, OSError) as error:
         # FFmpeg's own message and exception chain hold the address.
         cause = "no data within the timeout" if isinstance(error, av.ExitError) else error.strerror
         raise (UnavailableError if source.kind == "rtsp" else InvalidInputError)(f"{source}: {cause}") from None
@@ -169,22 +183,51 @@ def _build_options(source: VideoSource) -> dict[str, str]:
 
 
 def _decode_frames(source: VideoSource, stream: av.VideoStream) -> Iterator[av.VideoFrame]:
-    is_damaged = False
+    """End at the end of the stream, or when a live source's packets have given no further frame for a timeout."""
+    is_damaged, decoded_at_s = False, math.inf
     for packet in stream.container.demux(stream):  # type: ignore[attr-defined]
         try:
-            yield from packet.decode()
-        except av.InvalidDataError:
+            for frame in packet.decode():
+                yield frame
+                decoded_at_s = time.monotonic()
+        except MemoryError:
+            raise  # skipping a valid frame would give the later ones other indexes than in another run
+        except av.FFmpegError:  # decoders report damaged data with many codes
             if not is_damaged:
                 _logger.warning("%s: skipping damaged frames", source)
             is_damaged = True
+        if source.is_live and time.monotonic() > decoded_at_s + STALL_TIMEOUT_S:
+            return
 
 
 def _get_fps(stream: av.VideoStream) -> float:
     return float(stream.guessed_rate or stream.average_rate or _DEFAULT_FPS)
 
 
+def _read_packet_times_s(stream: av.VideoStream) -> Iterator[float | None]:
+    presentation_times, decoding_times = [], []
+    with contextlib.suppress(av.FFmpegError, OSError):  # `read_frames` raises it after the preceding frames
+        for packet in stream.container.demux(stream):  # type: ignore[attr-defined]
+            if packet.size:
+                presentation_times.append(packet.pts)
+                decoding_times.append(packet.dts)
+    for timestamp in decoding_times if None in presentation_times else presentation_times:
+        yield None if timestamp is None else timestamp * float(stream.time_base)
+
+
+def _get_recorded_time_s(frame: av.VideoFrame) -> float | None:
+    """AVI and ASF store no presentation timestamps. The packet that outputs a frame has its time as the DTS."""
+    return frame.dts * float(frame.time_base) if frame.pts is None and frame.dts is not None else frame.time
+
+
 def _convert_frame(stream: av.VideoStream, frame: av.VideoFrame) -> tuple[Pixels, Letterbox]:
-    quarter_turn_count = round(frame.rotation / 90) % 4
-    image = np.rot90(frame.to_ndarray(format="rgb24"), quarter_turn_count).astype(np.uint8, order="C", copy=False)
-    pixel_aspect_ratio = float(stream.sample_aspect_ratio or 1) ** (-1 if quarter_turn_count % 2 else 1)
-    return image, Letterbox(image.shape[1], image.shape[0], pixel_aspect_ratio)
+    # The default, bilinear interpolation of chroma would carry a face's color into neighboring rows.
+    image = frame.to_ndarray(format="rgb24", interpolation="POINT")
+    pixel_aspect_ratio = float(stream.sample_aspect_ratio or 1)
+    if (display_matrix := frame.side_data.get("DISPLAYMATRIX")) is not None:
+        # Unlike `frame.rotation`, the matrix includes mirroring.
+        matrix = np.frombuffer(bytes(display_matrix), np.int32).reshape(3, 3)[:2, :2]
+        if abs(matrix[0, 1]) > abs(matrix[0, 0]):
+            image, matrix, pixel_aspect_ratio = image.swapaxes(0, 1), matrix[::-1], pixel_aspect_ratio**-1
+        image = image[:: -1 if matrix[1, 1] < 0 else 1, :: -1 if matrix[0, 0] < 0 else 1]
+    return np.ascontiguousarray(image, np.uint8), Letterbox(image.shape[1], image.shape[0], pixel_aspect_ratio)

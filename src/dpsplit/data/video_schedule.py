@@ -1,8 +1,12 @@
 """Which frames of a source are used, and when. Decisions read timestamps and the clock, never pixels."""
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
+import numpy as np
+
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.protocol.errors import UnavailableError
 
 STALL_TIMEOUT_S = 5.0
@@ -14,6 +18,7 @@ _ANCHOR_STEP_S = 0.02
 _MAX_LEAD_S = 0.25
 _MAX_BACKLOG_S = 2.0
 _MAX_REORDERING_S = 1.0
+_TIMESTAMP_TOLERANCE_S = 0.002  # Matroska rounds timestamps to milliseconds
 # The first frame lies this far inside its frame period, so that rounded timestamps do not cross a period's boundary.
 _PERIOD_PHASE = 0.25
 
@@ -51,6 +56,18 @@ class RecordedSchedule:
                 return None
             self._period_index = period_index
         return timestamp_s
+
+
+def compute_peak_fps(frame_times_s: Iterable[float | None], nominal_fps: float) -> float:
+    """Return a file's highest mean rate over the duration of an appearance, and at least `nominal_fps`.
+
+    FFmpeg guesses `nominal_fps` from the first frames, but a recorder may raise its rate when it detects motion.
+    """
+    schedule = RecordedSchedule(None)
+    admitted_times_s = (schedule.admit_frame(time_s, 1 / nominal_fps) for time_s in frame_times_s)
+    times_s = np.sort(np.fromiter((time_s for time_s in admitted_times_s if time_s is not None), float))
+    end_indexes = np.searchsorted(times_s, times_s + APPEARANCE_DURATION_S - _TIMESTAMP_TOLERANCE_S)
+    return max(nominal_fps, int((end_indexes - np.arange(len(times_s))).max(initial=0)) / APPEARANCE_DURATION_S)
 
 
 class LiveSchedule:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import av
+from av.video.reformatter import ColorRange, Colorspace
 from PIL import Image, ImageDraw, ImageFont
 
 from dpsplit.data.frames import Letterbox, Pixels
@@ -16,6 +17,7 @@ from dpsplit.device.camera_device import FrameResult
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 
 _TIME_BASE = fractions.Fraction(1, 90_000)
+_MIN_PTS_STEP = 90  # 1 ms, the resolution of Matroska
 _COLORS = {"offloaded": "lime", "local": "orange"}
 
 
@@ -36,14 +38,18 @@ def open_annotated_video(
     path: Path, letterbox: Letterbox, fps: float
 ) -> Iterator[Callable[[FrameResult, Pixels], None]]:
     """Yield a function that appends one frame, with its boxes and its label, to an H.264 video."""
-    first_timestamp, last_pts = None, -1
+    first_timestamp, last_pts = None, -_MIN_PTS_STEP
+    # 4:2:0 chroma needs even sides.
+    width, height = (size + size % 2 for size in (letterbox.source_width, letterbox.source_height))
 
     def write_result(result: FrameResult, image: Pixels) -> None:
         nonlocal first_timestamp, last_pts
         first_timestamp = result.timestamp if first_timestamp is None else first_timestamp
         frame = av.VideoFrame.from_image(_draw_result(result, image))
-        # Steps of 1 ms at least, which is the resolution of Matroska.
-        last_pts = max(round((result.timestamp - first_timestamp) / _TIME_BASE), last_pts + 90)
+        frame = frame.reformat(
+            width, height, "yuv420p", dst_colorspace=Colorspace.ITU709, dst_color_range=ColorRange.MPEG
+        )
+        last_pts = max(round((result.timestamp - first_timestamp) / _TIME_BASE), last_pts + _MIN_PTS_STEP)
         frame.pts, frame.time_base = last_pts, _TIME_BASE
         container.mux(stream.encode(frame))
 
@@ -54,10 +60,8 @@ def open_annotated_video(
         with av.open(f"file:{path}", "w") as container:
             rate = fractions.Fraction(fps).limit_denominator(1001)
             stream = container.add_stream("libx264", rate, options={"preset": "veryfast"}, time_base=_TIME_BASE)
-            # 4:2:0 chroma needs even sides.
-            stream.codec_context.width, stream.codec_context.height = (
-                size + size % 2 for size in (letterbox.source_width, letterbox.source_height)
-            )
+            stream.codec_context.colorspace = Colorspace.ITU709
+            stream.codec_context.width, stream.codec_context.height = width, height
             stream.codec_context.sample_aspect_ratio = fractions.Fraction(
                 letterbox.pixel_aspect_ratio
             ).limit_denominator(1000)
