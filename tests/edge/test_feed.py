@@ -114,3 +114,27 @@ async def test_broker_of_another_authority_needs_authority_path(tmp_path, caplog
         with subscribe_to_feed(deployment) as (_, messages):
             await wait_until(lambda: messages or "CERTIFICATE_VERIFY_FAILED" in caplog.text)
     assert bool(messages) == is_trusted
+
+
+@pytest.mark.parametrize("setting", ["max_packet_size 20000", "allow_zero_length_clientid false"])
+async def test_every_device_is_delivered_through_a_restrictive_broker(tmp_path, caplog, setting):
+    deployment = build_deployment(tmp_path)
+
+    def count_devices():
+        return len({frame.device_id for message in messages for frame in message.frames})
+
+    async with serve_broker(deployment, tmp_path, extra_settings=setting), publish_feed(deployment, 130):
+        with subscribe_to_feed(deployment) as (_, messages):
+            await wait_until(lambda: count_devices() == 130 or "no connection" in caplog.text)
+    assert count_devices() == 130
+
+
+async def test_frame_above_the_maximum_packet_size_is_dropped_with_one_warning(tmp_path, caplog):
+    deployment = build_deployment(tmp_path)
+    async with (
+        serve_broker(deployment, tmp_path, extra_settings="max_packet_size 200"),
+        publish_feed(deployment, 2) as publisher,
+    ):
+        await wait_until(lambda: "WARNING" in caplog.text)
+        await publisher.wait_for_intervals(2)
+    assert caplog.text.count("maximum packet size of 200 bytes") == 1 and "no connection" not in caplog.text

@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import os
 
@@ -29,3 +30,23 @@ async def test_large_message_is_delivered_with_more_than_1024_open_descriptors(t
         publisher = stack.enter_context(connect_broker(deployment.configuration.feed, edge))
         await wait_until(publish_payload)
     assert payloads[0] == payload
+
+
+async def test_refused_subscription_is_logged(tmp_path, caplog):
+    """Mosquitto's `acl_file` grants every subscription, so this server sends the packets itself."""
+    deployment = Deployment(tmp_path, overrides={"feed": {"port": next(generate_free_ports())}})
+    settings, credentials = deployment.configuration.feed, deployment.build_runtime(Role.MONITOR).credentials
+
+    async def refuse_subscription(reader, writer):
+        with contextlib.closing(writer):
+            await reader.readexactly((await reader.readexactly(2))[1])
+            writer.write(b"\x20\x03\x00\x00\x00")  # CONNACK: success
+            subscription = await reader.readexactly((await reader.readexactly(2))[1])
+            writer.write(b"\x90\x04" + subscription[:2] + b"\x00\x87")  # SUBACK: not authorized
+
+    async with await asyncio.start_server(
+        refuse_subscription, settings.host, settings.port, ssl=credentials.server_context
+    ):
+        with connect_broker(settings, credentials, [].append):
+            await wait_until(lambda: "no connection" in caplog.text)
+    assert "refused the subscription: Not authorized" in caplog.text

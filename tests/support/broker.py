@@ -21,7 +21,7 @@ topic read dpsplit/detections/+
 
 
 @contextlib.asynccontextmanager
-async def serve_broker(deployment, directory, credentials=None):
+async def serve_broker(deployment, directory, credentials=None, *, extra_settings=""):
     """`credentials` hold the broker's certificate. Clients always need one of `deployment`."""
     own_credentials = deployment.build_runtime(Role.MONITOR, "feed-broker").credentials
     credentials = credentials or own_credentials
@@ -36,6 +36,7 @@ async def serve_broker(deployment, directory, credentials=None):
         "require_certificate true\n"
         "use_identity_as_username true\n"
         f"acl_file {directory / 'access.acl'}\n"
+        f"{extra_settings}\n"
     )
     process = await asyncio.create_subprocess_exec(
         MOSQUITTO_PATH, "-c", directory / "mosquitto.conf", stderr=asyncio.subprocess.PIPE

@@ -42,8 +42,16 @@ class _FeedView:
     def add_message(self, payload: bytes) -> None:
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             message, now_s = msgspec.json.decode(payload, type=FeedMessage), time.monotonic()
-            if len(self._frames) < _MAX_FRAME_COUNT:
-                self._frames.update({frame.device_id: (now_s, message.edge, frame) for frame in message.frames})
+            for frame in message.frames:
+                if self._is_frame_accepted(frame):
+                    self._frames[frame.device_id] = (now_s, message.edge, frame)
+
+    def _is_frame_accepted(self, frame: FeedFrame) -> bool:
+        """MQTT orders only one publisher's messages, so after a failover the previous edge's can arrive last."""
+        if frame.device_id not in self._frames:
+            return len(self._frames) < _MAX_FRAME_COUNT
+        _, _, newest = self._frames[frame.device_id]
+        return (frame.incarnation, frame.sequence) >= (newest.incarnation, newest.sequence)
 
     def describe_frames(self) -> dict[str, Any]:
         """Forget old frames, then count the objects in view, and pick the frames that hold the most."""

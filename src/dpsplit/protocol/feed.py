@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 import ssl
 from collections.abc import Callable, Iterator
 from typing import Any, Literal
@@ -10,12 +11,15 @@ from typing import Any, Literal
 from msgspec import Struct
 from paho.mqtt import client as mqtt
 from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 
 from dpsplit.protocol.configuration import FeedSettings
 from dpsplit.protocol.credentials import Credentials
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.tasks import wait_with_timeout
 
+_MAX_PACKET_BYTES = 2**24
 _KEEPALIVE_S = 10
 _RECONNECT_DELAY_S = 1
 _KEEPALIVE_CHECK_INTERVAL_S = 1
@@ -48,6 +52,12 @@ class FeedMessage(Struct):
     frames: list[FeedFrame]
 
 
+class FeedClient(mqtt.Client):
+    """`max_packet_bytes` is the limit of both the broker and the feed's readers, which paho does not enforce."""
+
+    max_packet_bytes = _MAX_PACKET_BYTES
+
+
 def get_feed_topic(settings: FeedSettings, edge_name: str) -> str:
     return f"{settings.topic_prefix}/detections/{edge_name}"
 
@@ -55,9 +65,10 @@ def get_feed_topic(settings: FeedSettings, edge_name: str) -> str:
 @contextlib.contextmanager
 def connect_broker(
     settings: FeedSettings, credentials: Credentials, on_message: Callable[[bytes], None] | None = None
-) -> Iterator[mqtt.Client]:
+) -> Iterator[FeedClient]:
     """Keep a connection in a background task, which calls `on_message` with every edge's messages if it is given."""
-    client = mqtt.Client(CallbackAPIVersion.VERSION2, protocol=mqtt.MQTTv5)
+    # A broker must accept only identifiers of 1 to 23 letters and digits. Whoever guesses one can end its connection.
+    client = FeedClient(CallbackAPIVersion.VERSION2, client_id=secrets.token_hex(11), protocol=mqtt.MQTTv5)
     client.tls_set_context(_build_context(settings, credentials))
     is_failure_logged = False
 
@@ -67,17 +78,23 @@ def connect_broker(
             _logger.warning("no connection to the feed's broker at %s:%d: %s", settings.host, settings.port, cause)
         is_failure_logged = True
 
-    def handle_connection(_client: Any, _data: Any, _flags: Any, reason_code: Any, _properties: Any) -> None:
+    def handle_connection(_client: Any, _data: Any, _flags: Any, reason_code: Any, properties: Any) -> None:
         nonlocal is_failure_logged
         if reason_code.is_failure:
             log_failure(reason_code)
             return
         is_failure_logged = False
+        client.max_packet_bytes = min(getattr(properties, "MaximumPacketSize", _MAX_PACKET_BYTES), _MAX_PACKET_BYTES)
         _logger.info("connected to the feed's broker at %s:%d", settings.host, settings.port)
         if on_message:
             client.subscribe(get_feed_topic(settings, "+"))
 
+    def handle_subscription(_client: Any, _data: Any, _message_id: int, reason_codes: Any, _properties: Any) -> None:
+        if any(code.is_failure for code in reason_codes):
+            _logger.warning("the feed's broker refused the subscription: %s", reason_codes[0])
+
     client.on_connect = handle_connection
+    client.on_subscribe = handle_subscription
     client.on_disconnect = lambda _client, _data, _flags, code, _properties: (
         log_failure(code) if code.is_failure else None
     )
@@ -85,7 +102,9 @@ def connect_broker(
         client.on_message = lambda _client, _data, message: on_message(bytes(message.payload))
     loop, has_work = asyncio.get_running_loop(), asyncio.Event()
     client.on_socket_register_write = lambda *_: loop.call_soon_threadsafe(has_work.set)  # type: ignore[assignment]
-    client.connect_async(settings.host, settings.port, _KEEPALIVE_S)
+    connect_properties = Properties(PacketTypes.CONNECT)
+    connect_properties.MaximumPacketSize = _MAX_PACKET_BYTES
+    client.connect_async(settings.host, settings.port, _KEEPALIVE_S, clean_start=True, properties=connect_properties)
 
     async def maintain_connection() -> None:
         while True:
