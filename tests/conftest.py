@@ -8,7 +8,12 @@ settings.load_profile("seeded")
 
 
 @pytest.fixture
-async def deployment(tmp_path):
-    deployment = Deployment(tmp_path)
+def deployment_options():
+    return {}
+
+
+@pytest.fixture
+async def deployment(tmp_path, deployment_options):
+    deployment = Deployment(tmp_path, **deployment_options)
     yield deployment
     await deployment.close()

@@ -112,7 +112,7 @@ async def main(directory, seed, episode_count):
         for member in members:
             member.snapshot_count = 50 if seed % 2 else None
             member.start()
-        async with CounterLoad([store]) as load:
+        async with CounterLoad(store) as load:
             for episode_index in range(episode_count):
                 await run_episode(generator, deployment, members, copies)
                 print(f"{time.time():.2f} all faults end", file=sys.stderr)

@@ -3,15 +3,13 @@ import pytest
 from dpsplit.accountant.server import run_accountant
 from dpsplit.protocol.identity import Role
 from tests.support.accountant import SMALL_PLAN, DeviceRun, enroll_devices, open_operator
-from tests.support.deployment import Deployment, run_role
+from tests.support.deployment import run_role
 from tests.support.store import serve_store
 
 
 @pytest.fixture
-async def deployment(tmp_path):
-    deployment = Deployment(tmp_path, accountant_count=2)
-    yield deployment
-    await deployment.close()
+def deployment_options():
+    return {"accountant_count": 2}
 
 
 @pytest.fixture

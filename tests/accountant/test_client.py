@@ -36,12 +36,13 @@ def build_enrollments(count):
 
 
 async def test_bulk_changes_are_complete_and_logged_once_despite_lost_commits(deployment, operator):
-    enrollments = build_enrollments(600)
-    async with open_operator(deployment, network=LossyNetwork()) as client:
+    enrollments, network = build_enrollments(600), LossyNetwork()
+    async with open_operator(deployment, network=network) as client:
         assert await client.enroll_devices(enrollments, reason="depot") == list(enrollments)
         assert await client.enroll_devices(enrollments) == []
         await client.revoke_devices(list(enrollments)[:40])
         await client.set_offloading_stopped(True)
+    assert network.commit_count >= 4  # both kinds of failure occurred
     accounts = await operator.read_accounts(enrollments)
     assert [account.is_revoked for account in accounts.values()] == [True] * 40 + [False] * 560
     actions = await operator.read_actions()

@@ -48,7 +48,7 @@ async def read_account(operator, device_id="bus"):
     return (await operator.read_accounts([device_id]))[device_id]
 
 
-async def call_as(deployment, role, method, replica_index=0):
+async def call_method_as(deployment, role, method, replica_index=0):
     return await DeviceRun(deployment.build_runtime(role)).call_method(method, messages.Empty(), replica_index)
 
 
@@ -219,7 +219,7 @@ async def test_only_an_enrolled_device_can_charge_and_only_its_own_account(deplo
 
 async def test_revocation_applies_at_once_on_every_replica(deployment, device_run, operator):
     await device_run.reserve_budget(100)
-    assert await call_as(deployment, Role.EDGE, messages.GET_FLEET_POLICY) == messages.FleetPolicy()
+    assert await call_method_as(deployment, Role.EDGE, messages.GET_FLEET_POLICY) == messages.FleetPolicy()
     await operator.revoke_devices(["bus"])
     for call in (
         device_run.reserve_budget(100),
@@ -228,7 +228,7 @@ async def test_revocation_applies_at_once_on_every_replica(deployment, device_ru
     ):
         with pytest.raises(PermissionDeniedError, match="revoked"):
             await call
-    policy = await call_as(deployment, Role.EDGE, messages.GET_FLEET_POLICY)
+    policy = await call_method_as(deployment, Role.EDGE, messages.GET_FLEET_POLICY)
     assert policy.revoked_key_digests == {device_run.runtime.credentials.identity.key_digest}
 
 
@@ -244,7 +244,7 @@ async def test_replaced_board_keeps_the_spend_and_invalidates_the_old_key(deploy
         await device_run.reserve_budget(900)
     await new_run.open_incarnation()
     assert (await new_run.reserve_budget(900))[0] == 100
-    policy = await call_as(deployment, Role.EDGE, messages.GET_FLEET_POLICY)
+    policy = await call_method_as(deployment, Role.EDGE, messages.GET_FLEET_POLICY)
     assert policy.revoked_key_digests == {device_run.runtime.credentials.identity.key_digest}
 
 
@@ -258,12 +258,12 @@ async def test_no_grant_rises_while_offloading_is_stopped(deployment, device_run
     await operator.set_training_paused(True)
     await operator.set_offloading_stopped(False)
     assert (await device_run.reserve_budget(500))[0] == 500
-    policy = await call_as(deployment, Role.COORDINATOR, messages.GET_FLEET_POLICY, replica_index=1)
+    policy = await call_method_as(deployment, Role.COORDINATOR, messages.GET_FLEET_POLICY, replica_index=1)
     assert (policy.is_offloading_stopped, policy.is_training_paused) == (False, True)
 
 
 async def test_monitor_reads_the_fleet_summary(deployment, device_run):
     await device_run.reserve_budget(1000)
-    summary = await call_as(deployment, Role.MONITOR, GET_FLEET_SUMMARY)
+    summary = await call_method_as(deployment, Role.MONITOR, GET_FLEET_SUMMARY)
     assert (summary.device_count, summary.features.exhausted_count, summary.training.exhausted_count) == (2, 1, 0)
     assert (summary.features.median_spent_fraction, summary.features.max_spent_fraction) == (0.5, 1.0)

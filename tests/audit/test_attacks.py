@@ -16,8 +16,8 @@ from dpsplit.detector.evaluation_pipeline import SplitDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.privacy.profiles import get_profile
+from tests.support.command import run_command
 from tests.support.datasets import write_synthetic_yolo_dataset
-from tests.support.video import run_command
 
 PROFILE = get_profile("balanced")
 

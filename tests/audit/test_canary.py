@@ -66,7 +66,7 @@ def test_canary_is_found_at_every_alignment(offset):
 
 @pytest.mark.parametrize("value_count", [1, 2, 16, 256])
 @pytest.mark.parametrize("size_bytes", [0, 64, 800, 2**20])
-def test_random_bytes_raise_no_alarm(value_count, size_bytes):
+def test_random_bytes_give_no_false_positive(value_count, size_bytes):
     generator = np.random.default_rng(0)
     for _ in range(2**21 // max(size_bytes, 4096)):
         assert find_canary(generator.integers(value_count, size=size_bytes, dtype=np.uint8).tobytes()) is None

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from dpsplit.device.frames import Reason
 from dpsplit.protocol.round_messages import GET_ROUND, RoundAnnouncement
 from dpsplit.simulation.checker import check_history
-from tests.support.scripted_history import FIRST_BLOCK, PLAN, PROFILE, ScriptedDevice, sign, start_device
+from tests.support.scripted_history import FIRST_BLOCK, PLAN, PROFILE, ScriptedDevice, add_dummy_signature, start_device
 from tests.support.scripted_round import PARAMETERS
 
 
@@ -20,7 +20,7 @@ from tests.support.scripted_round import PARAMETERS
     ],
 )
 def test_wrong_stored_spend_is_a_violation(script, assert_violation, feature_spend, condition, fragment):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         device.reserve_budget()
         device.process_frames(range(2))
@@ -29,7 +29,7 @@ def test_wrong_stored_spend_is_a_violation(script, assert_violation, feature_spe
 
 
 def test_charge_that_is_missing_from_one_later_reply_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         device.change_account(feature_spend=0)
         device.reserve_budget()
@@ -38,7 +38,7 @@ def test_charge_that_is_missing_from_one_later_reply_is_a_violation(script, asse
 
 
 def test_release_before_its_grant_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         device = ScriptedDevice(script, "camera")
         device.load_version(1)
         device.process_frames(range(1))
@@ -47,35 +47,35 @@ def test_release_before_its_grant_is_a_violation(script, assert_violation):
 
 
 def test_crash_loop_is_within_the_forfeit_bound(script):
-    with script.record():
+    with script.record_history():
         for index in range(5):
             start_device(script).process_frames([index])
     assert check_history(script.directory).violations == []
 
 
 def test_crash_loop_with_larger_blocks_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         for _ in range(5):
             start_device(script).reserve_budget(3 * FIRST_BLOCK)
     assert_violation("B6", "differ by more than")
 
 
 def test_restart_that_restores_the_budget_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         start_device(script).change_account(feature_spend=0)
         start_device(script)
     assert_violation("B7", "a reply grants")
 
 
 def test_reused_incarnation_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         start_device(script).change_account(incarnation=0)
         start_device(script)
     assert_violation("B8", "reuses an incarnation")
 
 
 def test_process_that_opens_a_second_incarnation_has_no_violation(script):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         device.process_frames(range(3))
         device.open_incarnation()
@@ -85,9 +85,9 @@ def test_process_that_opens_a_second_incarnation_has_no_violation(script):
 
 
 def test_training_frames_count_towards_the_window_bound(script, assert_violation):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
-        parameters = sign(replace(PARAMETERS, noise_multiplier=1.4))
+        parameters = add_dummy_signature(replace(PARAMETERS, noise_multiplier=1.4))
         device.record_call(GET_ROUND, 1, RoundAnnouncement(parameters, 10))
         for index in range(200):
             device.deliver_result(device.capture_frame(index), reason=Reason.TRAINING)
@@ -95,7 +95,7 @@ def test_training_frames_count_towards_the_window_bound(script, assert_violation
 
 
 def test_true_exhaustion_is_counted_and_is_no_violation(script):
-    with script.record():
+    with script.record_history():
         device = start_device(script, plan=replace(PLAN, feature_budget=2 * PROFILE.rate))
         device.process_frames(range(2))
         device.deliver_result(device.capture_frame(2), reason=Reason.BUDGET_EXHAUSTED)

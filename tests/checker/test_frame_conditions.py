@@ -12,11 +12,11 @@ from dpsplit.protocol.datagrams import REPLY_STRUCT, Kind, Status
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.checker import check_history
 from dpsplit.simulation.history import FaultRecord, MemorySample, StoreSample
-from tests.support.scripted_history import CELLS, ScriptedProcess, get_clip, sign, start_device
+from tests.support.scripted_history import CELLS, ScriptedProcess, add_dummy_signature, get_clip, start_device
 
 
 def record_frames(script, *, defect=None, frame_count=8, names=("camera",)):
-    with script.record():
+    with script.record_history():
         for name in names:
             device = start_device(script, name, defect=defect)
             device.process_frames(range(frame_count))
@@ -24,7 +24,7 @@ def record_frames(script, *, defect=None, frame_count=8, names=("camera",)):
 
 
 def test_correct_history_with_retries_a_kill_and_a_new_version_has_no_violation(script):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         device.process_frames(range(100))
         device.load_version(2)
@@ -73,7 +73,7 @@ def test_defect_in_one_frame_is_a_violation(script, assert_violation, defect, co
 
 @pytest.mark.parametrize(("delay_s", "skipped_count", "is_violation"), [(0, 4, False), (0, 5, True), (6, 1, True)])
 def test_backoff_skips_at_most_four_frames_in_five_for_six_seconds(script, delay_s, skipped_count, is_violation):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         device.process_frames(range(2))
         for sequence in (device.sequence - 1, device.sequence):
@@ -100,7 +100,7 @@ def test_ignored_release_is_a_violation_unless_a_datagram_was_dropped(script, as
 )
 def test_release_lost_to_the_kernel_or_a_fault_is_no_violation(script, fields):
     script.run_fields = fields
-    with script.record():
+    with script.record_history():
         ScriptedProcess(script, Role.EDGE, "edge-0")
         device = start_device(script, defect="ignored release")
         device.process_frames(range(40))
@@ -108,36 +108,38 @@ def test_release_lost_to_the_kernel_or_a_fault_is_no_violation(script, fields):
 
 
 def test_frame_without_a_result_is_a_violation_unless_the_device_was_killed(script, assert_violation):
-    with script.record():
+    with script.record_history():
         start_device(script).capture_frame(0)
     assert_violation("D1", "frame 0 has no result")
 
 
 def test_unreported_skip_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         start_device(script).process_frames([0, 1, 5])
     assert_violation("D1", "3 frames are neither captured nor skipped")
 
 
 def test_frame_released_again_after_a_restart_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         start_device(script).process_frames(range(3))
         start_device(script).process_frames(range(2, 5))
     assert_violation("B4", "frame 2 was noised twice")
 
 
 def test_canary_in_a_servers_traffic_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         edge = ScriptedProcess(script, Role.EDGE, "edge-0")
         edge.record_call(messages.GET_FLEET_POLICY, messages.Empty(), (get_clip().frames[0] / 255).tobytes())
     assert_violation("P1", "edge edge-0")
 
 
 def test_undeclared_field_in_a_request_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         request = encode_message({"minimum_version": 1, "held_digest": None, "debug": CELLS[0, 0].tobytes()})
-        device.record_call(messages.GET_MODEL, request, messages.GetModelResponse(sign(device.version), b""))
+        device.record_call(
+            messages.GET_MODEL, request, messages.GetModelResponse(add_dummy_signature(device.version), b"")
+        )
     assert_violation("P2", "undeclared content")
 
 
@@ -146,7 +148,7 @@ def test_unbounded_calls_queue_memory_and_store_are_violations(script, assert_vi
         "memory_samples": [MemorySample(1, "device", 2**30)],
         "store_samples": [StoreSample(1, 2**33)],
     }
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         for _ in range(600):
             device.reserve_budget()

@@ -28,12 +28,12 @@ async def test_real_device_that_sends_pixels_is_caught_by_the_canary_scan(tmp_pa
         check_canaries(read_events(tmp_path / "device/camera/000000.events"), "camera", summary)
         return summary.violations
 
-    async with DetectionCluster(tmp_path / "cluster").serve() as cluster:
+    async with DetectionCluster(tmp_path / "cluster").run_servers() as cluster:
         runtime, recorder = await cluster.enroll_device(), Recorder(tmp_path, Role.DEVICE, "camera")
         runtime.network, runtime.report_event = recorder.wrap_network(runtime.network), recorder.report_event
         async with cluster.run_device(runtime) as running:
             await running.device.wait_until_online()
-            while (await running.detect(pixels=pixels)).source != "offloaded":
+            while (await running.detect_frame(pixels=pixels)).source != "offloaded":
                 pass
             assert find_violations() == {}
             await running.device.wait_until_online()

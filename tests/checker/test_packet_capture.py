@@ -52,7 +52,7 @@ class FragmentIndex:
     def __init__(self, contents):
         starts = [(content, offset) for content in contents for offset in range(0, min(len(content), 4096), 256)]
         fragments = {content[offset : offset + FRAGMENT_BYTES] for content, offset in starts}
-        # A nearly constant fragment, as of an empty update, would match innocent bytes.
+        # A nearly constant fragment, as of an empty update, would match unrelated bytes.
         self.fragments = {item for item in fragments if len(set(item)) >= 8 and len(set(item[:8])) >= 3}
         self._prefixes = np.unique(np.frombuffer(b"".join(item[:8] for item in self.fragments), np.uint64))
         self._is_hash_used = np.zeros(2**24, bool)
@@ -110,7 +110,7 @@ def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path
         ("control", "datagram", "clean value"),
     }
 
-    # The recorder saw every datagram that an honest device put on the wire.
+    # The recorder saw every datagram that any device other than the control sent.
     recorded_digests = {
         digest for history in histories for run in history.runs for digest in run.requests["body_digest"].tolist()
     }

@@ -1,8 +1,6 @@
 import json
 import re
 import shutil
-import subprocess
-import sys
 
 import msgspec
 import pytest
@@ -14,17 +12,12 @@ from dpsplit.simulation.history import FaultRecord, read_run_record, write_run_r
 from dpsplit.simulation.report import write_report
 from dpsplit.simulation.report.conditions import CONDITION_TITLES
 from dpsplit.simulation.report.content import build_report
-from tests.support.scripted_history import FPS, Script, ScriptedDevice, start_device
+from tests.support.scripted_history import FPS, ScriptedDevice, start_device
 from tests.support.scripted_round import close_round, send_upload
 
 
-def run_check(*arguments):
-    command = [sys.executable, "-m", "dpsplit", "check", *arguments]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
-
-
 def test_report_counts_what_the_devices_did(script):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         device.process_frames(range(200))
         device.recorder.record_skipped_frames(200, 5)
@@ -49,7 +42,7 @@ def test_report_counts_what_the_devices_did(script):
 
 def test_page_is_self_contained_and_keeps_names_as_text(script):
     script.faults.append(FaultRecord("kill", "accountant", ["<script>"], 0.1, 0.2))
-    with script.record():
+    with script.record_history():
         start_device(script).process_frames(range(4))
     write_report(script.directory.parent)
     page = (script.directory.parent / "report.html").read_text()
@@ -59,7 +52,7 @@ def test_page_is_self_contained_and_keeps_names_as_text(script):
 
 
 def test_failover_time_and_other_districts_rate_are_measured(script):
-    with script.record():
+    with script.record_history():
         device = start_device(script)
         device.process_frames(range(30))
         script.faults.append(FaultRecord("kill", "edge", ["edge-0"], script.time_s, script.time_s + 4, 0))
@@ -79,7 +72,7 @@ def test_failover_time_and_other_districts_rate_are_measured(script):
 
 
 def test_hosts_merge_into_one_check_of_a_round(script, tmp_path):
-    with script.record():
+    with script.record_history():
         close_round(script, [send_upload(ScriptedDevice(script, f"camera-{index}")) for index in range(200)])
     run_record, other = read_run_record(script.directory), tmp_path / "other"
     shutil.copytree(script.directory, other, ignore=shutil.ignore_patterns("coordinator", "aggregation_helper"))
@@ -95,7 +88,7 @@ def test_hosts_merge_into_one_check_of_a_round(script, tmp_path):
 
 
 def test_parallel_check_gives_the_same_report(script, monkeypatch):
-    with script.record():
+    with script.record_history():
         for index in range(3):
             start_device(script, f"camera-{index}", defect="late reply" if index else None).process_frames(range(9))
     serial_report = build_report(check_history(script.directory))
@@ -104,17 +97,3 @@ def test_parallel_check_gives_the_same_report(script, monkeypatch):
     for report in (serial_report, parallel_report):
         report["violations"].sort(key=str)
     assert parallel_report == serial_report
-
-
-@pytest.mark.parametrize(("defect", "status", "conditions"), [(None, 0, []), ("late reply", 1, ["D2"])])
-def test_check_command_exits_with_1_on_a_violation(tmp_path, defect, status, conditions):
-    with Script(tmp_path / "history").record() as script:
-        start_device(script, defect=defect).process_frames(range(5))
-    process = run_check(tmp_path, "--json")
-    assert process.returncode == status
-    assert [item["condition"] for item in json.loads(process.stdout)["violations"]] == conditions
-
-
-def test_check_command_refuses_a_directory_without_a_history(tmp_path):
-    process = run_check(tmp_path)
-    assert (process.returncode, "run.json" in process.stderr, "Traceback" in process.stderr) == (2, True, False)

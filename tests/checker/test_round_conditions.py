@@ -14,7 +14,7 @@ from tests.support.scripted_round import close_round, send_upload, send_uploads
 
 @pytest.fixture(scope="module")
 def open_round(tmp_path_factory):
-    with Script(tmp_path_factory.mktemp("round")).record() as script:
+    with Script(tmp_path_factory.mktemp("round")).record_history() as script:
         return script, send_uploads(script)
 
 
@@ -26,7 +26,7 @@ def uploads(script, open_round):
 
 
 def test_correct_round_at_30_percent_dropout_has_the_declared_noise(script, uploads):
-    with script.record():
+    with script.record_history():
         close_round(script, uploads)
     checked_run = check_history(script.directory)
     assert checked_run.violations == []
@@ -49,13 +49,13 @@ def test_correct_round_at_30_percent_dropout_has_the_declared_noise(script, uplo
     ],
 )
 def test_defect_in_the_close_is_a_violation(script, uploads, assert_violation, defect, condition, fragment):
-    with script.record():
+    with script.record_history():
         close_round(script, uploads, defect)
     assert_violation(condition, fragment)
 
 
 def test_199_devices_and_one_of_them_twice_are_violations(script, uploads):
-    with script.record():
+    with script.record_history():
         close_round(script, [*uploads[:199], uploads[0]])
     details = {item["condition"]: item["detail"] for item in reversed(check_history(script.directory).violations)}
     assert "199 distinct devices" in details["M1"]
@@ -75,14 +75,14 @@ def test_199_devices_and_one_of_them_twice_are_violations(script, uploads):
     ],
 )
 def test_defect_in_an_upload_is_a_violation(script, assert_violation, defect, condition, fragment):
-    with script.record():
+    with script.record_history():
         for name in ("camera-0", "camera-1"):
             send_upload(ScriptedDevice(script, name), defect)
     assert_violation(condition, fragment)
 
 
 def test_second_upload_after_a_lost_disk_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         for _ in range(2):
             device = ScriptedDevice(script, "camera")
             send_upload(device)
@@ -92,31 +92,31 @@ def test_second_upload_after_a_lost_disk_is_a_violation(script, assert_violation
 
 
 def test_uncommitted_version_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         start_device(script, version=3)
     assert_violation("M4", "saw version 3")
 
 
 def test_version_with_two_digests_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         start_device(script).load_version(2, content=b"other weights")
     assert_violation("M4", "saw version 2")
 
 
 def test_version_with_the_wrong_parent_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         script.versions.append(StoredVersion(replace(build_version(3), parent_version=1), 2))
     assert_violation("M4", "has parent 1")
 
 
 def test_rollback_with_other_weights_than_its_original_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         script.versions.append(StoredVersion(build_version(3, origin="rollback"), 2, source_version=1))
     assert_violation("M1", "its original")
 
 
 def test_older_version_after_a_restart_is_a_violation(script, assert_violation):
-    with script.record():
+    with script.record_history():
         start_device(script, version=2).process_frames([0])
         start_device(script, version=1).process_frames([1])
     assert_violation("M5", "saw the versions")

@@ -16,17 +16,8 @@ from dpsplit.data.sprites import CLASS_NAMES
 from dpsplit.data.video import parse_source, probe_source, read_frames
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.protocol.configuration import MAX_FPS
-from tests.support.video import (
-    COMMAND,
-    RTSP_PASSWORD,
-    RtspServer,
-    read_results,
-    run_command,
-    start_command,
-    wait_for_text,
-    write_test_pattern,
-    write_video,
-)
+from tests.support.command import COMMAND, read_results, run_command, start_command, wait_for_text
+from tests.support.video import RTSP_PASSWORD, RtspServer, write_test_pattern, write_video
 
 RESULT_KEYS = {"device_id", "frame_index", "timestamp", "source", "reason", "model_version", "latency_ms", "boxes"}
 

@@ -19,7 +19,8 @@ from dpsplit.protocol.configuration import Configuration, load_configuration
 from dpsplit.protocol.credentials import Credentials
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
-from tests.support.video import read_results, run_command, start_command, wait_for_text, write_test_pattern
+from tests.support.command import read_results, run_command, start_command, wait_for_text
+from tests.support.video import write_test_pattern
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 

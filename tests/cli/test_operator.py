@@ -1,8 +1,6 @@
-import asyncio
 import base64
 import json
 import shutil
-import sys
 
 import numpy as np
 import pytest
@@ -24,17 +22,8 @@ from dpsplit.protocol.errors import PermissionDeniedError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
 from tests.support.accountant import DeviceRun
+from tests.support.command import run_command_async
 from tests.support.deployment import run_role
-
-
-async def run_command(directory, *arguments, exit_code=0):
-    """Return the JSON result of a command that runs in `directory`, or its error message."""
-    process = await asyncio.create_subprocess_exec(
-        sys.executable, "-m", "dpsplit", *map(str, arguments), cwd=directory, stdout=-1, stderr=-1
-    )
-    stdout, stderr = (output.decode() for output in await process.communicate())
-    assert process.returncode == exit_code and "Traceback" not in stderr, stderr
-    return json.loads(stdout) if "--json" in arguments else stdout + stderr
 
 
 @pytest.fixture
@@ -66,70 +55,72 @@ async def reserve_budget(directory, device_id, total):
         await run.runtime.client.close()
 
 
-async def test_life_of_a_device_whose_key_never_leaves_it(operator_directory):
+async def test_device_is_enrolled_renewed_revoked_and_replaced_by_certificate_requests(operator_directory):
     board, new_board = create_host(operator_directory, "board"), create_host(operator_directory, "new-board")
     for directory, name in ((board, "bus-1"), (board, "unlisted"), (new_board, "bus-1")):
-        await run_command(directory, "enroll", "request", name)
+        await run_command_async(directory, "enroll", "request", name)
     (operator_directory / "fleet.csv").write_text("device_id,feature_rho\nbus-1,10\n")
-    result = await run_command(operator_directory, "enroll", "sign", board, "--csv", "fleet.csv", "--json")
+    result = await run_command_async(operator_directory, "enroll", "sign", board, "--csv", "fleet.csv", "--json")
     assert result["changed"] == ["bus-1"] and not (operator_directory / "unlisted.bundle").exists()
     bundle_path = operator_directory / "bus-1.bundle"
-    assert "not for the key" in await run_command(new_board, "enroll", "install", bundle_path, exit_code=2)
-    await run_command(board, "enroll", "install", bundle_path)
+    assert "not for the key" in await run_command_async(new_board, "enroll", "install", bundle_path, expected_status=2)
+    await run_command_async(board, "enroll", "install", bundle_path)
     certificate_path = board / "credentials/device/bus-1/certificate.pem"
     assert certificate_path.with_name("key.pem").stat().st_mode & 0o077 == 0
     async with serve_role(operator_directory, Role.ACCOUNTANT):
         assert await reserve_budget(board, "bus-1", 3_000_000) == 3_000_000
 
         old_certificate = x509.load_pem_x509_certificate(certificate_path.read_bytes())
-        await run_command(operator_directory, "enroll", "renew", bundle_path)
-        await run_command(board, "enroll", "install", bundle_path)
+        await run_command_async(operator_directory, "enroll", "renew", bundle_path)
+        await run_command_async(board, "enroll", "install", bundle_path)
         assert x509.load_pem_x509_certificate(certificate_path.read_bytes()) != old_certificate
         assert await reserve_budget(board, "bus-1", 3_000_000) == 3_000_000
 
-        await run_command(operator_directory, "revoke", "bus-1", "--reason", "stolen")
+        await run_command_async(operator_directory, "revoke", "bus-1", "--reason", "stolen")
         with pytest.raises(PermissionDeniedError, match="revoked"):
             await reserve_budget(board, "bus-1", 1)
-        assert "--replace" in await run_command(operator_directory, "enroll", "sign", new_board, exit_code=2)
-        await run_command(operator_directory, "enroll", "sign", new_board, "--replace")
-        await run_command(new_board, "enroll", "install", bundle_path)
+        assert "--replace" in await run_command_async(
+            operator_directory, "enroll", "sign", new_board, expected_status=2
+        )
+        await run_command_async(operator_directory, "enroll", "sign", new_board, "--replace")
+        await run_command_async(new_board, "enroll", "install", bundle_path)
         assert await reserve_budget(new_board, "bus-1", 9_000_000) == 4_000_000
 
 
 async def test_server_on_another_host_gets_its_role_key_sealed(operator_directory):
     host = create_host(operator_directory, "host")
-    await run_command(host, "enroll", "request", "accountant-0", "--role", "accountant")
-    message = await run_command(operator_directory, "enroll", "sign", host, exit_code=2)
+    await run_command_async(host, "enroll", "request", "accountant-0", "--role", "accountant")
+    message = await run_command_async(operator_directory, "enroll", "sign", host, expected_status=2)
     assert "asks for the role accountant, but --role is device" in message
-    await run_command(operator_directory, "enroll", "sign", host, "--role", "accountant")
+    await run_command_async(operator_directory, "enroll", "sign", host, "--role", "accountant")
     bundle_path = operator_directory / "accountant-0.bundle"
     role_key = (operator_directory / "authority/accountant.key").read_bytes()
     assert role_key not in base64.b64decode(json.loads(bundle_path.read_text())["sealed_role_key"])
-    await run_command(host, "enroll", "install", bundle_path)
+    await run_command_async(host, "enroll", "install", bundle_path)
     _, identity = create_request(load_configuration(operator_directory), Role.DEVICE, "bus-1")
-    await run_command(operator_directory, "enroll", "local", "bus-1")
+    await run_command_async(operator_directory, "enroll", "local", "bus-1")
     assert Credentials(operator_directory / "credentials/device/bus-1").identity == identity
-    assert (await run_command(operator_directory, "enroll", "renew", "--json"))["renewed_count"] >= 6
+    assert (await run_command_async(operator_directory, "enroll", "renew", "--json"))["renewed_count"] >= 6
     async with serve_role(host, Role.ACCOUNTANT):
         assert await reserve_budget(operator_directory, "bus-1", 5) == 5
 
     other_directory = operator_directory.with_name("other")
     initialize_deployment(other_directory, build_deployment_table())
-    assert "did not sign" in await run_command(other_directory, "enroll", "renew", bundle_path, exit_code=2)
+    assert "did not sign" in await run_command_async(other_directory, "enroll", "renew", bundle_path, expected_status=2)
 
 
 async def test_report_states_the_largest_budget_and_every_action(operator_directory):
-    await run_command(operator_directory, "enroll", "local", "bus-1", "bus-2", "--feature-rho", 10)
-    await run_command(operator_directory, "budget", "raise", "bus-2", "--feature-rho", 30, "--reason", "ticket 7")
-    await run_command(operator_directory, "rounds", "pause")
-    await run_command(operator_directory, "offloading", "stop")
-    await run_command(operator_directory, "offloading", "resume")
+    await run_command_async(operator_directory, "enroll", "local", "bus-1", "bus-2", "--feature-rho", 10)
+    await run_command_async(operator_directory, "budget", "raise", "bus-2", "--feature-rho", 30, "--reason", "ticket 7")
+    await run_command_async(operator_directory, "rounds", "pause")
+    await run_command_async(operator_directory, "offloading", "stop")
+    await run_command_async(operator_directory, "offloading", "resume")
     async with serve_role(operator_directory, Role.ACCOUNTANT), serve_role(operator_directory, Role.COORDINATOR):
         await reserve_budget(operator_directory, "bus-2", 10**9)
-        await run_command(operator_directory, "models", "rollback", 1)
-        report = await run_command(operator_directory, "privacy-report", "--json")
-        text = await run_command(operator_directory, "privacy-report")
-        status = await run_command(operator_directory, "status", "--json", exit_code=1)
+        await run_command_async(operator_directory, "models", "rollback", 1)
+        report = await run_command_async(operator_directory, "privacy-report", "--json")
+        text = await run_command_async(operator_directory, "privacy-report")
+        status = await run_command_async(operator_directory, "status", "--json", expected_status=1)
     assert report["guarantees"]["lifetime"]["epsilon"] == compute_epsilon(rho=30)
     assert report["max_spend"]["features"]["rho"] == 30
     expected_actions = ["enroll", "raise_budget", "pause_rounds", "stop_offloading", "resume_offloading"]
@@ -138,13 +129,13 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
     assert "ticket 7" in text and "bus-2 (feature rho 30)" in text and "model (version 2, weights of version 1)" in text
     assert [server["name"] for server in status["servers"] if server["error"]] == ["edge-0"]
     assert (status["is_training_paused"], status["is_offloading_stopped"]) == (True, False)
-    rows = (await run_command(operator_directory, "budget", "show", "--json"))["devices"]
+    rows = (await run_command_async(operator_directory, "budget", "show", "--json"))["devices"]
     assert [(row["device_id"], row["state"]) for row in rows] == [("bus-2", "exhausted"), ("bus-1", "active")]
 
 
 @pytest.mark.parametrize("profile_name", ["strict", "balanced", "accurate"])
 async def test_plan_states_the_weaker_guarantee_of_fixed_and_moving_cameras(tmp_path, profile_name):
-    plan = await run_command(tmp_path, "budget", "plan", "--profile", profile_name, "--json")
+    plan = await run_command_async(tmp_path, "budget", "plan", "--profile", profile_name, "--json")
     model, guarantees = load_packaged_model(profile_name), plan["guarantees"]
     mechanisms = [
         DeviceNetwork(load_graphs(None), model, reference).build_mechanism(FACE_REGION)
@@ -156,11 +147,11 @@ async def test_plan_states_the_weaker_guarantee_of_fixed_and_moving_cameras(tmp_
 
 
 async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path):
-    plan = await run_command(tmp_path, "budget", "plan", "--json")
+    plan = await run_command_async(tmp_path, "budget", "plan", "--json")
     epsilons = {name: guarantee["epsilon"] for name, guarantee in plan["guarantees"].items()}
     assert 7.99 < epsilons["frame"] <= 8 and epsilons["appearance"] == pytest.approx(249, abs=1)
     assert epsilons["frame"] < epsilons["plate"] < epsilons["whole_frame"] < epsilons["lifetime"]
-    smaller_plan = await run_command(tmp_path, "budget", "plan", "--fps", 5, "--hours-per-day", 12, "--json")
+    smaller_plan = await run_command_async(tmp_path, "budget", "plan", "--fps", 5, "--hours-per-day", 12, "--json")
     assert smaller_plan["feature_rho"] == pytest.approx(plan["feature_rho"] / 6)
     assert smaller_plan["monthly_bytes"]["releases"] == pytest.approx(plan["monthly_bytes"]["releases"] / 6)
 
@@ -177,4 +168,4 @@ async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path
     ],
 )
 async def test_invalid_input_names_its_cause(operator_directory, arguments, message):
-    assert message in await run_command(operator_directory, *arguments, exit_code=2)
+    assert message in await run_command_async(operator_directory, *arguments, expected_status=2)

@@ -22,8 +22,8 @@ from dpsplit.cluster.enrollment import build_default_plan
 from dpsplit.cluster.fenced_writer import FENCE_KEY
 from dpsplit.cluster.initialization import build_deployment_table, initialize_deployment
 from dpsplit.cluster.local_configuration import build_local_table
+from dpsplit.cluster.roles import load_entry_point
 from dpsplit.device.budget import FIRST_BLOCK_S, MAX_BLOCK_S, Budget
-from dpsplit.federation.aggregation_helper import run_aggregation_helper
 from dpsplit.federation.coordinator import run_coordinator
 from dpsplit.federation.registry_client import RegistryClient
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
@@ -41,8 +41,8 @@ from dpsplit.protocol.round_messages import GET_MASK_SUM, HeaderList
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
 from dpsplit.store.server import reset_store, run_store
-from tests.cli.test_operator import run_command
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
+from tests.support.command import run_command_async
 from tests.support.deployment import Deployment, run_role
 from tests.support.detection import DetectionCluster
 from tests.support.rounds import UploadFactory, list_device_ids
@@ -52,22 +52,15 @@ CAP = get_profile("balanced").cap
 
 
 @pytest.fixture
-async def deployment(tmp_path):
-    deployment = Deployment(tmp_path, overrides={"rounds": {"enabled": False}})
-    yield deployment
-    await deployment.close()
+def deployment_options():
+    return {"overrides": {"rounds": {"enabled": False}}}
 
 
 @contextlib.asynccontextmanager
 async def serve_roles(deployment):
-    run_functions = {
-        Role.ACCOUNTANT: run_accountant,
-        Role.COORDINATOR: run_coordinator,
-        Role.AGGREGATION_HELPER: run_aggregation_helper,
-    }
     async with serve_store(deployment), contextlib.AsyncExitStack() as stack:
-        for role, run_function in run_functions.items():
-            await stack.enter_async_context(run_role(run_function, deployment.build_runtime(role)))
+        for role in (Role.ACCOUNTANT, Role.COORDINATOR, Role.AGGREGATION_HELPER):
+            await stack.enter_async_context(run_role(load_entry_point(role), deployment.build_runtime(role)))
         yield
 
 
@@ -191,7 +184,7 @@ async def test_restore_covers_the_grant_for_a_file_above_the_largest_frame_rate(
     budget = Budget(runtime, profile=get_profile("balanced"), fps=1000, source_digest=bytes(32), on_grant=has_grant.set)
     async with serve_roles(deployment), asyncio.TaskGroup() as task_group:
         await budget.open_incarnation()
-        task = task_group.create_task(budget.keep_reserved())
+        task = task_group.create_task(budget.maintain_reservation())
         await has_grant.wait()
         task.cancel()
     await replace_store(deployment, backup_path)
@@ -336,15 +329,17 @@ async def test_commands_move_a_deployment_from_sqlite_to_etcd(tmp_path):
         store_table["members"][0]["port"] = configuration.store.members[0].port
         (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table | {"store": store_table}))
         names = ["store-1", "store-2"]
-        await asyncio.gather(*(run_command(tmp_path, "enroll", "request", name, "--role", "store") for name in names))
-        await run_command(tmp_path, "enroll", "sign", "--role", "store", *(f"{name}.csr" for name in names))
-        assert (await run_command(tmp_path, "backup", "first.backup", "--json"))["key_count"] > 3
-        assert "exists" in await run_command(tmp_path, "backup", "first.backup", exit_code=2)
+        await asyncio.gather(
+            *(run_command_async(tmp_path, "enroll", "request", name, "--role", "store") for name in names)
+        )
+        await run_command_async(tmp_path, "enroll", "sign", "--role", "store", *(f"{name}.csr" for name in names))
+        assert (await run_command_async(tmp_path, "backup", "first.backup", "--json"))["key_count"] > 3
+        assert "exists" in await run_command_async(tmp_path, "backup", "first.backup", expected_status=2)
     await coordinator_runtime.client.close()
 
-    assert "store-1" in await run_command(tmp_path, "restore", "first.backup", exit_code=2)
-    await asyncio.gather(*(run_command(tmp_path, "enroll", "install", f"{name}.bundle") for name in names))
-    result = await run_command(tmp_path, "restore", "first.backup", "--json")
+    assert "store-1" in await run_command_async(tmp_path, "restore", "first.backup", expected_status=2)
+    await asyncio.gather(*(run_command_async(tmp_path, "enroll", "install", f"{name}.bundle") for name in names))
+    result = await run_command_async(tmp_path, "restore", "first.backup", "--json")
     assert (result["device_count"], result["max_training_charge"]) == (1, 0)
     assert list(tmp_path.glob("data/store/store-0/replaced-*/store.sqlite"))
 
@@ -382,7 +377,7 @@ async def test_running_device_and_edge_continue_after_a_restore(tmp_path):
         async with serve_roles(deployment):
             async with asyncio.timeout(120):
                 while (await cluster.read_account()).incarnation == restored_account.incarnation:
-                    await device.detect()
+                    await device.detect_frame()
             await device.detect_until(
                 lambda item: (item.source, item.model_version) == ("offloaded", result.first_version)
             )

@@ -10,6 +10,7 @@ import pytest
 from dpsplit.cluster.launcher import Launcher
 from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 from dpsplit.protocol.identity import Role
+from tests.support.command import is_running
 from tests.support.deployment import wait_until
 from tests.support.launched_program import BUSY_CPU_S, ExampleProgram
 
@@ -17,13 +18,6 @@ from tests.support.launched_program import BUSY_CPU_S, ExampleProgram
 @pytest.fixture(autouse=True)
 def export_repository_path(monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
-
-
-def is_running(process_id):
-    try:
-        return psutil.Process(process_id).status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 async def test_killed_group_is_gone_and_its_cpu_time_is_counted(tmp_path):

@@ -9,7 +9,7 @@ import pytest
 
 from dpsplit.cluster.local_configuration import generate_free_ports
 from dpsplit.cluster.status import StatusPoller, compute_rates
-from dpsplit.cluster.status_page import run_status_page
+from dpsplit.cluster.status_page import _FeedView, run_status_page
 from dpsplit.protocol.configuration import FeedSettings
 from dpsplit.protocol.edge_messages import EdgeStatus
 from dpsplit.protocol.feed import FeedBox, FeedFrame, FeedMessage, connect_broker
@@ -86,14 +86,14 @@ async def test_browser_shows_a_live_cluster_and_keeps_markup_as_text(tmp_path):
 
     async def produce_traffic(device, publisher):
         while True:
-            await device.detect()
+            await device.detect_frame()
             for payload in (msgspec.json.encode(FeedMessage(1, MARKUP, 0, [frame])), b"\xff not JSON"):
                 publisher.publish("dpsplit/detections/other", payload)
             await asyncio.sleep(0.1)
 
     async with (
         serve_broker(deployment, tmp_path),
-        cluster.serve(),
+        cluster.run_servers(),
         cluster.run_device() as device,
         serve_page(deployment) as (url, session),
         asyncio.TaskGroup() as task_group,
@@ -107,3 +107,11 @@ async def test_browser_shows_a_live_cluster_and_keeps_markup_as_text(tmp_path):
             traffic_task.cancel()
     assert "camera on edge-0" in document and "1 active devices" in document and "<td>edge-0</td><td>1</td>" in document
     assert "<img" not in document and document.count("&lt;img") == 3
+
+
+def test_late_message_of_a_previous_edge_does_not_replace_a_newer_frame():
+    view = _FeedView(lifetime_s=600)
+    for edge, incarnation, sequence in [("old", 1, 90), ("new", 2, 7), ("old", 2, 6), ("old", 1, 91)]:
+        frame = FeedFrame("bus-1", incarnation, sequence, 0, [])
+        view.add_message(msgspec.json.encode(FeedMessage(1, edge, 0, [frame])))
+    assert [(frame["edge"], frame["sequence"]) for frame in view.describe_frames()["frames"]] == [("new", 7)]

@@ -29,7 +29,7 @@ PROFILE = get_profile("balanced")
 
 @pytest.fixture
 async def cluster(tmp_path):
-    async with DetectionCluster(tmp_path).serve() as cluster:
+    async with DetectionCluster(tmp_path).run_servers() as cluster:
         yield cluster
 
 
@@ -43,7 +43,7 @@ def group_payloads(transmissions):
 
 async def test_every_frame_has_one_result_in_order_and_is_charged_first(cluster):
     async with cluster.run_device() as running:
-        first = await running.detect()
+        first = await running.detect_frame()
         assert (first.source, first.reason, first.model_version) == ("local", Reason.STARTING, None)
         assert (await running.detect_until_offloaded()).model_version == 1
         for _ in range(40):
@@ -85,7 +85,7 @@ async def test_device_releases_fewer_frames_to_an_overloaded_edge(cluster):
 
 @pytest.mark.parametrize("fault", ["stop", "partition"])
 async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, fault):
-    async with DetectionCluster(tmp_path, edge_count=2).serve() as cluster, cluster.run_device() as running:
+    async with DetectionCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
         transmissions = running.network.transmissions
         await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == "edge-0")
         running.network.silent_edge_names.add("edge-0")
@@ -140,9 +140,9 @@ def test_forfeit_is_within_the_stated_bounds(spent_total, fps):
 async def test_repeated_stale_and_overdue_frames_are_not_released(cluster):
     async with cluster.run_device() as running:
         index = (await running.detect_until_offloaded()).frame_index
-        repeated, stale = await running.detect(index=index), await running.detect(age_s=1000)
+        repeated, stale = await running.detect_frame(index=index), await running.detect_frame(age_s=1000)
         await asyncio.sleep(0.2)
-        overdue = await running.detect_until(lambda result: result.sequence) and await running.detect(age_s=0.14)
+        overdue = await running.detect_until(lambda result: result.sequence) and await running.detect_frame(age_s=0.14)
     assert [result.sequence for result in (repeated, stale, overdue)] == [None] * 3
     assert (repeated.reason, stale.reason) == (Reason.REPEATED_FRAME,) * 2
 
@@ -154,7 +154,7 @@ async def test_recorded_frames_are_released_by_one_run_only(cluster):
             await running.device.wait_until_online()
             for index in range(frame_count):
                 await running.device.wait_for_capacity(index)
-                await running.detect(index=index)
+                await running.detect_frame(index=index)
         released_indexes.append({result.frame_index for result in running.results if result.sequence})
     assert all(released_indexes)
     assert max(released_indexes[0]) < min(released_indexes[1])
@@ -180,10 +180,10 @@ async def test_revoked_device_stops_offloading_and_keeps_detecting(cluster):
     async with cluster.run_device(cluster.deployment.build_runtime(Role.DEVICE, "camera")) as running:
         with pytest.raises(PermissionDeniedError, match="revoked"):
             await running.device.wait_until_online()
-        assert (await running.detect()).reason == Reason.OFFLOADING_STOPPED
+        assert (await running.detect_frame()).reason == Reason.OFFLOADING_STOPPED
 
 
-async def test_fleet_wide_stop_ends_releases_until_it_is_lifted(cluster):
+async def test_fleet_wide_stop_ends_releases_until_offloading_resumes(cluster):
     async with cluster.run_device() as running, cluster.open_operator() as operator:
         await running.detect_until_offloaded()
         await operator.set_offloading_stopped(True)
@@ -226,9 +226,9 @@ async def test_arbitrary_replies_cannot_stop_results_or_raise_the_cost(cluster):
             plaintext[:header_size] + random.bytes(len(plaintext) - header_size)
         )
         for _ in range(30):
-            assert np.isfinite((await running.detect()).boxes).all()
+            assert np.isfinite((await running.detect_frame()).boxes).all()
         running.network.alter_reply = lambda plaintext: plaintext[: random.integers(len(plaintext))]
-        assert (await running.detect()).source == "local"
+        assert (await running.detect_frame()).source == "local"
     headers = [header for _, header, _ in running.network.transmissions]
     assert max(header.cost for header in headers) <= PROFILE.cap
     assert headers[-1].cumulative_spend <= running.frame_count * PROFILE.rate
@@ -272,7 +272,7 @@ async def test_frames_of_an_earlier_run_of_a_recording_add_no_tokens(cluster):
         ) as running:
             await running.device.wait_until_online()
             for _ in range(first_frame_index):
-                await running.detect()
+                await running.detect_frame()
             await running.device.wait_for_capacity(first_frame_index)
             frame_index = (await running.detect_until(lambda result: result.sequence)).frame_index
         assert running.network.transmissions[0][1].cost <= (frame_index - first_frame_index + 1) * PROFILE.rate
@@ -281,11 +281,12 @@ async def test_frames_of_an_earlier_run_of_a_recording_add_no_tokens(cluster):
 
 
 async def test_unexpected_exception_in_an_accountant_does_not_end_offloading(cluster, monkeypatch):
-    def fail_once(*arguments, **options):
+    def raise_error_once(*arguments, **options):
         monkeypatch.undo()
         raise MemoryError
 
-    monkeypatch.setattr(ledger, "reserve_budget", fail_once)
+    monkeypatch.setattr(ledger, "reserve_budget", raise_error_once)
     async with cluster.run_device() as running:
         await running.device.wait_until_online()
         await running.detect_until_offloaded()
+    assert ledger.reserve_budget is not raise_error_once

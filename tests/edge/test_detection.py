@@ -6,8 +6,6 @@ import time
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from hypothesis import given
-from hypothesis import strategies as st
 
 from dpsplit.detector.edge_head import EdgeHead
 from dpsplit.detector.graphs import load_graphs
@@ -81,7 +79,7 @@ class Worker:
         self.clients.append(Client(self.secure_socket.socket.getsockname(), session_id, key))
         return self.clients[-1]
 
-    def exchange(self, client, sequence, body=None, **fields):
+    def exchange_message(self, client, sequence, body=None, **fields):
         client.send_release(sequence, body, **fields)
         assert self.service.serve_batch() == 1
         return client.receive_reply()
@@ -125,20 +123,20 @@ def test_each_device_gets_the_replies_of_its_own_history(worker, without_time_li
 
 def test_retry_is_answered_and_leaves_the_history_unchanged(worker, without_time_limits):
     client = worker.add_client()
-    replies = [worker.exchange(client, sequence) for sequence in (1, 2, 2, 1, 3)]
+    replies = [worker.exchange_message(client, sequence) for sequence in (1, 2, 2, 1, 3)]
     assert {header.status for header, _ in replies} == {Status.OK}
     assert replies[2][1] == replies[1][1]
     assert replies[-1][1] == compute_expected_replies([1, 2, 3])[-1]
 
 
 def test_reused_session_identifier_does_not_get_the_stored_reply(worker, without_time_limits):
-    _, stored_reply = worker.exchange(worker.add_client(), 4)
-    assert worker.exchange(worker.add_client(), 0, cumulative_spend=COST)[1] not in (stored_reply, b"")
+    _, stored_reply = worker.exchange_message(worker.add_client(), 4)
+    assert worker.exchange_message(worker.add_client(), 0, cumulative_spend=COST)[1] not in (stored_reply, b"")
 
 
 def test_reused_session_identifier_starts_without_history(worker, without_time_limits):
-    worker.exchange(worker.add_client(), 4)
-    assert worker.exchange(worker.add_client(), 1)[1] == compute_expected_replies([1])[0]
+    worker.exchange_message(worker.add_client(), 4)
+    assert worker.exchange_message(worker.add_client(), 1)[1] == compute_expected_replies([1])[0]
 
 
 @pytest.mark.parametrize(
@@ -156,8 +154,8 @@ def test_reused_session_identifier_starts_without_history(worker, without_time_l
 )
 def test_invalid_release_is_refused_with_its_reason(worker, without_time_limits, fields, expected_status):
     client = worker.add_client()
-    worker.exchange(client, 1)
-    header, body = worker.exchange(client, 2, **fields)
+    worker.exchange_message(client, 1)
+    header, body = worker.exchange_message(client, 2, **fields)
     assert (header.sequence, header.status, body) == (2, expected_status, b"")
     assert worker.service.missing_digest_prefixes == ({7} if "digest_prefix" in fields else set())
 
@@ -176,22 +174,22 @@ def test_time_in_the_socket_queue_counts_against_the_deadline(worker):
 def test_batch_beyond_the_time_limit_is_refused_explicitly(worker, monkeypatch):
     monkeypatch.setattr(admission, "_OVERLOAD_BATCH_DURATION_S", 0)
     monkeypatch.setattr(admission, "_MAX_REMAINING_TIME_FRACTION", 0)
-    assert worker.exchange(worker.add_client(), 1)[0].status == Status.OVERLOADED
+    assert worker.exchange_message(worker.add_client(), 1)[0].status == Status.OVERLOADED
 
 
 def test_only_a_later_grant_of_the_same_run_raises_the_covered_total(worker):
-    client, sign = worker.add_client(), worker.signer.sign_statement
-    valid_grant = sign(Grant("camera-0", 1, 20 * COST))
+    client, sign_statement = worker.add_client(), worker.signer.sign_statement
+    valid_grant = sign_statement(Grant("camera-0", 1, 20 * COST))
     cases = [
         (Signed(valid_grant.body, bytes(64)), 10),
-        (sign(Grant("camera-1", 1, 20 * COST)), 10),
-        (sign(Grant("camera-0", 0, 20 * COST)), 10),
+        (sign_statement(Grant("camera-1", 1, 20 * COST)), 10),
+        (sign_statement(Grant("camera-0", 0, 20 * COST)), 10),
         ("not a grant", 10),
         (valid_grant, 20),
-        (sign(Grant("camera-0", 1, 15 * COST)), 20),
+        (sign_statement(Grant("camera-0", 1, 15 * COST)), 20),
     ]
     for grant, expected_count in cases:
-        header, _ = worker.exchange(client, 1, encode_message(grant), kind=Kind.HEARTBEAT)
+        header, _ = worker.exchange_message(client, 1, encode_message(grant), kind=Kind.HEARTBEAT)
         assert header.covered_total == expected_count * COST
 
 
@@ -229,7 +227,9 @@ def test_random_authentic_requests_are_all_answered(worker, without_time_limits)
             if random.random() < 0.5
         }
         body = random.bytes(random.choice([0, 30, HEAD.payload_size]))
-        header, _ = worker.exchange(client, sequence, body, **{"cost": 1, "cumulative_spend": sequence} | fields)
+        header, _ = worker.exchange_message(
+            client, sequence, body, **{"cost": 1, "cumulative_spend": sequence} | fields
+        )
         assert header.sequence == sequence
 
 
@@ -241,45 +241,4 @@ def test_flooding_device_is_limited_and_others_are_served(worker, without_time_l
         worker.service.serve_batch()
     assert worker.service.status_counts[Status.OK] <= admission.MAX_REQUEST_COUNT
     assert worker.service.flooding_session_ids == {0}
-    assert worker.exchange(client, 1)[0].status == Status.OK
-
-
-@given(st.lists(st.tuples(st.integers(0, 9), st.integers(1, 2)), max_size=60))
-def test_chunks_keep_each_session_in_order_and_serve_the_own_district_first(requests):
-    table = SessionTable()
-    table.is_guest[5:] = table.is_fixed_camera[::2] = True
-    session_ids, head_numbers = np.array(requests, np.int64).reshape(-1, 2).T
-    chunks = list(admission.split_into_chunks(table, session_ids, head_numbers, max_chunk_size=4))
-    order = [index for chunk in chunks for index in chunk]
-    assert sorted(order) == list(range(len(requests)))
-    assert table.is_guest[session_ids[order]].tolist() == sorted(table.is_guest[session_ids])
-    for chunk in chunks:
-        assert len(set(session_ids[chunk])) == len(chunk) <= 4
-        assert len(set(head_numbers[chunk])) == 1
-        assert (is_fixed := table.is_fixed_camera[session_ids[chunk]].tolist()) == sorted(is_fixed)
-    for session_id in set(session_ids):
-        assert [index for index in order if session_ids[index] == session_id] == np.flatnonzero(
-            session_ids == session_id
-        ).tolist()
-
-
-def test_batch_may_use_the_remaining_time_unless_an_overload_lasts():
-    normal_s, overloaded_s = (
-        admission.compute_max_batch_duration_s(0.12, is_overloaded=flag) for flag in (False, True)
-    )
-    assert 2 * overloaded_s < normal_s < 0.12
-
-
-def test_overload_keeps_the_own_district_and_then_the_newest_releases():
-    table = SessionTable()
-    table.is_guest[[1, 3, 4]] = True
-    assert np.flatnonzero(admission.select_releases(table, np.arange(5), max_count=3)).tolist() == [0, 2, 4]
-
-
-@given(st.lists(st.integers(0, 200) | st.integers(0, 2**63 - 1)))
-def test_replay_window_accepts_each_recent_counter_exactly_once(counters):
-    window, accepted = datagrams.ReplayWindow(), {0}
-    for counter in counters:
-        expected = counter not in accepted and max(accepted) - counter < datagrams.REPLAY_WINDOW_SIZE
-        assert window.accept_counter(counter) == expected
-        accepted |= {counter} if expected else set()
+    assert worker.exchange_message(client, 1)[0].status == Status.OK

@@ -13,7 +13,7 @@ from tests.support.detection import DetectionCluster
 
 @pytest.fixture
 async def cluster(tmp_path):
-    async with DetectionCluster(tmp_path, worker_count=2).serve() as cluster:
+    async with DetectionCluster(tmp_path, worker_count=2).run_servers() as cluster:
         yield cluster
 
 
@@ -64,10 +64,11 @@ async def test_restarted_edge_refuses_a_revoked_device(cluster):
         await open_session(cluster, runtime, sign_grant(cluster, "camera"))
 
 
-async def test_sessions_are_spread_over_workers_and_expire_in_silence(cluster):
+async def test_sessions_are_spread_over_workers_and_expire_when_idle(cluster):
     runtimes = [cluster.deployment.build_runtime(Role.DEVICE, f"camera-{index}") for index in range(8)]
-    tickets = await asyncio.gather(
-        *(open_session(cluster, runtime, sign_grant(cluster, runtime.name)) for runtime in runtimes)
+    _, *tickets = await asyncio.gather(
+        wait_for_status(cluster, lambda status: status.session_count > 0),
+        *(open_session(cluster, runtime, sign_grant(cluster, runtime.name)) for runtime in runtimes),
     )
     ports = [ticket.datagram_port for ticket in tickets]
     assert [ports.count(port) for port in set(ports)] == [4, 4]

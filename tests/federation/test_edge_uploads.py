@@ -1,5 +1,8 @@
 """An edge's round procedures over TLS, with the test as the coordinator and as the devices."""
 
+import gc
+import weakref
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -60,7 +63,7 @@ async def edge(tmp_path):
         await deployment.close()
 
 
-async def test_hostile_uploads_are_refused_and_leave_nothing_in_the_sum(edge):
+async def test_invalid_uploads_are_refused_and_leave_nothing_in_the_sum(edge):
     verified_round, factory = await edge.announce_round(), edge.factory
     first, valid, last = (factory.build_upload(verified_round, device_id) for device_id in "abc")
     forger = UploadFactory(edge.deployment)
@@ -117,9 +120,11 @@ async def test_memory_is_bounded_and_freed_when_the_round_ends(edge):
         await edge.send_upload(upload)
     with pytest.raises(UnavailableError, match="max_edge_upload_bytes"):
         await edge.send_upload(excess_upload)
-    assert edge.federation.upload_size_bytes == MAX_UPLOAD_BYTES
+    sum_reference = weakref.ref(edge.federation._district_sum)
+    assert sum_reference().size_bytes == MAX_UPLOAD_BYTES
     await edge.call_method(SYNC_EDGE, SyncEdgeRequest(0, 1, None, b"", [], 0))
-    assert edge.federation.upload_size_bytes == 0
+    gc.collect()
+    assert sum_reference() is None
 
 
 async def test_stale_coordinator_neither_reopens_nor_ends_a_round(edge):

@@ -1,8 +1,6 @@
 """The operator's model commands, and the edges' copy of the registry."""
 
 import asyncio
-import json
-import sys
 
 import numpy as np
 import pytest
@@ -18,6 +16,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_MODEL, GetModelRequest
 from dpsplit.protocol.round_messages import COMMIT_MODEL, CommitModelRequest
 from tests.support.accountant import open_operator
+from tests.support.command import run_command_async
 from tests.support.datasets import write_synthetic_yolo_dataset
 from tests.support.deployment import Deployment, run_role, wait_until
 from tests.support.store import serve_store
@@ -28,14 +27,8 @@ def build_other_model():
     return model.replace_trainable_vector(model.get_trainable_vector() * np.float32(0.999))
 
 
-async def run_models_command(directory, *arguments):
-    process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "dpsplit", "models", *map(str, arguments), "--config", directory, "--json"),
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.PIPE,
-    )
-    output, error_output = await process.communicate()
-    return json.loads(output) if process.returncode == 0 else (process.returncode, error_output.decode())
+async def run_models_command(directory, *arguments, **options):
+    return await run_command_async(None, "models", *arguments, "--config", directory, "--json", **options)
 
 
 async def test_import_and_rollback_are_new_logged_versions(cluster, tmp_path):
@@ -53,7 +46,7 @@ async def test_import_and_rollback_are_new_logged_versions(cluster, tmp_path):
     listing, _, failure = await asyncio.gather(
         run_models_command(tmp_path, "list"),
         run_models_command(tmp_path, "export", "--output", model_path, "--manifest", manifest_path),
-        run_models_command(tmp_path, "rollback", 9),
+        run_models_command(tmp_path, "rollback", 9, expected_status=2),
     )
     rows = listing["versions"]
     assert [(row["origin"], row["contributor_count"], row["source_version"]) for row in rows] == [
@@ -64,7 +57,7 @@ async def test_import_and_rollback_are_new_logged_versions(cluster, tmp_path):
     ]
     assert load_model(model_path).digest.hex() == rows[3]["digest"] == rows[1]["digest"] != rows[2]["digest"]
     assert [line.split(",")[0] for line in manifest_path.read_text().splitlines()] == ["device_id", *device_ids]
-    assert failure == (2, "error: the registry has no version 9; see `dpsplit models list`\n")
+    assert failure == "error: the registry has no version 9; see `dpsplit models list`\n"
     async with open_operator(cluster.deployment) as operator:
         actions = {action.action: (action.operator, action.reason) for action in await operator.read_actions()}
     assert actions == {"import_model": ("operator", ""), "rollback_model": ("operator", "misses cyclists")}

@@ -58,7 +58,7 @@ async def test_crash_between_two_steps_commits_the_round_once(cluster, event_nam
         await cluster.stop_role(role)
         await cluster.start_role(role)
 
-    cluster.event_hooks[event_name] = raise_crash if role is Role.COORDINATOR else raise_unavailable
+    cluster.event_hooks[event_name] = raise_crash if role is Role.COORDINATOR else raise_unavailable_error
     restart_task = asyncio.create_task(restart_after_crash())
     device_ids = await cluster.connect_devices(200)
     await cluster.fill_round(1, device_ids)
@@ -67,7 +67,7 @@ async def test_crash_between_two_steps_commits_the_round_once(cluster, event_nam
     await check_single_commit(cluster, device_ids)
 
 
-def raise_unavailable():
+def raise_unavailable_error():
     """The helper reports its event inside a handler, where this loses the reply as its crash would."""
     raise UnavailableError("the helper crashed")
 

@@ -124,18 +124,18 @@ class RoundMachine(RuleBasedStateMachine):
             self.commit_record(index, transition)
 
     @invariant()
-    def manifest_lists_exactly_the_valid_uploads_in_the_sum(self):
+    def check_manifest_lists_exactly_the_valid_uploads_in_the_sum(self):
         for view in self.views:
             assert view.table.list_summed_headers() == sorted(view.summed_headers, key=lambda header: header.device_id)
             assert all(header.receipt_signature == VALID for header in view.summed_headers)
 
     @invariant()
-    def each_round_fixes_one_sum_of_200_distinct_devices(self):
+    def check_each_round_fixes_one_sum_of_200_distinct_devices(self):
         assert len(dict(self.fixed_sums)) == len(self.fixed_sums)
         assert all(len({header.device_id for header in fixed.headers}) >= 200 for _, fixed in self.fixed_sums)
 
     @invariant()
-    def rounds_run_one_at_a_time_and_commit_only_a_fixed_sum(self):
+    def check_rounds_run_one_at_a_time_and_commit_only_a_fixed_sum(self):
         for earlier, later in zip(self.history, self.history[1:], strict=False):
             if later.round_number == earlier.round_number:
                 allowed_states = {"open": ("fixed", "aborted"), "fixed": ("committed", "aborted")}

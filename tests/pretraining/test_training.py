@@ -14,8 +14,8 @@ from dpsplit.pretraining import training
 from dpsplit.pretraining.trainer import Recipe, Trainer
 from dpsplit.pretraining.training_clips import sample_dataset_clip
 from dpsplit.protocol.errors import InvalidInputError
+from tests.support.command import run_command
 from tests.support.datasets import write_file, write_synthetic_yolo_dataset
-from tests.support.video import run_command
 
 
 def run_training(*options):
@@ -48,7 +48,6 @@ def test_replicas_train_one_model_and_report_the_cause_of_a_failure(tmp_path):
     (tmp_path / "images/clip0_1.bmp").write_bytes(b"BM")
     error_text = run_command("train", *options, expected_status=2).stderr
     assert "clip0_1.bmp: cannot be read as an image" in error_text
-    assert "Traceback" not in error_text
 
 
 def test_loss_falls(tmp_path):

@@ -1,7 +1,4 @@
-import json
 import math
-import subprocess
-import sys
 from fractions import Fraction
 
 import opendp.prelude as opendp
@@ -47,21 +44,3 @@ def test_update_cost_is_rounded_up(noise_multiplier):
     exact_cost = accounting.COST_PER_RHO / (2 * Fraction(noise_multiplier) ** 2)
     assert exact_cost <= accounting.compute_update_cost(noise_multiplier=noise_multiplier) < exact_cost + 1
     assert accounting.compute_training_frame_cost(noise_multiplier=noise_multiplier) >= 4 * exact_cost
-
-
-def run_epsilon_command(*arguments):
-    return subprocess.run([sys.executable, "-m", "dpsplit", "epsilon", *arguments], capture_output=True, text=True)
-
-
-def test_command_prints_epsilon():
-    output = run_epsilon_command("--rho", "1", "--delta", "1e-6", "--json").stdout
-    assert json.loads(output)["epsilon"] == pytest.approx(7.766, abs=1e-3)
-
-
-@pytest.mark.parametrize(
-    ("rho", "delta", "cause"), [("-1", "1e-6", "rho"), ("nan", "1e-6", "rho"), ("1", "0", "delta"), ("1", "1", "delta")]
-)
-def test_command_refuses_values_outside_the_domain(rho, delta, cause):
-    result = run_epsilon_command("--rho", rho, "--delta", delta)
-    assert result.returncode == 2
-    assert f"{cause} must be" in result.stderr

@@ -10,7 +10,7 @@ from scipy.stats import chisquare
 
 from dpsplit.privacy import sampler
 
-# Noise is never seeded, so each statistical test has this false-alarm probability.
+# Noise is never seeded, so each statistical test has this false-positive probability.
 SIGNIFICANCE = 1e-9
 
 

@@ -9,10 +9,9 @@ from hypothesis import strategies as st
 import dpsplit.protocol
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.errors import InvalidInputError, PermissionDeniedError
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.method import Method
-from dpsplit.protocol.signatures import Signed, Signer, verify_statement
+from dpsplit.protocol.signatures import Signed
 
 METHODS = [
     value
@@ -57,13 +56,3 @@ def test_every_truncation_and_extension_is_rejected():
 def test_deep_or_overlong_containers_are_rejected(data):
     with pytest.raises(InvalidInputError):
         decode_message(data, messages.Empty)
-
-
-async def test_signature_binds_the_body_and_the_kind_of_statement(deployment):
-    credentials = deployment.build_runtime(Role.ACCOUNTANT).credentials
-    signed = Signer(credentials).sign_statement(grant := messages.Grant("camera", 1, 5))
-    assert verify_statement(signed, messages.Grant, credentials.trust) == grant
-    with pytest.raises(PermissionDeniedError):
-        verify_statement(signed, messages.Receipt, credentials.trust)
-    with pytest.raises(PermissionDeniedError):
-        verify_statement(Signed(signed.body[:-1] + b"\x06", signed.signature), messages.Grant, credentials.trust)

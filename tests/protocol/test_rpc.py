@@ -149,11 +149,11 @@ async def test_malformed_head_closes_the_connection(deployment, endpoint, header
 async def test_handler_runs_to_its_end_after_the_caller_disconnects(deployment):
     runtime, barrier = deployment.build_runtime(Role.ACCOUNTANT), asyncio.Barrier(2)
 
-    async def wait_twice(caller, request):
+    async def pass_barrier_twice(caller, request):
         await barrier.wait()
         await barrier.wait()
 
-    async with serve_methods(runtime, {ECHO: wait_twice}), asyncio.timeout(30):
+    async with serve_methods(runtime, {ECHO: pass_barrier_twice}), asyncio.timeout(30):
         async with open_stream(deployment, runtime.endpoint) as (_, writer):
             writer.write(ECHO_REQUEST)
             await barrier.wait()

@@ -9,11 +9,11 @@ from dpsplit.protocol.tasks import wait_with_timeout
 async def test_cancellation_is_kept_when_the_awaitable_ends_at_the_same_time(iteration_count):
     event = asyncio.Event()
 
-    async def wait_twice():
+    async def wait_for_event_and_sleep():
         await wait_with_timeout(event.wait(), 60)
         await asyncio.sleep(1)
 
-    task = asyncio.create_task(wait_twice())
+    task = asyncio.create_task(wait_for_event_and_sleep())
     await asyncio.sleep(0.01)
     event.set()
     for _ in range(iteration_count):
@@ -23,6 +23,6 @@ async def test_cancellation_is_kept_when_the_awaitable_ends_at_the_same_time(ite
     assert task.cancelled()
 
 
-async def test_result_tells_a_timeout_from_an_end():
+async def test_result_distinguishes_a_timeout_from_completion():
     assert await wait_with_timeout(asyncio.sleep(0), 60)
     assert not await wait_with_timeout(asyncio.Event().wait(), 0.01)

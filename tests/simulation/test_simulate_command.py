@@ -5,7 +5,6 @@ import json
 import os
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -16,6 +15,7 @@ import tomli_w
 from dpsplit.cluster.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import TRIGGER_EVENTS
+from tests.support.command import COMMAND, is_running
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "scenarios"
 SMALL_TABLE = {"seed": 1, "duration_s": 600, "fleet": {"device_count": 4, "fps": 1}}
@@ -23,7 +23,7 @@ SMALL_TABLE = {"seed": 1, "duration_s": 600, "fleet": {"device_count": 4, "fps":
 
 @contextlib.contextmanager
 def start_simulation(scenario_path, output_directory, *options):
-    command = [sys.executable, "-m", "dpsplit", "simulate", scenario_path, "--output-dir", output_directory, "--json"]
+    command = [*COMMAND, "simulate", scenario_path, "--output-dir", output_directory, "--json"]
     environment = os.environ | {"DPSPLIT_SIMULATION_SECRET": "the secret of this test"}
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen([*command, *map(str, options)], env=environment, text=True, **pipes) as process:
@@ -50,13 +50,12 @@ def wait_for_line(process, text):
     assert any(text in line for line in process.stderr), f"the simulation ended without printing {text!r}"
 
 
-def wait_until_gone(processes):
+def wait_for_exit(processes):
     deadline_s = time.monotonic() + 60
     for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            while process.status() != psutil.STATUS_ZOMBIE:
-                assert time.monotonic() < deadline_s, f"{process} outlived the simulation"
-                time.sleep(0.05)
+        while is_running(process.pid):
+            assert time.monotonic() < deadline_s, f"{process} outlived the simulation"
+            time.sleep(0.05)
 
 
 @pytest.mark.parametrize("content", [None, b"not a model"], ids=["missing", "malformed"])
@@ -127,7 +126,7 @@ def test_host_rejoins_after_a_crash_and_the_first_host_reports_for_all(tmp_path)
         with start_simulation(path, tmp_path / "second", *options, 1) as second:
             wait_for_line(second, "fault ends")
             descendants = psutil.Process(second.pid).children(recursive=True)
-        wait_until_gone(descendants)
+        wait_for_exit(descendants)
         with start_simulation(path, tmp_path / "second", *options, 1) as second:
             wait_for_line(second, "rejoining")
             report = read_report(first)

@@ -15,16 +15,14 @@ from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.etcd.member import LocalMember
 from dpsplit.store.etcd.messages import StartRequest
 from dpsplit.store.server import run_store
-from tests.support.deployment import Deployment, wait_until
+from tests.support.deployment import wait_until
 from tests.support.store import open_store
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
 
 
 @pytest.fixture
-async def deployment(tmp_path):
-    deployment = Deployment(tmp_path, store_kind="etcd")
-    yield deployment
-    await deployment.close()
+def deployment_options():
+    return {"store_kind": "etcd"}
 
 
 @pytest.fixture
@@ -50,7 +48,7 @@ async def test_stale_and_lagging_members_form_no_quorum(members, store, tmp_path
     for member in members:
         member.snapshot_count = 50 if disk == "old" else None
     await start_members(members)
-    async with CounterLoad([store]) as load:
+    async with CounterLoad(store) as load:
         await load.wait_for_progress()
         copies["old"] = await stale.copy_disk(tmp_path / "old")
         await lagging.kill()
@@ -82,7 +80,7 @@ async def test_reads_and_scans_are_committed_to_the_log(members, store):
 
 async def test_wiped_leader_rejoins_without_stopping_the_others(deployment, members, store):
     await start_members(members)
-    async with CounterLoad([store]) as load:
+    async with CounterLoad(store) as load:
         await load.wait_for_progress()
         while not (leader_name := await find_leader_name(deployment.build_runtime(Role.OPERATOR))):
             pass
@@ -99,7 +97,7 @@ async def test_wiped_leader_rejoins_without_stopping_the_others(deployment, memb
 @pytest.mark.parametrize("event", ["member_removed", "learner_added", "learner_promoted"])
 async def test_admitting_voter_can_lose_its_disk_at_each_step_of_a_rejoin(members, store, event):
     await start_members(members)
-    async with CounterLoad([store]) as load:
+    async with CounterLoad(store) as load:
         await load.wait_for_progress()
         await kill_members(members)
         for member in members:
@@ -123,7 +121,7 @@ async def test_first_start_survives_a_kill_at_each_step(members, store):
 
 async def test_member_that_missed_the_commit_of_its_promotion_restarts_the_cluster(members, store, tmp_path):
     await start_members(members)
-    async with CounterLoad([store]) as load:
+    async with CounterLoad(store) as load:
         await members[1].kill()
         await load.wait_for_progress(1)
         await kill_members(members)

@@ -17,7 +17,7 @@ from tests.support.store_cluster import CounterLoad, manage_members, start_membe
 
 
 async def test_kill_loses_no_acknowledged_write(deployment):
-    async with manage_members(deployment) as members, open_store(deployment) as store, CounterLoad([store]) as load:
+    async with manage_members(deployment) as members, open_store(deployment) as store, CounterLoad(store) as load:
         for _ in range(4):
             await start_members(members)
             await load.wait_for_progress(20)

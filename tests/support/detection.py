@@ -7,23 +7,18 @@ import time
 
 import numpy as np
 
-from dpsplit.accountant.client import open_operator_client
-from dpsplit.accountant.server import run_accountant
-from dpsplit.cluster.enrollment import build_default_plan, enroll_local_devices
+from dpsplit.cluster.roles import load_entry_point
 from dpsplit.data.scenes import SceneSettings, render_clip
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, Frame
-from dpsplit.edge.server import run_edge
-from dpsplit.federation.coordinator import run_coordinator
 from dpsplit.privacy.certificate import FACE_REGION
 from dpsplit.protocol import datagrams
 from dpsplit.protocol.datagrams import Kind, RequestHeader
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.network import Network
+from tests.support.accountant import enroll_devices, open_operator
 from tests.support.deployment import Deployment, run_role, wait_until
 from tests.support.store import serve_store
-
-RUN_FUNCTIONS = {Role.ACCOUNTANT: run_accountant, Role.COORDINATOR: run_coordinator, Role.EDGE: run_edge}
 
 
 @functools.cache
@@ -73,7 +68,7 @@ class RunningDevice:
         pixels = get_clip().frames[index % 16] if pixels is None else np.asarray(pixels, np.uint8)
         self.device.submit_frame(Frame(index, index / 15, time.monotonic() - age_s, pixels))
 
-    async def detect(self, **options):
+    async def detect_frame(self, **options):
         result_count = len(self.results)
         self.submit_frame(**options)
         await wait_until(lambda: len(self.results) > result_count)
@@ -82,7 +77,7 @@ class RunningDevice:
     async def detect_until(self, predicate, timeout_s=60):
         """Submit frames until one's result satisfies `predicate`. A loaded machine can make any single frame late."""
         async with asyncio.timeout(timeout_s):
-            while not predicate(result := await self.detect()):  # noqa: ASYNC110
+            while not predicate(result := await self.detect_frame()):  # noqa: ASYNC110
                 await asyncio.sleep(0.01)
         return result
 
@@ -98,13 +93,13 @@ class DetectionCluster:
 
     async def start_server(self, role, name):
         stack = self._servers[name] = contextlib.AsyncExitStack()
-        await stack.enter_async_context(run_role(RUN_FUNCTIONS[role], self.deployment.build_runtime(role, name)))
+        await stack.enter_async_context(run_role(load_entry_point(role), self.deployment.build_runtime(role, name)))
 
     async def stop_server(self, name):
         await self._servers.pop(name).aclose()
 
     def open_operator(self):
-        return open_operator_client(self.deployment.build_runtime(Role.OPERATOR))
+        return open_operator(self.deployment)
 
     async def read_account(self, name="camera"):
         async with self.open_operator() as operator:
@@ -112,8 +107,7 @@ class DetectionCluster:
 
     async def enroll_device(self, name="camera", plan=None):
         """Return a new runtime of the device, which is enrolled if it is not yet."""
-        plans = {name: plan or build_default_plan(self.configuration)}
-        await enroll_local_devices(self.deployment.build_runtime(Role.OPERATOR), self.deployment.authority, plans)
+        await enroll_devices(self.deployment, [name], plan)
         return self.deployment.build_runtime(Role.DEVICE, name, network=RecordingNetwork())
 
     @contextlib.asynccontextmanager
@@ -130,10 +124,10 @@ class DetectionCluster:
             yield running
 
     @contextlib.asynccontextmanager
-    async def serve(self):
+    async def run_servers(self):
         async with serve_store(self.deployment):
             try:
-                for role in RUN_FUNCTIONS:
+                for role in (Role.ACCOUNTANT, Role.COORDINATOR, Role.EDGE):
                     await asyncio.gather(
                         *(self.start_server(role, item.name) for item in self.configuration.get_endpoints(role))
                     )

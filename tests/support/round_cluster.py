@@ -9,12 +9,10 @@ import contextlib
 import functools
 
 from dpsplit.accountant import ledger, records
-from dpsplit.accountant.server import run_accountant
 from dpsplit.cluster.local_configuration import generate_free_ports
+from dpsplit.cluster.roles import load_entry_point
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.federation import model_builder
-from dpsplit.federation.aggregation_helper import run_aggregation_helper
-from dpsplit.federation.coordinator import run_coordinator
 from dpsplit.federation.districts import OpenRound
 from dpsplit.federation.registry_client import RegistryClient
 from dpsplit.federation.round_log import RoundLog
@@ -53,12 +51,7 @@ class RoundCluster:
 
     async def start_role(self, role, index=0, **runtime_options):
         name = self.deployment.configuration.get_endpoints(role)[index].name
-        run_function = {
-            Role.ACCOUNTANT: run_accountant,
-            Role.AGGREGATION_HELPER: run_aggregation_helper,
-            Role.COORDINATOR: run_coordinator,
-            Role.EDGE: functools.partial(self._run_edge, index),
-        }[role]
+        run_function = functools.partial(self._run_edge, index) if role is Role.EDGE else load_entry_point(role)
 
         async def run_until_crash(runtime):
             with contextlib.suppress(Crash):

@@ -1,4 +1,4 @@
-"""Signed rounds, valid uploads, and a cluster of real round servers whose rounds close when a test says so."""
+"""Signed rounds and valid uploads."""
 
 import hashlib
 

@@ -49,7 +49,7 @@ def get_clip():
     return render_clip(SceneSettings(seed=5, frame_count=1, has_canary=True))
 
 
-def sign(statement):
+def add_dummy_signature(statement):
     return Signed(encode_message(statement), bytes(64))
 
 
@@ -64,7 +64,7 @@ class _UnconnectedNetwork(Network):
 
 
 class Script:
-    """The state that the scripted processes share. `finish` writes what the runner and the final read would."""
+    """The state that the scripted processes share. It also writes the run record and the final state."""
 
     def __init__(self, directory):
         self.directory, self.time_s = directory, 0.0
@@ -76,7 +76,7 @@ class Script:
         return self.time_s
 
     @contextlib.contextmanager
-    def record(self):
+    def record_history(self):
         with (
             mock.patch.object(recorder, "time", self),
             mock.patch.object(recorder_network, "time", self),
@@ -151,7 +151,7 @@ class ScriptedDevice(ScriptedProcess):
         request = messages.ReserveBudgetRequest(self.account.incarnation, total, 0)
         self.account = ledger.reserve_budget(self.account, request)
         self.granted_total = self.account.incarnation_total
-        grant = sign(messages.Grant(self.name, self.account.incarnation, self.granted_total))
+        grant = add_dummy_signature(messages.Grant(self.name, self.account.incarnation, self.granted_total))
         self.record_call(
             messages.RESERVE_BUDGET, request, messages.ReserveBudgetResponse(grant, self.account.unreserved_budget, 1)
         )
@@ -159,7 +159,7 @@ class ScriptedDevice(ScriptedProcess):
 
     def load_version(self, number, *, content=None):
         self.version = build_version(number)
-        response = messages.GetModelResponse(sign(self.version), content or b"weights %d" % number)
+        response = messages.GetModelResponse(add_dummy_signature(self.version), content or b"weights %d" % number)
         self.record_call(messages.GET_MODEL, messages.GetModelRequest(number), response)
         self.recorder.report_event("model_activated", version=number, digest=self.version.digest)
 

@@ -13,7 +13,7 @@ from dpsplit.protocol import messages, round_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import Contribution, Manifest, SumUploadsRequest, Upload, UploadHeader
 from dpsplit.simulation.final_read import StoredVersion
-from tests.support.scripted_history import ScriptedDevice, ScriptedProcess, build_version, sign
+from tests.support.scripted_history import ScriptedDevice, ScriptedProcess, add_dummy_signature, build_version
 
 VALUE_COUNT = 12_000
 PLANNED_COUNT = 286  # 200 contributors are a dropout of 30%
@@ -41,7 +41,9 @@ def send_upload(device, defect=None):
         cost = compute_update_cost(noise_multiplier=NOISE_MULTIPLIER) // (2 if defect == "undercharged" else 1)
         device.account = ledger.charge_update(device.account, receipt, cost=cost)
         device.record_call(
-            messages.CHARGE_UPDATE, messages.ChargeUpdateRequest(sign(PARAMETERS), digest), sign(receipt)
+            messages.CHARGE_UPDATE,
+            messages.ChargeUpdateRequest(add_dummy_signature(PARAMETERS), digest),
+            add_dummy_signature(receipt),
         )
     device.record_call(round_messages.SEND_UPLOAD, Upload(1, header, values), messages.Empty())
     return Contribution(device.name, digest), noised_update
@@ -78,4 +80,6 @@ def close_round(script, uploads, defect=None):
     statement = build_version(3, origin="round", round_number=1, contributor_count=len(contributions))
     coordinator.recorder.report_event("version_committed", version=3, digest=statement.digest)
     if defect != "lost version":
-        script.versions.append(StoredVersion(statement, script.time_s, Manifest(sign(PARAMETERS), contributions)))
+        script.versions.append(
+            StoredVersion(statement, script.time_s, Manifest(add_dummy_signature(PARAMETERS), contributions))
+        )

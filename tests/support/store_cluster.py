@@ -9,7 +9,6 @@ import shutil
 import signal
 import stat
 import subprocess
-import time
 
 import uvloop
 
@@ -150,15 +149,10 @@ async def wait_until_ready(members):
 class CounterLoad:
     """Increments counters by compare-and-swap. Every read must lie between the acknowledged and the attempted value."""
 
-    def __init__(self, stores, counter_count=32):
+    def __init__(self, store, counter_count=32):
         self.acknowledged_count = 0
-        self.max_gap_s = 0.0
-        self._acknowledged_at_s = time.monotonic()
         self._counts = [0] * counter_count
-        self._tasks = [
-            asyncio.create_task(self._increment_counter(stores[index % len(stores)], index))
-            for index in range(counter_count)
-        ]
+        self._tasks = [asyncio.create_task(self._increment_counter(store, index)) for index in range(counter_count)]
 
     async def __aenter__(self):
         return self
@@ -192,7 +186,5 @@ class CounterLoad:
                 if await store.commit_transaction(Transaction({key: revision}, {key: b"%d" % attempted_count})):
                     self._counts[index] = attempted_count
                     self.acknowledged_count += 1
-                    self.max_gap_s = max(self.max_gap_s, time.monotonic() - self._acknowledged_at_s)
-                    self._acknowledged_at_s = time.monotonic()
             except UnavailableError:
                 await asyncio.sleep(0.02)

@@ -1,16 +1,11 @@
-"""Video files made by the ffmpeg program, a real RTSP server, and the `dpsplit` command as a process."""
+"""Video files made by the ffmpeg program, and a real RTSP server."""
 
-import contextlib
-import json
 import subprocess
-import sys
-import time
 from pathlib import Path
 
 from dpsplit.cluster.local_configuration import generate_free_ports
 
 RTSP_PASSWORD = "s3cret-Passw0rd"
-COMMAND = (sys.executable, "-m", "dpsplit")
 
 
 def run_ffmpeg(*arguments, content=None):
@@ -53,38 +48,3 @@ class RtspServer:
 
     def __exit__(self, *exception):
         self.stop()
-
-
-def run_command(*arguments, expected_status=0, **options):
-    result = subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True, **options)
-    assert result.returncode == expected_status, result.stderr
-    assert "Traceback" not in result.stderr
-    return result
-
-
-@contextlib.contextmanager
-def start_command(*arguments, log_path, **options):
-    """Run the command during the block, then send SIGTERM and expect a clean exit."""
-    with log_path.open("w") as log_file:
-        process = subprocess.Popen([*COMMAND, *map(str, arguments)], stdout=log_file, stderr=log_file, **options)
-    try:
-        yield process
-    finally:
-        process.terminate()
-        try:
-            process.wait(60)
-        finally:
-            process.kill()
-    assert process.returncode == 0, log_path.read_text()
-    assert "Traceback" not in log_path.read_text(), log_path.read_text()
-
-
-def wait_for_text(path, text, *, count=1, timeout_s=120):
-    timeout_at_s = time.monotonic() + timeout_s
-    while (content := path.read_text() if path.exists() else "").count(text) < count:
-        assert time.monotonic() < timeout_at_s, f"{path} has {text!r} fewer than {count} times: {content[-2000:]}"
-        time.sleep(0.05)
-
-
-def read_results(path):
-    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]

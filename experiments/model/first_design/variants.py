@@ -1,4 +1,7 @@
-"""Alternative heads and encoders for the first, floating-point design. They run against commit d9083fa."""
+"""Alternative heads and encoders for the first, floating-point design.
+
+This module does not import against the current package. It needs `src/` of commit d9083fa on PYTHONPATH.
+"""
 
 import torch
 import torch.nn.functional as F

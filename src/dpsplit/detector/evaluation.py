@@ -83,10 +83,10 @@ def _detect_clip(detectors: Detectors, scored_clip: ScoredClip) -> list[_ScoredI
             continue
         detections = dict.fromkeys(("edge", camera_name), decode_reply(outcome.reply))
         detections["fused"] = split.fuse_result(outcome)
-        detections["local"] = split.detect_locally(frame)
+        detections["local"] = split.detect_frame_locally(frame)
         detections["noise_free"] = decode_reply(noise_free_outcome.reply)
         if local_only is not None:
-            detections["best_local_only"] = local_only.detect_locally(frame)
+            detections["best_local_only"] = local_only.detect_frame_locally(frame)
         images.append(_ScoredImage(clip.labels[index], clip.ignore_regions[index], detections))
     return images
 

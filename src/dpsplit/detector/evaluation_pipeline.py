@@ -56,6 +56,6 @@ class CameraPipeline:
     def fuse_result(self, outcome: FrameOutcome) -> Boxes:
         return self.network.decode_result(outcome.encoding, outcome.reply)
 
-    def detect_locally(self, frame: Pixels) -> Boxes:
+    def detect_frame_locally(self, frame: Pixels) -> Boxes:
         """Return the result of a device that has never received a reply."""
         return self.network.decode_result(self.network.encode_frame(frame, None), None)

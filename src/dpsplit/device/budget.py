@@ -110,7 +110,7 @@ class Budget:
                 self.first_frame_index = max(self.first_frame_index, response.frame_limit)
                 return response.latest_version
 
-    async def keep_reserved(self) -> None:
+    async def maintain_reservation(self) -> None:
         """Reserve until cancelled. Raise FencedError if a later run exists, and PermissionDeniedError if revoked."""
         delays_s = generate_backoff_delays(max_delay_s=_MAX_RETRY_DELAY_S)
         while True:

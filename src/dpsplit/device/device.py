@@ -219,8 +219,8 @@ class Device:
         minimum_version = await self._budget.open_incarnation()
         try:
             await run_concurrently(
-                self._budget.keep_reserved(),
-                self._keep_connected(),
+                self._budget.maintain_reservation(),
+                self._maintain_session(),
                 self._models.keep_current(minimum_version),
                 self._trainer.join_rounds(),
             )
@@ -230,9 +230,9 @@ class Device:
             self._has_grant.clear()
             self._queue.flush_frames()
 
-    async def _keep_connected(self) -> None:
+    async def _maintain_session(self) -> None:
         await self._has_grant.wait()
-        await self._link.keep_connected()
+        await self._link.maintain_session()
 
     def _present_grant(self) -> None:
         self._has_grant.set()

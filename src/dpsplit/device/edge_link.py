@@ -79,12 +79,12 @@ class EdgeLink:
     def retry_timeout_s(self) -> float:
         return self._response_time_s + max(4 * self._response_deviation_s, _MIN_RETRY_MARGIN_S)
 
-    async def keep_connected(self) -> None:
+    async def maintain_session(self) -> None:
         """Hold a session until cancelled. The budget must have a grant."""
         home_edge, candidates = self._edges[0], self._edges
         try:
             while True:
-                edge = await self._connect_first(candidates)
+                edge = await self._connect_first_edge(candidates)
                 while edge is not home_edge and not await self._wait_until_broken(
                     _RETURN_INTERVAL_S * random.uniform(0.5, 1)
                 ):
@@ -121,7 +121,7 @@ class EdgeLink:
         self._response_time_s += _SMOOTHING_FACTOR * error_s
         self._response_deviation_s += _SMOOTHING_FACTOR * (abs(error_s) - self._response_deviation_s)
 
-    async def _connect_first(self, candidates: Sequence[Endpoint]) -> Endpoint:
+    async def _connect_first_edge(self, candidates: Sequence[Endpoint]) -> Endpoint:
         """Try the first two candidates and one other in each pass, so that a long list does not delay a return."""
         delays_s = generate_backoff_delays()
         while True:

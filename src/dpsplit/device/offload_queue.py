@@ -72,7 +72,7 @@ class OffloadQueue:
         if pending.offload is None:
             self._deliver_results()
         else:
-            self._set_timer(pending, pending.frame.captured_at_s + RELEASE_OFFSET_S, self._send_first)
+            self._set_timer(pending, pending.frame.captured_at_s + RELEASE_OFFSET_S, self._send_release)
 
     def receive_reply(self, header: ReplyHeader, body: bytes) -> None:
         for pending in self._frames:
@@ -111,7 +111,7 @@ class OffloadQueue:
             if pending.reply is None:
                 pending.reason = pending.reason or Reason.OFFLOADING_STOPPED
         while self._frames:
-            self._deliver_first()
+            self._deliver_oldest_result()
 
     def _set_timer(self, pending: PendingFrame, time_s: float, callback: Callable[[PendingFrame], None]) -> None:
         pending.timer = self._loop.call_later(time_s - time.monotonic(), callback, pending)
@@ -122,18 +122,18 @@ class OffloadQueue:
             offload.sent_at_s = time.monotonic()
             self._link.send_release(offload.header, offload.release, remaining_s=timeout_at_s - offload.sent_at_s)
 
-    def _send_first(self, pending: PendingFrame) -> None:
+    def _send_release(self, pending: PendingFrame) -> None:
         assert pending.offload is not None
         timeout_at_s = pending.frame.captured_at_s + REPLY_TIMEOUT_S
         self._send_offload(pending.offload, timeout_at_s)
         retry_at_s = pending.offload.sent_at_s + self._link.retry_timeout_s
         if retry_at_s + self._link.round_trip_s < timeout_at_s:
-            self._set_timer(pending, retry_at_s, self._send_again)
+            self._set_timer(pending, retry_at_s, self._resend_release)
         else:
             self._set_timer(pending, timeout_at_s, self._expire_frame)
         self._deliver_results()
 
-    def _send_again(self, pending: PendingFrame) -> None:
+    def _resend_release(self, pending: PendingFrame) -> None:
         assert pending.offload is not None
         timeout_at_s = pending.frame.captured_at_s + REPLY_TIMEOUT_S
         self._set_timer(pending, timeout_at_s, self._expire_frame)
@@ -152,10 +152,10 @@ class OffloadQueue:
             newest = self._frames[-1]
             is_unsent = newest.offload is not None and not newest.offload.transmission_count
             if is_unsent and time.monotonic() > newest.frame.captured_at_s + RELEASE_OFFSET_S - _TRANSMISSION_GUARD_S:
-                return  # `_send_first` resumes the delivery
-            self._deliver_first()
+                return  # `_send_release` resumes the delivery
+            self._deliver_oldest_result()
 
-    def _deliver_first(self) -> None:
+    def _deliver_oldest_result(self) -> None:
         pending = self._frames.popleft()
         if not self._frames:
             self._is_empty.set()

@@ -62,7 +62,7 @@ class DetectionService:
             statuses[:] = Status.STOPPED
         is_admitted = (statuses == Status.OK) & ~is_heartbeat
         if not is_admitted.all():
-            self._note_refusals(requests, statuses)
+            self._record_refusals(requests, statuses)
             self._send_replies(requests, (~is_admitted).nonzero()[0], statuses[~is_admitted])
         self._run_releases(requests, is_admitted.nonzero()[0], head_numbers)
         return len(session_ids)
@@ -77,7 +77,7 @@ class DetectionService:
             if (grant.device_id, grant.incarnation) == (session.device_id, session.incarnation):
                 table.covered_total[session_id] = max(int(table.covered_total[session_id]), grant.cumulative_total)
 
-    def _note_refusals(self, requests: Requests, statuses: NDArray[np.uint8]) -> None:
+    def _record_refusals(self, requests: Requests, statuses: NDArray[np.uint8]) -> None:
         if len(self.missing_digest_prefixes) < _MAX_MISSING_PREFIX_COUNT:
             prefixes = requests.headers["digest_prefix"][statuses == Status.UNKNOWN_MODEL]
             self.missing_digest_prefixes.update(prefixes[:_MAX_MISSING_PREFIX_COUNT].tolist())

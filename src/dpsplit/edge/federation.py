@@ -46,10 +46,6 @@ class EdgeFederation:
             round_messages.SUM_UPLOADS: self._sum_uploads,
         }
 
-    @property
-    def upload_size_bytes(self) -> int:
-        return self._district_sum.size_bytes if self._district_sum else 0
-
     async def follow_models(self) -> None:
         await self._models.follow_registry()
 

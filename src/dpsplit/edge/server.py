@@ -110,7 +110,7 @@ class _Edge:
             if policy != self._policy:
                 self._policy = policy
                 self._pool.close_revoked_sessions(policy.revoked_key_digests)
-                await self._pool.set_stopped(policy.is_offloading_stopped)
+                await self._pool.set_offloading_stopped(policy.is_offloading_stopped)
                 self._has_policy.set()
             await asyncio.sleep(_POLICY_INTERVAL_S)
 

@@ -98,9 +98,9 @@ class WorkerPool:
         """Announce the version to devices only after every worker can run it."""
         await self._broadcast_command(worker_messages.LoadModel(content))
         self._latest_version = max(self._latest_version, version)
-        await self.set_stopped(self._is_stopped)
+        await self.set_offloading_stopped(self._is_stopped)
 
-    async def set_stopped(self, is_stopped: bool) -> None:
+    async def set_offloading_stopped(self, is_stopped: bool) -> None:
         self._is_stopped = is_stopped
         await self._broadcast_command(worker_messages.SetAnnouncement(self._latest_version, is_stopped))
 

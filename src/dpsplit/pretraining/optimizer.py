@@ -35,7 +35,9 @@ class Optimizer:
             if matrix.grad is not None:
                 view.copy_(matrix.grad)
         self._momenta.lerp_(self._gradients, 1 - _MOMENTUM)
-        updates = _orthogonalize(self._gradients.lerp(self._momenta, _MOMENTUM)) * (self._scales * self.learning_rate)
+        updates = _orthogonalize_matrices(self._gradients.lerp(self._momenta, _MOMENTUM)) * (
+            self._scales * self.learning_rate
+        )
         decay = 1 - self._weight_decay * self.learning_rate
         for view, matrix in zip(self._get_views(updates), self._matrices, strict=True):
             matrix.mul_(decay).sub_(view)
@@ -49,7 +51,7 @@ class Optimizer:
         return views
 
 
-def _orthogonalize(matrices: Tensor) -> Tensor:
+def _orthogonalize_matrices(matrices: Tensor) -> Tensor:
     linear, cubic, quintic = _NEWTON_SCHULZ_COEFFICIENTS
     matrices = matrices / (matrices.norm(dim=(1, 2), keepdim=True) + 1e-12)
     for _ in range(_NEWTON_SCHULZ_STEP_COUNT):

@@ -71,7 +71,7 @@ class _InversionTable:
     def search_intervals(self, prefixes: NDArray[np.uint64]) -> NDArray[np.intp]:
         return self.boundaries[1:-2].searchsorted(prefixes, "right")
 
-    def find_undecided(self, prefixes: NDArray[np.uint64], intervals: NDArray[np.intp]) -> NDArray[np.intp]:
+    def find_undecided_indexes(self, prefixes: NDArray[np.uint64], intervals: NDArray[np.intp]) -> NDArray[np.intp]:
         """Return the indexes of the prefixes that are not inside their interval by the margin."""
         is_above = prefixes > self.upper_boundaries.take(intervals) - _BOUNDARY_MARGIN
         return (is_above | (prefixes < self.boundaries.take(intervals) + _BOUNDARY_MARGIN)).nonzero()[0]
@@ -85,11 +85,11 @@ def invert_prefixes(sigma: int, prefixes: NDArray[np.uint64]) -> NDArray[np.int6
     table = _build_table(sigma)
     intervals = table.guide.take((prefixes >> (64 - _GUIDE_BIT_COUNT)).view(np.int64)).astype(np.intp)
     intervals += prefixes >= table.upper_boundaries.take(intervals)
-    indexes = table.find_undecided(prefixes, intervals)
+    indexes = table.find_undecided_indexes(prefixes, intervals)
     searched_prefixes = prefixes[indexes]
     intervals[indexes] = searched_intervals = table.search_intervals(searched_prefixes)
     samples = intervals + table.first_sample
-    for index in indexes[table.find_undecided(searched_prefixes, searched_intervals)].tolist():
+    for index in indexes[table.find_undecided_indexes(searched_prefixes, searched_intervals)].tolist():
         samples[index] = refine_sample(sigma, int(prefixes[index]), 64)
     return samples
 

@@ -36,7 +36,7 @@ CLIP = render_clip(SceneSettings(seed=1, frame_count=4))
 MODEL = load_packaged_model("balanced")
 
 
-class Fixture(Network):
+class TrainerHarness(Network):
     def __init__(self, deployment):
         self.deployment = deployment
         self.edges = {}
@@ -64,7 +64,7 @@ class Fixture(Network):
             await edge.handlers[SYNC_EDGE](None, SyncEdgeRequest(0, round_number, announcement, b"", [DEVICE_ID], 0))
 
     @contextlib.asynccontextmanager
-    async def run_trainer(self):
+    async def run_trainer(self, **options):
         def record_event(name, /, **values):
             self.events[name].append(values)
 
@@ -83,6 +83,7 @@ class Fixture(Network):
             label_directory=None,
             get_model=lambda: (None, MODEL),
             get_edge=lambda: self.deployment.configuration.edges[self.edge_index],
+            **options,
         )
         trainer.observe_invitation(1)
         async with asyncio.TaskGroup() as task_group:
@@ -97,10 +98,10 @@ class Fixture(Network):
 
 
 @pytest.fixture
-async def fixture(tmp_path, monkeypatch):
+async def harness(tmp_path, monkeypatch):
     monkeypatch.setattr(trainer_module, "draw_schedule", lambda *_, **__: Schedule(0, 0.1, 0.2))
     deployment = Deployment(tmp_path, overrides={"rounds": {"interval_s": 5}}, edge_count=2)
-    fixture = Fixture(deployment)
+    harness = TrainerHarness(deployment)
     async with serve_store(deployment), contextlib.AsyncExitStack() as stack:
         await enroll_devices(deployment, [DEVICE_ID])
         await stack.enter_async_context(run_role(run_accountant, deployment.build_runtime(Role.ACCOUNTANT)))
@@ -108,85 +109,103 @@ async def fixture(tmp_path, monkeypatch):
             runtime = deployment.build_runtime(Role.EDGE, endpoint.name)
             edge = EdgeFederation(runtime, get_online_devices=list, on_model=None, on_invitations=lambda: None)
             await stack.enter_async_context(serve_methods(runtime, edge.handlers))
-            fixture.edges[endpoint.name] = edge
-        await fixture.announce_round()
-        yield fixture
+            harness.edges[endpoint.name] = edge
+        await harness.announce_round()
+        yield harness
         await deployment.close()
 
 
-async def test_failover_and_restart_resend_identical_bytes_for_one_charge(fixture):
-    async with fixture.run_trainer() as trainer:
-        await wait_until(lambda: len(fixture.sent_uploads) == 1)
-        fixture.edge_index = 1
-        trainer.observe_invitation(0)
-        trainer.observe_edge_change()
-        await wait_until(lambda: len(fixture.sent_uploads) == 2)
-    async with fixture.run_trainer():
-        await wait_until(lambda: len(fixture.sent_uploads) == 3)
-    edge_names, requests = zip(*fixture.sent_uploads, strict=True)
-    assert (edge_names, len(set(requests))) == (("edge-0", "edge-1", "edge-1"), 1)
-    assert all(fixture.events["charge_update"])  # the upload was on the disk before each charge
-    assert len(fixture.events["upload_created"]) == 1
-    # Only even frames were offered with enough tokens.
-    assert fixture.events["frame_set_aside"] in ([(0, 4 * UPDATE_COST)] * count for count in range(5))
-    assert await fixture.read_spend() == UPDATE_COST
+async def test_upload_holds_the_update_of_the_frames_that_were_set_aside(harness):
+    used_frames, expected_update = [], np.arange(len(MODEL.get_trainable_vector())) % 3
 
+    async def run_update(source, model, frames, mechanism, timeout_s):
+        used_frames.extend(frames)
+        return expected_update
 
-async def test_crash_before_the_charge_sends_the_stored_bytes_later(fixture):
-    fixture.blocked_method_name = "charge_update"
-    async with fixture.run_trainer():
-        await wait_until(lambda: fixture.events["charge_update"])
-    assert fixture.events["send_upload"] == []
-    fixture.blocked_method_name = None
-    async with fixture.run_trainer():
-        [(_, request)] = await wait_until(lambda: fixture.sent_uploads)
-    [event] = fixture.events["upload_created"]
+    async with harness.run_trainer(run_update=run_update) as trainer:
+        # However slow the machine is, one of these polls runs before the capture interval's timeout.
+        await wait_until(
+            lambda: trainer.offer_frame(Frame(0, 0, 0, CLIP.frames[0]), 4 * UPDATE_COST) or harness.sent_uploads
+        )
+        [(_, request)] = await wait_until(lambda: harness.sent_uploads)
+    [event] = harness.events["upload_created"]
+    assert used_frames and all(np.array_equal(frame.pixels, CLIP.frames[frame.index % 4]) for frame in used_frames)
+    assert np.array_equal(event["clipped_update"], expected_update)
     assert event["values"] in request
 
 
-async def test_device_that_lost_its_disk_sends_no_second_upload_and_joins_the_next_round(fixture):
-    async with fixture.run_trainer():
-        await wait_until(lambda: fixture.sent_uploads)
-    fixture.upload_path.unlink()
-    fixture.edge_index = 1
-    async with fixture.run_trainer() as trainer:
-        await wait_until(lambda: len(fixture.events["upload_stored"]) == 2 and not fixture.upload_path.exists())
-        assert (len(fixture.sent_uploads), await fixture.read_spend()) == (1, UPDATE_COST)
-        await fixture.announce_round(2, noise_multiplier=4.0)
+async def test_failover_and_restart_resend_identical_bytes_for_one_charge(harness):
+    async with harness.run_trainer() as trainer:
+        await wait_until(lambda: len(harness.sent_uploads) == 1)
+        harness.edge_index = 1
+        trainer.observe_invitation(0)
+        trainer.observe_edge_change()
+        await wait_until(lambda: len(harness.sent_uploads) == 2)
+    async with harness.run_trainer():
+        await wait_until(lambda: len(harness.sent_uploads) == 3)
+    edge_names, requests = zip(*harness.sent_uploads, strict=True)
+    assert (edge_names, len(set(requests))) == (("edge-0", "edge-1", "edge-1"), 1)
+    assert all(harness.events["charge_update"])  # the upload was on the disk before each charge
+    assert len(harness.events["upload_created"]) == 1
+    # Only even frames were offered with enough tokens.
+    assert harness.events["frame_set_aside"] in ([(0, 4 * UPDATE_COST)] * count for count in range(5))
+    assert await harness.read_spend() == UPDATE_COST
+
+
+async def test_crash_before_the_charge_sends_the_stored_bytes_later(harness):
+    harness.blocked_method_name = "charge_update"
+    async with harness.run_trainer():
+        await wait_until(lambda: harness.events["charge_update"])
+    assert harness.events["send_upload"] == []
+    harness.blocked_method_name = None
+    async with harness.run_trainer():
+        [(_, request)] = await wait_until(lambda: harness.sent_uploads)
+    [event] = harness.events["upload_created"]
+    assert event["values"] in request
+
+
+async def test_device_that_lost_its_disk_sends_no_second_upload_and_joins_the_next_round(harness):
+    async with harness.run_trainer():
+        await wait_until(lambda: harness.sent_uploads)
+    harness.upload_path.unlink()
+    harness.edge_index = 1
+    async with harness.run_trainer() as trainer:
+        await wait_until(lambda: len(harness.events["upload_stored"]) == 2 and not harness.upload_path.exists())
+        assert (len(harness.sent_uploads), await harness.read_spend()) == (1, UPDATE_COST)
+        await harness.announce_round(2, noise_multiplier=4.0)
         trainer.observe_invitation(2)
-        await wait_until(lambda: len(fixture.sent_uploads) == 2)
-    assert await fixture.read_spend() == UPDATE_COST + UPDATE_COST // 4
+        await wait_until(lambda: len(harness.sent_uploads) == 2)
+    assert await harness.read_spend() == UPDATE_COST + UPDATE_COST // 4
 
 
-async def test_upload_that_cannot_be_stored_is_neither_charged_nor_sent(fixture, caplog):
-    fixture.upload_path.parent.rmdir()
-    async with fixture.run_trainer():
+async def test_upload_that_cannot_be_stored_is_neither_charged_nor_sent(harness, caplog):
+    harness.upload_path.parent.rmdir()
+    async with harness.run_trainer():
         await wait_until(lambda: "leaves round 1" in caplog.text)
-    assert fixture.events["charge_update"] == fixture.events["send_upload"] == []
+    assert harness.events["charge_update"] == harness.events["send_upload"] == []
 
 
-async def test_noise_multiplier_that_would_exceed_the_frame_cap_is_refused(fixture, caplog):
-    await fixture.announce_round(2, noise_multiplier=1.3)
-    async with fixture.run_trainer() as trainer:
+async def test_noise_multiplier_that_would_exceed_the_frame_cap_is_refused(harness, caplog):
+    await harness.announce_round(2, noise_multiplier=1.3)
+    async with harness.run_trainer() as trainer:
         trainer.observe_invitation(2)
         await wait_until(lambda: "more than the cap" in caplog.text)
-    assert fixture.events["frame_set_aside"] == fixture.events["upload_created"] == []
+    assert harness.events["frame_set_aside"] == harness.events["upload_created"] == []
 
 
 @pytest.mark.parametrize("failure", ["error", "late", "nan"])
-async def test_failed_gradient_sends_a_noised_zero_update(fixture, monkeypatch, failure):
+async def test_failed_gradient_sends_a_noised_zero_update(harness, monkeypatch, failure):
     def compute_gradient(*arguments):
         if failure == "error":
             raise RuntimeError("the graph failed")
         if failure == "late":
             time.sleep(600)
-            return np.ones(len(MODEL.get_trainable_vector()))
         return np.full(len(MODEL.get_trainable_vector()), np.nan)
 
     monkeypatch.setattr(training_data, "compute_gradient", compute_gradient)
-    async with fixture.run_trainer():
-        await wait_until(lambda: fixture.sent_uploads)
-    [event] = fixture.events["upload_created"]
+    async with harness.run_trainer():
+        await wait_until(lambda: harness.sent_uploads)
+    [event] = harness.events["upload_created"]
     assert not event["clipped_update"].any()
     assert event["noised_update"].std() == pytest.approx(8192 / 200**0.5, rel=0.05)
 
@@ -197,55 +216,10 @@ def test_schedules_spread_over_the_round_and_end_before_its_close():
     assert np.histogram(send_times_s, [0, 9, 14, 19, 29])[0].min() > 200
 
 
-def build_source(**options):
-    defaults = {
-        "label_directory": None,
-        "mask": None,
-        "letterbox": training_data.Letterbox(512, 192),
-    }
-    return training_data.UpdateSource(graphs=load_graphs(None), reference=CLIP.reference, **defaults | options)
-
-
-@pytest.mark.parametrize("frame_count", [1, 4])
-def test_update_has_the_same_norm_for_any_number_of_frames(deployment, frame_count):
-    mechanism = UploadFactory(deployment).build_round(clip_norm=1e-6).mechanism
-    frames = [Frame(index, 0, 0, CLIP.frames[index]) for index in range(frame_count)]
-    update = build_source().compute_update(MODEL, frames, mechanism)
-    assert 0.9 * mechanism.clip_steps < np.linalg.norm(update) <= mechanism.clip_steps
-
-
-def test_labels_come_from_the_frame_or_the_directory_or_the_teacher(deployment, tmp_path, monkeypatch):
-    used_labels, teacher_labels = [], [np.zeros((7, 5), np.float32)]
-    monkeypatch.setattr(training_data, "label_frames", lambda *_: teacher_labels)
-    monkeypatch.setattr(
-        training_data, "compute_gradient", lambda *args: used_labels.append(args[2].labels) or np.zeros(1)
-    )
-    (tmp_path / "5.txt").write_bytes(b"\xef\xbb\xbf1 0.5 0.5 0.5 1.0\r\n\r\n")
-    mechanism, own_labels = UploadFactory(deployment).build_round().mechanism, np.ones((1, 5), np.float32)
-    source = build_source(label_directory=tmp_path)
-    for index, labels in [(5, own_labels), (5, None), (6, None)]:
-        source.compute_update(MODEL, [Frame(index, 0, 0, CLIP.frames[0], labels)], mechanism)
-    assert used_labels[0][0] is own_labels
-    assert used_labels[1][0].tolist() == [[1, 64, 48, 192, 144]]
-    assert used_labels[2] is teacher_labels
-
-
-def test_masked_cells_do_not_reach_the_gradient_or_the_teacher(deployment, monkeypatch):
-    inputs, mask = [], np.zeros((48, 64), np.bool_)
-    mask[2:4, 5] = True
-    monkeypatch.setattr(training_data, "label_frames", lambda *args: inputs.append(args[2]) or [])
-    monkeypatch.setattr(training_data, "compute_gradient", lambda *args: inputs.append(args[2].frames) or np.zeros(1))
-    frame = Frame(0, 0, 0, np.full((192, 256, 3), 9, np.uint8))
-    build_source(mask=mask).compute_update(MODEL, [frame], UploadFactory(deployment).build_round().mechanism)
-    expected_pixels = frame.pixels.copy()
-    expected_pixels[8:16, 20:24] = 0
-    assert np.array_equal(inputs, [[expected_pixels]] * 2)
-
-
-async def test_invitation_without_signed_parameters_does_not_block_later_rounds(fixture):
-    async with fixture.run_trainer() as trainer:
+async def test_invitation_without_signed_parameters_does_not_block_later_rounds(harness):
+    async with harness.run_trainer() as trainer:
         trainer.observe_invitation(2**32 - 1)
-        await wait_until(lambda: fixture.events["get_round"])
+        await wait_until(lambda: harness.events["get_round"])
         trainer.observe_invitation(1)
-        await wait_until(lambda: fixture.sent_uploads)
-    assert await fixture.read_spend() == UPDATE_COST
+        await wait_until(lambda: harness.sent_uploads)
+    assert await harness.read_spend() == UPDATE_COST

@@ -1,0 +1,13 @@
+from hypothesis import given
+from hypothesis import strategies as st
+
+from dpsplit.protocol import datagrams
+
+
+@given(st.lists(st.integers(0, 200) | st.integers(0, 2**63 - 1)))
+def test_replay_window_accepts_each_recent_counter_exactly_once(counters):
+    window, accepted = datagrams.ReplayWindow(), {0}
+    for counter in counters:
+        expected = counter not in accepted and max(accepted) - counter < datagrams.REPLAY_WINDOW_SIZE
+        assert window.accept_counter(counter) == expected
+        accepted |= {counter} if expected else set()
