@@ -5,14 +5,8 @@ Each epsilon uses the packaged model with the smallest cap that covers it, or el
 
 import argparse
 import json
-import os
 import sys
 from pathlib import Path
-
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-
-import numpy as np
-from matplotlib.figure import Figure
 
 from dpsplit.detector.evaluation import RESULT_NAMES, Detectors, evaluate_clips, list_synthetic_clips
 from dpsplit.detector.evaluation_pipeline import SplitDetector
@@ -20,6 +14,9 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.privacy.accounting import compute_max_cost
 from dpsplit.privacy.profiles import PROFILE_EPSILONS
+
+import numpy as np
+from matplotlib.figure import Figure
 
 EPSILONS = (1, 2, 4, 8, 16, 32, 64, 256)
 CURVES = {

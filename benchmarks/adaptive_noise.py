@@ -8,16 +8,11 @@ divided by the constant spend that gives the same edge cyclist recall, interpola
 import argparse
 import functools
 import json
-import multiprocessing
-import os
 import statistics
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-
-import numpy as np
-
+from dpsplit.data.parallel import map_in_processes
 from dpsplit.data.scenes import SceneSettings, derive_unseen_seed, render_clip
 from dpsplit.data.sprites import CLASS_NAMES
 from dpsplit.detector.evaluation_pipeline import CameraPipeline, SplitDetector
@@ -29,6 +24,8 @@ from dpsplit.privacy.accounting import convert_cost_to_rho
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.privacy.token_bucket import TokenBucket
+
+import numpy as np
 
 ACTIVITY_SKEW = 0.8
 CYCLIST_INDEX = CLASS_NAMES.index(CYCLIST_CLASS_NAME)
@@ -139,8 +136,7 @@ def compare_policies(
         )
         for index in range(camera_count)
     ]
-    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
-        results = pool.starmap(run_camera, [(policies, settings, planned_frame_count) for settings in cameras], 1)
+    results = list(map_in_processes(lambda settings: run_camera(policies, settings, planned_frame_count), cameras))
     labels, ignore_regions = ([boxes for result in results for boxes in result[index]] for index in (0, 1))
     rows = {}
     for name in policies:

@@ -12,6 +12,8 @@ import statistics
 import tempfile
 from pathlib import Path
 
+from dpsplit.data.parallel import count_cores
+
 from edge_load.dpsplit_edge import serve_edge
 from edge_load.mosec_server import serve_mosec
 from edge_load.search import Tester
@@ -92,7 +94,7 @@ def main() -> None:
     parser.add_argument("--step-count", type=int, default=6, help="bisection steps per search")
     parser.add_argument("--repeat-count", type=int, default=3, help="alternating searches per server")
     arguments = parser.parse_args()
-    if len(os.sched_getaffinity(0)) < 2:
+    if count_cores() < 2:
         parser.error("the benchmark needs at least 2 cores")
     with tempfile.TemporaryDirectory() as directory:
         print(json.dumps(asyncio.run(run_benchmark(arguments, Path(directory))), indent=None if arguments.json else 2))

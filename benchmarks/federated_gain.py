@@ -14,18 +14,12 @@ A gain is the change in fused mAP50, averaged over the three conditions. Needs 3
 
 import argparse
 import json
-import os
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
-
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-
-import tomli_w
-from federated_replay import Replay
 
 from dpsplit.cluster.initialization import initialize_deployment
 from dpsplit.cluster.local_configuration import build_local_table
@@ -40,6 +34,10 @@ from dpsplit.privacy.profiles import get_profile
 from dpsplit.simulation.final_read import FINAL_MODEL_FILE_NAME, load_final_state
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.scenario import Scenario
+
+import tomli_w
+
+from federated_replay import Replay
 
 FLEET_CONDITIONS = ["night", "rain", "fog"]
 DROPOUT_FRACTION = 0.3

@@ -7,8 +7,6 @@ that it can lack either the noise or the updates.
 import random
 from dataclasses import dataclass
 
-import numpy as np
-
 from dpsplit.data.frame_bank import FrameBank
 from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Clip, Letterbox
 from dpsplit.data.parallel import map_in_processes
@@ -23,6 +21,8 @@ from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.configuration import Configuration
+
+import numpy as np
 
 FRAME_STRIDE = 8  # a device's training frames are about half a second apart
 

@@ -19,9 +19,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import numpy as np
-import uvloop
-
 from dpsplit.accountant.client import Enrollment, open_operator_client
 from dpsplit.cluster.authority import Authority
 from dpsplit.cluster.enrollment import build_default_plan
@@ -29,6 +26,7 @@ from dpsplit.cluster.initialization import AUTHORITY_DIRECTORY_NAME, OPERATOR_NA
 from dpsplit.cluster.launcher import Launcher
 from dpsplit.cluster.local_configuration import build_local_table
 from dpsplit.cluster.roles import ServerProgram, raise_open_file_limit
+from dpsplit.data.parallel import count_cores
 from dpsplit.protocol import messages
 from dpsplit.protocol.configuration import load_configuration
 from dpsplit.protocol.errors import UnavailableError
@@ -38,6 +36,9 @@ from dpsplit.protocol.network import Network
 from dpsplit.protocol.rpc_client import ReplicaClient
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.signatures import verify_statement
+
+import numpy as np
+import uvloop
 
 TARGET_S = 30
 TIMEOUT_S = 90
@@ -216,7 +217,7 @@ def main() -> None:
     parser.add_argument("--device-count", type=int, default=40_000)
     parser.add_argument("--accountant-count", type=int, default=3)
     parser.add_argument("--store", choices=["etcd", "sqlite"], default="etcd")
-    parser.add_argument("--process-count", type=int, default=max(1, len(os.sched_getaffinity(0)) - 8))
+    parser.add_argument("--process-count", type=int, default=max(1, count_cores() - 8))
     parser.add_argument("--competitor-count", type=int, default=0, help="busy processes on each accountant's core")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
@@ -226,7 +227,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="dpsplit-") as directory:
         result = uvloop.run(measure_start(Path(directory), options))
     print(json.dumps(result, indent=None if options.json else 2))
-    sys.exit(result["exactly_charged_count"] != options.device_count)
+    sys.exit(not result["granted_count"] == result["exactly_charged_count"] == options.device_count)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,6 @@ checker's violations of noise independence are expected.
 
 import argparse
 import json
-import os
 import sys
 import tempfile
 import time
@@ -15,10 +14,12 @@ from pathlib import Path
 import msgspec
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
+from dpsplit.data.parallel import count_cores
 from dpsplit.simulation import recorder, recorder_network
 from dpsplit.simulation.checker.host import write_host_summary
 from dpsplit.simulation.final_read import load_final_state, write_final_state
 from dpsplit.simulation.history import read_run_record, write_run_record
+
 from tests.support.scripted_history import FIRST_BLOCK, Script, start_device
 
 
@@ -50,7 +51,7 @@ def measure_history_cost(
         (directory / "device").mkdir(exist_ok=True)
         (directory / "device" / f"camera-{index}").symlink_to("camera-0")
     timer = Timer()
-    with Script(directory).record() as script:
+    with Script(directory).record_history() as script:
         device = start_device(script, "camera-0")
         for index in range(frame_count):
             if device.granted_total - device.spend < FIRST_BLOCK:
@@ -69,7 +70,7 @@ def measure_history_cost(
         "history_bytes_per_frame": sum(p.stat().st_size for p in directory.glob("device/camera-0/*")) / frame_count,
         "checked_frame_count": device_count * frame_count,
         "check_s": time.perf_counter() - start_s,
-        "core_count": len(os.sched_getaffinity(0)),
+        "core_count": count_cores(),
         "summary_bytes": summary_path.stat().st_size,
     }
 

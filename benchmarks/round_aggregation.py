@@ -10,9 +10,6 @@ import tempfile
 import time
 from pathlib import Path
 
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-from round_load import build_clipped_update, get_device_id, measure_noise_ratio
-
 from dpsplit.cluster.initialization import initialize_deployment
 from dpsplit.cluster.local_configuration import build_local_table
 from dpsplit.edge.district_sum import DistrictSum
@@ -24,6 +21,10 @@ from dpsplit.protocol.messages import Receipt, RoundParameters
 from dpsplit.protocol.round_messages import Upload, UploadHeader, compute_upload_digest
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.signatures import Signer
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from round_load import build_clipped_update, get_device_id, measure_noise_ratio
 
 
 def measure_aggregation(invited_count, upload_count, value_count):

@@ -20,20 +20,21 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-import round_load
-from round_aggregation import measure_aggregation
-
 from dpsplit.cluster.authority import Authority
 from dpsplit.cluster.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.cluster.initialization import AUTHORITY_DIRECTORY_NAME, OPERATOR_NAME, initialize_deployment
 from dpsplit.cluster.launcher import Launcher
 from dpsplit.cluster.local_configuration import build_local_table
 from dpsplit.cluster.roles import raise_open_file_limit
+from dpsplit.data.parallel import count_cores
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol.configuration import CONFIGURATION_FILE_NAME
 from dpsplit.protocol.files import write_file_atomically
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
+
+import round_load
+from round_aggregation import measure_aggregation
 
 INVITED_COUNT, UPLOAD_COUNT = 300, 210
 # Each secret needs a majority of its shares. With 21 shares, a round at 30% dropout almost never completes.
@@ -49,7 +50,7 @@ def check_sum(contributor_count, upload_count, noise_ratio):
 async def measure_round(*, invited_count, upload_count, edge_count, accountant_count, interval_s, store_kind):
     table = build_local_table(edge_count=edge_count, accountant_count=accountant_count, store_kind=store_kind)
     table["rounds"] = {"interval_s": interval_s, "max_invited_count": invited_count}
-    generator_count = min(max(1, upload_count // 200), 8, len(os.sched_getaffinity(0)))
+    generator_count = min(max(1, upload_count // 200), 8, count_cores())
     events = asyncio.Queue()
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name) / "deployment"

@@ -10,8 +10,6 @@ import math
 import time
 from pathlib import Path
 
-import numpy as np
-
 from dpsplit.cluster.roles import ServerProgram, run_server
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.federation.masking import VerifiedRound
@@ -24,6 +22,8 @@ from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD, Upload, Uplo
 from dpsplit.protocol.rpc_client import ReplicaClient
 from dpsplit.protocol.rpc_server import serve_methods
 from dpsplit.protocol.runtime import READY_EVENT, Runtime
+
+import numpy as np
 
 DISTRICT_SKEW = 0.5
 CONCURRENT_DEVICE_COUNT = 16

@@ -13,8 +13,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import uvloop
-
 from dpsplit.cluster.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.cluster.launcher import Launcher, wait_until_all_ready
 from dpsplit.cluster.local_configuration import build_local_table
@@ -24,6 +22,8 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.store.client import connect_store, find_leader_name
 from dpsplit.store.interface import ABSENT_REVISION, Transaction
+
+import uvloop
 
 VALUE_BYTES = 400  # an encoded account
 WORKER_COUNT = 1024

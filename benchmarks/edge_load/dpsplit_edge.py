@@ -16,6 +16,7 @@ from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.runtime import Runtime
 from dpsplit.protocol.signatures import Signer
+
 from edge_load.generator import Send
 
 

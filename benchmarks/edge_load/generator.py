@@ -11,13 +11,14 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
-import numpy as np
-
 from dpsplit.cluster.roles import run_until_terminated
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.protocol import datagrams
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status
+
+import numpy as np
+
 from edge_load.workload import Workload, count_wrong_replies, is_fixed_camera
 
 MEAN_FPS = 15

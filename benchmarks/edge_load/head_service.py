@@ -1,7 +1,5 @@
 """The product's batching and history code without its transport, for the servers that the edge is compared with."""
 
-import numpy as np
-
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.edge import admission
@@ -9,6 +7,8 @@ from dpsplit.edge.inference import Inference
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_DTYPE, Kind, Status
+
+import numpy as np
 
 
 class HeadService:

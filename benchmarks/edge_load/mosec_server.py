@@ -10,11 +10,12 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from dpsplit.cluster.local_configuration import generate_free_ports
+from dpsplit.protocol.datagrams import Kind
+
 import mosec
 import numpy as np
 
-from dpsplit.cluster.local_configuration import generate_free_ports
-from dpsplit.protocol.datagrams import Kind
 from edge_load.generator import MEAN_FPS, TIME_LIMIT_MS, get_relative_rate
 from edge_load.head_service import HeadService
 

@@ -4,8 +4,6 @@ import random
 import time
 from dataclasses import dataclass
 
-import numpy as np
-
 from dpsplit.data.scenes import SceneSettings, render_clip
 from dpsplit.detector.device_network import DeviceNetwork
 from dpsplit.detector.edge_head import MAX_GAP_MS, EdgeHead
@@ -13,6 +11,8 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, load_packaged_model
 from dpsplit.privacy.certificate import FACE_REGION
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+
+import numpy as np
 
 CLIP_COUNT = 16
 CLIP_FRAME_COUNT = 32
@@ -74,7 +74,7 @@ def count_wrong_replies(workload: Workload, device_index: int, answers: list[tup
 
 
 def measure_inference_rate(workload: Workload, *, duration_s: float) -> float:
-    """Return the best frames/s of the head alone, over several batch sizes, on inputs that stay in the cache."""
+    """Return the best frames/s of the head alone, over several batch sizes, on cached inputs of moving cameras."""
     head, rates = EdgeHead(load_graphs(), workload.model), []
     for batch_size in (32, 128, 512):
         payloads = np.array(
