@@ -8,12 +8,11 @@ import random
 from dataclasses import dataclass
 
 from dpsplit.data.frame_bank import FrameBank
-from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Clip, Letterbox
+from dpsplit.data.frames import Clip
 from dpsplit.data.parallel import map_in_processes
 from dpsplit.detector.evaluation_pipeline import SplitDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.device.frames import Frame
-from dpsplit.device.training_data import UpdateSource
 from dpsplit.federation.model_builder import ModelBuilder
 from dpsplit.federation.planning import plan_round
 from dpsplit.federation.validation import build_sample
@@ -21,6 +20,7 @@ from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.configuration import Configuration
+from dpsplit.simulation.trainer_pool import build_update_source
 
 import numpy as np
 
@@ -86,11 +86,5 @@ class Replay:
             Frame(0, 0, 0, pixels, labels if self.has_labels else None, reply)
             for pixels, labels in zip(clip.frames, clip.labels, strict=True)
         ]
-        source = UpdateSource(
-            graphs=detector.graphs,
-            reference=scene.reference,
-            mask=None,
-            label_directory=None,
-            letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
-        )
+        source = build_update_source(detector.graphs, scene)
         return source.compute_update(detector.model, frames, mechanism)

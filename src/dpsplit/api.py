@@ -116,7 +116,7 @@ class Detector:
                 calibration=self._calibration, fps=self._fps, min_score=self._min_score, edge_name=self._edge_name
             )
             self._device = CameraDevice(runtime, options)
-            await self._device.run_during(serve_calls())
+            await self._device.run_with_producer(serve_calls())
 
     async def _detect_frame(self, pixels: Pixels) -> FrameResult:
         now_s = time.monotonic()

@@ -50,6 +50,6 @@ async def test_releases_use_the_calibration_and_continue_while_the_output_blocks
         async with open_device_runtime(None, None) as runtime:
             options = CameraOptions(calibration=CALIBRATION, fps=30, min_score=0.25)
             device = CameraDevice(dataclasses.replace(runtime, report_event=record_release), options)
-            await device.run_during(unblock_output())
+            await device.run_with_producer(unblock_output())
     assert releases[0]["mechanism"].region == Region(25, 25)
     assert (releases[0]["mechanism"].mask == CALIBRATION.compute_cell_mask()).all()

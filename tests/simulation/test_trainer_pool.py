@@ -5,14 +5,13 @@ import numpy as np
 import pytest
 
 from dpsplit.data.frame_bank import CameraKind, FrameBank, build_frame_bank
-from dpsplit.data.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.frames import Frame
-from dpsplit.device.training_data import UpdateSource, compute_update_in_child
+from dpsplit.device.training_data import compute_update_in_child
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.simulation.simulated_camera import get_scene_index
-from dpsplit.simulation.trainer_pool import TrainerPool
+from dpsplit.simulation.trainer_pool import TrainerPool, build_update_source
 
 
 @pytest.mark.parametrize(("is_moving", "has_labels"), [(False, True), (True, False)])
@@ -24,13 +23,7 @@ async def test_pool_returns_the_update_that_a_camera_computes(tmp_path, is_movin
         scene_index = get_scene_index(timestamp_s)
         labels = scene.get_labels(scene_index) if has_labels else None
         frames.append(Frame(index, timestamp_s, 0, scene.get_frame(scene_index), labels))
-    source = UpdateSource(
-        graphs=graphs,
-        reference=scene.reference,
-        mask=None,
-        label_directory=None,
-        letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
-    )
+    source = build_update_source(graphs, scene)
     mechanism = UpdateMechanism(clip_norm=1e-3, noise_multiplier=2, planned_count=200)
     arguments = (source, load_packaged_model("balanced"), frames, mechanism, 300)
     pool = TrainerPool(graphs, lambda device_index: scene, tmp_path / "models")

@@ -122,7 +122,7 @@ class CameraJob:
                         max_frame_count=max_frame_count,
                     )
 
-            await device.run_during(process_source())
+            await device.run_with_producer(process_source())
             self.is_complete = True
 
     def _write_result(self, result: FrameResult, image: Pixels) -> None:

@@ -141,7 +141,7 @@ def install_bundle(
 
 @app.command("local")
 @add_option_groups(options=build_budget_options, runtime=build_operator_runtime)
-def enroll_locally(
+def enroll_devices_locally(
     *,
     device_ids: DevicesArgument = None,
     csv_path: CsvOption = None,

@@ -87,7 +87,7 @@ class CameraDevice:
         home_edge = options.edge_name or edge_names[0]
         self._device = Device(runtime, camera=camera, on_result=self._deliver_result, home_edge=home_edge)
 
-    async def run_during(self, coroutine: Coroutine[Any, Any, object]) -> None:
+    async def run_with_producer(self, coroutine: Coroutine[Any, Any, object]) -> None:
         """Run the device until `coroutine`, which submits the frames, ends."""
 
         async def run_and_stop() -> None:

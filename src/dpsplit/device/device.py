@@ -221,7 +221,7 @@ class Device:
             await run_concurrently(
                 self._budget.maintain_reservation(),
                 self._maintain_session(),
-                self._models.keep_current(minimum_version),
+                self._models.follow_versions(minimum_version),
                 self._trainer.join_rounds(),
             )
         except FencedError as error:

@@ -77,7 +77,7 @@ class ModelUpdater:
         if version > self.loaded.version:
             self._is_outdated.set()
 
-    async def keep_current(self, minimum_version: int) -> None:
+    async def follow_versions(self, minimum_version: int) -> None:
         """Reach `minimum_version`, the latest at this run's start, then follow the edge's versions until cancelled."""
         self.is_current = False
         await self._download_version(lambda: max(minimum_version, 1))

@@ -39,9 +39,11 @@ class RecurrentHead(nn.Module):
 
     def forward(self, arithmetic: Arithmetic, inputs: Map, state: Map, context: Map) -> tuple[Map, Map, Map]:
         """Return the predictions, the next state and the next context. The arguments lie in `STATE_RANGE`."""
-        return self.run_stacked(arithmetic, arithmetic.concatenate(state, inputs), state, context)
+        return self.process_stacked_inputs(arithmetic, arithmetic.concatenate(state, inputs), state, context)
 
-    def run_stacked(self, arithmetic: Arithmetic, stacked: Map, state: Map, context: Map) -> tuple[Map, Map, Map]:
+    def process_stacked_inputs(
+        self, arithmetic: Arithmetic, stacked: Map, state: Map, context: Map
+    ) -> tuple[Map, Map, Map]:
         """`forward` after the concatenation of `state` and `inputs`, which NumPy does faster than ONNX Runtime."""
         features = arithmetic.convolve(self.input, stacked)
         hidden = self.compute_hidden(arithmetic, features)

@@ -149,7 +149,7 @@ def _export_input_graph(network: CameraNetwork) -> onnx.ModelProto:
 def _export_recurrent_graph(network: CameraNetwork) -> onnx.ModelProto:
     def run_head(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
         maps = (QuantizedMap(arrays[name], STATE_RANGE) for name in inputs)
-        predictions, states, contexts = network.head.run_stacked(QuantizedArithmetic(), *maps)
+        predictions, states, contexts = network.head.process_stacked_inputs(QuantizedArithmetic(), *maps)
         return [predictions.padded_codes, states.codes, contexts.codes]
 
     inputs = {

@@ -101,7 +101,9 @@ class Host:
     async def run_scenario(self) -> None:
         """Leave a complete history. Any failure of a background task ends the run."""
         async with self._launcher, self._run_background_tasks():
-            self._start_task(monitor.follow_progress(self._table, self._hosts, self._count_online, self._display))
+            self._start_task(
+                monitor.follow_progress(self._table, self._hosts, self._count_online_devices, self._display)
+            )
             if await self._hosts.rendezvous.get_values("start", 0):
                 await self._resume_processes()
             else:
@@ -199,7 +201,7 @@ class Host:
             await asyncio.sleep(_LEADER_POLL_INTERVAL_S)
         return name
 
-    def _count_online(self) -> int:
+    def _count_online_devices(self) -> int:
         keys = [key for key, process in self._launcher.processes.items() if key[0] is Role.DEVICE and process.is_ready]
         return sum(len(self._names_by_process[key]) for key in keys)
 

@@ -164,7 +164,7 @@ class Injector:
         elif (controller := self._controllers.get(key)) is None:
             yield
         else:
-            async with controller.hold_paused() if fault.action is Action.PAUSE else controller.hold_down():
+            async with controller.hold_state("paused" if fault.action is Action.PAUSE else "down"):
                 if fault.action in DISK_ACTIONS:
                     is_rollback = fault.action is Action.ROLLBACK_DISK
                     await controller.replace_disk(self._snapshot_directory / str(fault_index) if is_rollback else None)

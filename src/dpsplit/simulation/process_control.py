@@ -6,6 +6,7 @@ import shutil
 import signal
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
+from typing import Literal
 
 from dpsplit.cluster.launcher import Launcher, Process
 from dpsplit.protocol.identity import Role
@@ -21,7 +22,7 @@ class ProcessController:
         self.is_exit_expected = False
         self._launcher = launcher
         self._data_directories = data_directories
-        self._down_count = self._pause_count = 0
+        self._hold_counts = {"down": 0, "paused": 0}
         self._lock = asyncio.Lock()
 
     @property
@@ -31,7 +32,7 @@ class ProcessController:
     async def apply_state(self) -> None:
         async with self._lock:
             process = self.process
-            if self._down_count:
+            if self._hold_counts["down"]:
                 if process is not None:
                     self.is_exit_expected = True
                     await process.kill()
@@ -39,27 +40,17 @@ class ProcessController:
             if process is None or process.exit_code is not None:
                 self.is_exit_expected = False
                 process = await self._launcher.start_process(self.role, self.name)
-            process.send_signal(signal.SIGSTOP if self._pause_count else signal.SIGCONT)
+            process.send_signal(signal.SIGSTOP if self._hold_counts["paused"] else signal.SIGCONT)
 
     @contextlib.asynccontextmanager
-    async def hold_down(self) -> AsyncIterator[None]:
-        """If the block ends by cancellation, the process stays down until the next `apply_state`."""
-        self._down_count += 1
+    async def hold_state(self, state: Literal["down", "paused"]) -> AsyncIterator[None]:
+        """If the block ends by cancellation, the process stays in `state` until the next `apply_state`."""
+        self._hold_counts[state] += 1
         try:
             await self.apply_state()
             yield
         finally:
-            self._down_count -= 1
-        await self.apply_state()
-
-    @contextlib.asynccontextmanager
-    async def hold_paused(self) -> AsyncIterator[None]:
-        self._pause_count += 1
-        try:
-            await self.apply_state()
-            yield
-        finally:
-            self._pause_count -= 1
+            self._hold_counts[state] -= 1
         await self.apply_state()
 
     async def restart_after_crash(self) -> None:
@@ -79,7 +70,7 @@ class ProcessController:
                 with contextlib.suppress(shutil.Error):  # It lists sockets, and files that vanished.
                     shutil.copytree(directory, snapshot_directory / directory.name, dirs_exist_ok=True)
 
-        async with self.hold_paused() if self.role is Role.STORE else contextlib.nullcontext():
+        async with self.hold_state("paused") if self.role is Role.STORE else contextlib.nullcontext():
             await self._run_exclusively(copy_directories)
 
     async def replace_disk(self, snapshot_directory: Path | None) -> None:

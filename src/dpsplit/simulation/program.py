@@ -153,7 +153,7 @@ class SimulationProgram:
         def submit_frame(frame: Frame) -> None:
             device.submit_frame(frame if self._scenario.fleet.has_labels else frame._replace(labels=None))
 
-        async def report_online() -> None:
+        async def report_online_state() -> None:
             await device.wait_until_online()
             if await online_barrier.wait() == 0:
                 notify(READY_EVENT)
@@ -165,6 +165,6 @@ class SimulationProgram:
             await camera.capture_frames(self._table.start_monotonic_s, self._scenario.duration_s)
 
         with contextlib.suppress(asyncio.CancelledError):
-            await run_concurrently(device.run(), report_online(), capture_frames())
+            await run_concurrently(device.run(), report_online_state(), capture_frames())
         recorder.close()
         await runtime.client.close()

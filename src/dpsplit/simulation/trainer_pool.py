@@ -57,6 +57,11 @@ def list_trainer_names(device_count: int) -> list[str]:
     return [f"{TRAINER_NAME_PREFIX}{index}" for index in range(count)]
 
 
+def build_update_source(graphs: Graphs, scene: BankCamera) -> UpdateSource:
+    letterbox = Letterbox(FRAME_WIDTH, FRAME_HEIGHT)
+    return UpdateSource(graphs=graphs, reference=scene.reference, mask=None, label_directory=None, letterbox=letterbox)
+
+
 class TrainerPool:
     """Construct it before the fork. Jobs wait in one socket, each with the socket on which its device awaits it."""
 
@@ -121,13 +126,7 @@ class TrainerPool:
 
     def _run_job(self, job: _Job) -> NDArray[np.int64]:
         scene = self._open_scene(job.device_index)
-        source = UpdateSource(
-            graphs=self._graphs,
-            reference=scene.reference,
-            mask=None,
-            label_directory=None,
-            letterbox=Letterbox(FRAME_WIDTH, FRAME_HEIGHT),
-        )
+        source = build_update_source(self._graphs, scene)
         frames = []
         for index, (timestamp_s, content) in enumerate(job.frames):
             labels = None if content is None else np.frombuffer(content, np.float32).reshape(-1, _LABEL_COLUMN_COUNT)
