@@ -14,6 +14,7 @@ from dpsplit.pretraining.clip_pool import convert_to_cells
 from dpsplit.pretraining.model_files import load_weights
 from dpsplit.pretraining.network import FRAME_INTERVAL_MS, Architecture, CameraNetwork, Sequences
 from dpsplit.pretraining.projection import NormalizedProjection
+from dpsplit.privacy import feature_mechanism
 from dpsplit.privacy.certificate import Region
 from dpsplit.privacy.feature_mechanism import FeatureMechanism
 from dpsplit.privacy.quantizer import compute_sensitivity_steps
@@ -29,7 +30,14 @@ def disable_gradients():
 
 
 @pytest.fixture(params=[False, True], ids=["fixed", "moving"])
-def camera(request):
+def camera(request, monkeypatch):
+    """The noise is seeded: for some replies, rounding errors change the outcome of non-maximum suppression."""
+    generator = np.random.default_rng(0)
+
+    def sample_noise(*, sigma, count):
+        return generator.normal(0, sigma, count).round().astype(np.int64)
+
+    monkeypatch.setattr(feature_mechanism, "sample_discrete_gaussian", sample_noise)
     clip = render_clip(SceneSettings(seed=2**41 + 1, frame_count=6, is_moving=request.param))
     network = CameraNetwork(Architecture(), class_count=3, is_fixed=not request.param, max_cost=COST)
     load_weights(network, MODEL)
