@@ -74,4 +74,53 @@ snapshot files that `raft_log.py` reads. The supervisor accepts the 3.4 series o
 - SQLite reports a refused `journal_mode` or a blocked checkpoint in a result row, which the store does not read. That
   takes a second process on the file, or a file system without shared memory. WAL mode does not work on a network file system.
 - A program that initialises ONNX Runtime before it imports `dpsplit` keeps ONNX Runtime's telemetry.
-- The MQTT specification and FFmpeg's own manual were not read.
+
+## FFmpeg
+
+PyAV 19.2's wheel holds FFmpeg 9.1. The documents are the sections on the options that we pass in `doc/*.texi` at the tag
+`n9.1`, and the public headers' comments, which are the API's reference. Each fault has a test that fails on the earlier code.
+
+| Document | Fault | Fix |
+| --- | --- | --- |
+| `avformat.h`: `r_frame_rate` is only a guess | A file with 30 s at 5 frames/s and then 30 frames/s was taken for 5, in MP4, Matroska and MPEG-TS. Its budget rate was not scaled, so 10 s could cost 225 caps against the stated 150. | The rate is that of the fastest 10 s, from one pass over the packets |
+| `demuxers.texi`: `concat`, `hls` and `image2` open other files | `protocol_whitelist=file` allowed that. A playlist named `.mp4` that listed one file twice gave each frame twice, under a digest of the playlist alone. | FFmpeg gets an open file and no protocol. A list of allowed demuxers would have refused rare formats. |
+| `scaler.texi`: chroma is scaled with the main algorithm, which PyAV sets to bilinear | From NV12 or 10-bit 4:2:0, a change in rows 24 to 39 reached rows 23 to 40 in RGB, before the box filter. Planar 8-bit frames of even size were exact. | Point sampling, at the same cost: 0.18 ms for 640 x 360 |
+| PyAV's `open` sets `genpts` | B-frames in AVI and ASF got timestamps in decoding order. At `--fps 15`, 16 of 30 frames of a 15 frames/s file were used. | `-genpts`, and the DTS where there is no PTS. `best_effort_timestamp` was rejected: `decode.c` switches to the DTS when a PTS repeats, which would pass a repeated frame. |
+| `display.h`: the matrix can mirror, and its angle can be NaN | All four mirrored orientations were wrong, and a singular matrix raised `ValueError` | The matrix's signs decide. The output equals the `ffmpeg` program's. |
+| `avcodec.h`: any other negative code is a decoding error | Only `INVALIDDATA` was skipped, so one damaged MJPEG header ended a file. A camera whose packets stopped decoding never reconnected. | Every code except `ENOMEM` skips the packet, and the stall timeout applies between packets |
+| `av_url_split`: the authority ends at the first `/`, `?` or `#` | With one in a password, the user name became the host | Refused, unless the password begins with digits that read as a port |
+| `frame.h`: the encoder's user sets the colour space | The annotated video stated no matrix, and began at 1 ms | BT.709, from 0 |
+
+These hold:
+
+- `rtsp_transport`, `allowed_media_types`, `tls_verify` and `ca_file` have the names and values that we pass, and
+  `analyzeduration` is in microseconds (`protocols.texi`, `formats.texi`).
+- Limited and full range, in BT.601 and BT.709, decode to within 2 of 255. MP4's external tracks are off by default.
+- FFmpeg never changes a frame's size before a release. Pillow's box filter does, so the region's one extra pixel stands.
+- RTP's 32-bit timestamps are unwrapped (`rtpdec.c`). V4L2's may follow the wall clock (`indevs.texi`), whose steps the
+  schedule treats as a reset or as drift.
+
+Left as they are:
+
+- FFmpeg follows an RTSP redirect, also from `rtsps://` to `rtsp://`, and drops the password if the origin changes
+  (`rtsp.c`; not run). A protocol whitelist cannot prevent it, because TLS needs `tcp`. TLS also follows `http_proxy`.
+- Fields stay interleaved: a deinterlacer would mix neighbouring rows and frames.
+- YCgCo and constant-luminance BT.2020 are refused as unsupported.
+- H.264 with B-frames in an MPEG program stream had timestamps up to three periods off in its last five frames.
+- A file that states no timestamps has only its nominal rate, and a file that is encoded again has another digest.
+
+## MQTT
+
+The source is a Markdown copy of the OASIS Standard of 7 March 2019; OASIS's own repository does not hold it. The parts read were
+3.1.2 and 3.1.3, the CONNACK properties from 3.2.2.3.5, 3.9, and 4.1 to 4.7. Each fault has a test that fails on the earlier code.
+
+| Section | Fault | Fix |
+| --- | --- | --- |
+| 3.2.2.3.6: a client must respect the broker's Maximum Packet Size | paho does not. With Mosquitto's `max_packet_size 20000`, none of 130 devices arrived. | Messages are halved until they fit. Clients also state a limit of their own, 16 MiB, where they had none (3.1.2.11.4). |
+| 3.1.3.1: a broker may refuse an empty client identifier | With `allow_zero_length_clientid false`, nothing connected | 22 random hexadecimal digits, with Clean Start. The edge's name was rejected: any device could connect under it (5.4.2). |
+| 4.6: order holds per publisher and topic | The status page kept the last message, not the newest frame | It compares incarnation and sequence |
+| 3.9.3: a SUBACK can refuse | The page showed an empty feed, and logged nothing | A warning |
+
+These hold: paho applies a Server Keep Alive, and a check every second is well within 1.5 times our 10 s (3.1.2.10). Without
+a Session Expiry Interval, a session ends with its connection, and the reader subscribes on each (3.1.2.11.2). QoS 0
+delivers at most once (4.3.1). The patterns of `topic_prefix` and of names exclude `+`, `#`, `$` and NUL (4.7).

@@ -26,7 +26,7 @@ async def run_feed(
     """Publish each device's newest detections once per interval, until cancelled. Without a [feed] table, return.
 
     Nothing is queued for a slow or absent broker: an interval is dropped while the previous one is unsent. The feed
-    takes at most half of this process's time, so a large district gets longer intervals, and sessions still open.
+    takes up to about half of this process, so a large district gets longer intervals, and sessions still open.
     """
     settings = runtime.configuration.feed
     if settings is None:
