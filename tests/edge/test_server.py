@@ -5,7 +5,7 @@ import pytest
 
 from dpsplit.protocol import messages
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
-from dpsplit.protocol.errors import FencedError, PermissionDeniedError
+from dpsplit.protocol.errors import FencedError, PermissionDeniedError, UnavailableError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
 from tests.support.detection import DetectionCluster
@@ -62,6 +62,21 @@ async def test_restarted_edge_refuses_a_revoked_device(cluster):
     await cluster.start_server(Role.EDGE, "edge-0")
     with pytest.raises(PermissionDeniedError, match="revoked"):
         await open_session(cluster, runtime, sign_grant(cluster, "camera"))
+
+
+async def test_edge_opens_no_session_before_it_has_read_the_revocations(cluster):
+    runtime, grant, error_text = await cluster.enroll_device(), sign_grant(cluster, "camera"), ""
+    for name in ("edge-0", "accountant-0"):
+        await cluster.stop_server(name)
+    async with asyncio.timeout(60), asyncio.TaskGroup() as task_group:
+        task_group.create_task(cluster.start_server(Role.EDGE, "edge-0"))
+        while "waiting for the policy" not in error_text:
+            await asyncio.sleep(0.05)
+            with pytest.raises(UnavailableError) as error:
+                await open_session(cluster, runtime, grant)
+            error_text = str(error.value)
+        await cluster.start_server(Role.ACCOUNTANT, "accountant-0")
+    await open_session(cluster, runtime, grant)
 
 
 async def test_sessions_are_spread_over_workers_and_expire_when_idle(cluster):

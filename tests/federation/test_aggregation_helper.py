@@ -3,11 +3,14 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from dpsplit.cluster.local_configuration import generate_free_ports
+from dpsplit.federation import aggregation_helper
 from dpsplit.federation.aggregation_helper import run_aggregation_helper
 from dpsplit.protocol.errors import ConflictError, InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import GET_ANSWERED_ROUND, GET_MASK_SUM, VALIDATE_HEADERS, HeaderList
+from dpsplit.store.blobs import put_blob
 from tests.support.deployment import run_role
 from tests.support.rounds import UploadFactory, list_device_ids
 from tests.support.store import open_store, serve_store
@@ -58,6 +61,38 @@ async def test_concurrent_manifests_get_one_answer(client):
     async with client.serve_helper():
         results = await asyncio.gather(*(client.call_method(GET_MASK_SUM, r) for r in requests), return_exceptions=True)
     assert sorted(type(result).__name__ for result in results) == ["ConflictError"] * 4 + ["bytes"]
+
+
+async def test_two_helpers_on_one_store_send_one_answer(client, deployment, monkeypatch):
+    request, barrier = client.build_request(201), asyncio.Barrier(2)
+
+    async def put_blob_after_both_reads(*arguments):
+        await barrier.wait()
+        return await put_blob(*arguments)
+
+    async def request_answer(runtime, headers):
+        return await client.runtime.client.call_method(
+            runtime.endpoint, GET_MASK_SUM, replace(request, headers=headers), timeout_s=60
+        )
+
+    monkeypatch.setattr(aggregation_helper, "put_blob", put_blob_after_both_reads)
+    first = deployment.build_runtime(Role.AGGREGATION_HELPER)
+    endpoint = first.endpoint.model_copy(update={"port": next(generate_free_ports())})
+    deployment.configuration = deployment.configuration.model_copy(update={"aggregation_helper": endpoint})
+    second = deployment.build_runtime(Role.AGGREGATION_HELPER)
+    async with run_role(run_aggregation_helper, first), run_role(run_aggregation_helper, second):
+        calls = request_answer(first, request.headers[1:]), request_answer(second, request.headers[:-1])
+        results = await asyncio.gather(*calls, return_exceptions=True)
+    assert sorted(type(result).__name__ for result in results) == ["UnavailableError", "bytes"]
+
+
+async def test_sum_that_could_overflow_is_refused(client):
+    max_count = client.factory.build_round(noise_multiplier=0.0008).mechanism.max_contributor_count
+    request = client.build_request(max_count + 1, noise_multiplier=0.0008)
+    async with client.serve_helper():
+        with pytest.raises(ConflictError, match="could overflow"):
+            await client.call_method(GET_MASK_SUM, request)
+        await client.call_method(GET_MASK_SUM, replace(request, headers=request.headers[1:]))
 
 
 async def test_earlier_rounds_are_refused_and_their_answers_deleted(client, deployment):

@@ -137,3 +137,11 @@ async def test_stale_coordinator_neither_reopens_nor_ends_a_round(edge):
     await edge.announce_round(1, invited_ids="b")
     await edge.call_method(SYNC_EDGE, SyncEdgeRequest(0, 1, None, b"", [], 0))
     assert [edge.federation.get_invited_round(device_id) for device_id in "ab"] == [2, 0]
+
+
+async def test_upload_that_precedes_its_announcement_can_be_retried(edge):
+    upload = edge.factory.build_upload(edge.factory.build_round(1), "a")
+    with pytest.raises(UnavailableError, match="no coordinator has announced round 1"):
+        await edge.send_upload(upload)
+    await edge.announce_round(1)
+    await edge.send_upload(upload)

@@ -176,3 +176,28 @@ def test_only_the_mechanism_constructs_a_release():
         Release(b"clean", CAP, object())
     with pytest.raises((TypeError, ValueError), match="construction_token"):
         dataclasses.replace(release, payload=b"clean")
+
+
+@pytest.mark.parametrize(
+    ("shape", "options", "message"),
+    [
+        ((4, 3, 12, 4), {}, "weights must have shape"),
+        ((4, 33, 4, 4), {}, "exceed 32 channels"),
+        ((4, 3, 8, 8), {}, "odd multiple"),
+        ((4, 3, 4, 4), {"mask": np.zeros(GRID_SHAPE[1], bool)}, "mask must have shape"),
+    ],
+)
+def test_shape_that_the_certificate_does_not_cover_is_rejected(shape, options, message):
+    with pytest.raises(ValueError, match=message):
+        FeatureMechanism(np.ones(shape, np.float32), stride=4, **options)
+
+
+@pytest.mark.parametrize(("shape", "dtype"), [(CELL_SHAPE, np.float64), (CELL_SHAPE[::-1], np.float32)])
+def test_cells_of_another_shape_or_type_are_rejected(shape, dtype):
+    with pytest.raises(ValueError, match="cells must be float32"):
+        FeatureMechanism(build_weights("gaussian"), stride=4).create_release(np.zeros(shape, dtype), cost=CAP)
+
+
+def test_empty_region_is_rejected():
+    with pytest.raises(ValueError, match="at least 1 pixel"):
+        Region(0, 13)
