@@ -13,7 +13,7 @@ import pytest
 
 from dpsplit.cluster.authority import Authority
 from dpsplit.data.frames import encode_png
-from dpsplit.data.video import parse_source, probe_source, read_frames
+from dpsplit.data.video import VideoSource, parse_source, probe_source, read_frames
 from dpsplit.protocol.errors import InvalidInputError, UnavailableError
 from dpsplit.protocol.identity import Role
 from tests.support.video import RTSP_PASSWORD, RtspServer, run_ffmpeg, write_test_pattern, write_video
@@ -165,6 +165,12 @@ def test_unusable_files_name_their_cause(tmp_path):
 def test_character_device_is_opened_as_a_v4l2_camera():
     with pytest.raises(InvalidInputError, match="/dev/null: Inappropriate ioctl"):
         probe_source(parse_source("/dev/null"))
+
+
+@pytest.mark.parametrize(("size", "message"), [((320, 180), "Inappropriate ioctl"), ((0, 180), "Invalid argument")])
+def test_ffmpeg_parses_the_capture_size_before_it_opens_a_v4l2_camera(size, message):
+    with pytest.raises(InvalidInputError, match=message):
+        probe_source(VideoSource("v4l2", "/dev/null", capture_size=size))
 
 
 @pytest.mark.parametrize(

@@ -44,15 +44,17 @@ class CameraJob:
             )
         if is_enrolled:  # the charge of a restore assumes this limit
             source = dataclasses.replace(source, max_read_fps=MAX_FPS)
+        calibration = None if calibration_path is None else load_calibration(calibration_path)
+        if calibration is not None:  # a V4L2 driver returns to its default size after a reboot or a reconnection
+            source = dataclasses.replace(source, capture_size=(calibration.source_width, calibration.source_height))
         self._source, self._edge_name, self._fps = source, edge_name, fps
         self._min_score, self._label_directory = min_score, label_directory
         self._properties = probe_source(source)
-        if calibration_path is None:
+        if calibration is None:
             assert face_size is not None
-            self._calibration = build_calibration(self._properties.letterbox, face_size)
-        else:
-            self._calibration = load_calibration(calibration_path)
-            self._calibration.check_geometry(self._properties.letterbox)
+            calibration = build_calibration(self._properties.letterbox, face_size)
+        calibration.check_geometry(self._properties.letterbox)
+        self._calibration = calibration
         self._counts: collections.Counter[Reason | None] = collections.Counter()
         self.writers: list[Callable[[FrameResult, Pixels], None]] = []
         self.is_complete = False

@@ -41,6 +41,7 @@ class VideoSource:
     kind: Literal["file", "rtsp", "v4l2"]
     address: str
     max_read_fps: float = math.inf  # the most frames of a file per second of real time
+    capture_size: tuple[int, int] | None = None  # the width and height requested from a V4L2 driver
 
     @property
     def is_live(self) -> bool:
@@ -177,7 +178,9 @@ def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
 
 
 def _build_options(source: VideoSource) -> dict[str, str]:
-    """Without `ca_file`, PyAV's wheel trusts only /etc/pki/tls/cert.pem, which Debian does not have."""
+    if source.kind == "v4l2" and source.capture_size:
+        return _OPTIONS["v4l2"] | {"video_size": "{}x{}".format(*source.capture_size)}
+    # Without `ca_file`, PyAV's wheel trusts only /etc/pki/tls/cert.pem, which Debian does not have.
     authority_path = source.address.startswith("rtsps://") and ssl.get_default_verify_paths().cafile
     return _OPTIONS[source.kind] | ({"ca_file": authority_path} if authority_path else {})
 
