@@ -18,6 +18,17 @@ It was an enrolled device in its own network namespace, against x86 servers with
   digits. Clipping, in float32, rounded one of 122,880 values differently by one step, within the norm bound. From equal clipped
   cells, the integer projection was identical.
 
+## Measured again
+
+On commit 6acda66, with the same method:
+
+- All 55 dependencies resolve to wheels, and none needs a glibc above 2.28. The `--target` directory takes 425 MiB by `du -m`,
+  with bytecode and without pip. A whole x86-64 virtual environment takes 506 MiB.
+- Importing ONNX Runtime 1.32 still crashes without the ARM `cpuinfo`.
+- Three runs, on different clips of 100 frames, gave every frame a result. 15, 41 and 58 were offloaded, at median latencies of
+  154, 148 and 143 ms: an emulated frame takes about as long as the deadline.
+- The numerical comparison with x86 was not repeated.
+
 ## Should a device's installation be lighter?
 
 A device never imports Matplotlib with fontTools (75 MB), gRPC (18 MB), Jinja or the MQTT and COCO packages, so they cost

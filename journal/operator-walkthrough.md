@@ -85,10 +85,65 @@ The machine was shared and heavily loaded, so these are no benchmark.
 | `simulate` of `no_faults.toml`; `check`; `replicated.toml`; 10 s on two hosts | 62; 8; 81; 24 |
 | `demo` on four cores | 93 |
 
-## Not run
+## Not run in that walkthrough
 
 - The systemd units, `useradd` and `ssh`. The units were only parsed by `systemd-analyze verify`, and the processes ran as
   root, so the ownership fix was checked by file owner and not by a start as another user.
 - V4L2, ARM64, `torchrun` on several hosts, the live page in a browser, and `models export --manifest` of a round's version.
 - `Detector` against a running deployment. The attempt stopped at a missing `device_id`, which is now documented.
 - The benchmarks, the README, and the pages on performance and scale, which were not written yet.
+
+## Again on bare Debian 12, under systemd
+
+The first walkthrough ran every process as root in a development environment. This one started on commit 377d5e0 from a
+`debootstrap` tree with D-Bus, CA certificates and OpenSSH added. The helper's replacement and later steps used newer commits.
+
+- Nine copies booted under `systemd-nspawn` 252 on one private bridge: the operator, three control hosts, the helper,
+  two edges, Mosquitto 2.0.11 under Debian's unit, and a board that read a GStreamer RTSP server with a password.
+- A second board was a QEMU guest with Debian's kernel 6.1, whose `vivid` driver gave `/dev/video0` at 5 frames/s.
+- The configuration was `deploy/dpsplit.toml` with a feed, and later with `rounds.interval_s = 60`.
+- The virtual environment was installed once, before the tree was copied. `sed` replaced `editor`.
+
+### What was wrong
+
+| Finding | Fix |
+| --- | --- |
+| **A V4L2 camera did not survive a reboot.** It was calibrated at 320 x 180, set with `v4l2-ctl` as documented. The driver came back at 640 x 360, and the unit exited with status 2 at every restart. No budget was lost. | The device requests the calibrated size at each open. `v4l2-ctl` in `ExecStartPre` was rejected untried: it repeats the size in a second file, and serves only the unit. |
+| A camera is not read "in its current format": FFmpeg changed YUYV to YU12 | Documents |
+| `make demo` stopped for `make`, `python3` and `python3-venv` in turn, and the deployment's first command for the last. `git` is absent too. No compiler is needed. | Documents |
+| The broker's `enroll request` failed without `dpsplit.toml`. The steps named no package, no path for the settings and no restart. | Documents |
+| `reset-store NAME` failed outside `/var/lib/dpsplit`, and the example of `serve device` failed without `--edge` | Documents |
+| A replaced helper exited with status 2, because root owned its new files | Documents |
+| Nothing said how renewed certificates reach the servers that `init` created | Documents |
+| After `enroll helper`, the operator's `credentials/` still had the old helper's certificate, and `enroll renew` certified that key again | The documents renew a replaced helper from its bundle |
+
+### What worked
+
+Neither unit needed a change. Each check ran once. Times are until `dpsplit status`, which takes 2 s itself, showed all ten servers.
+
+| Check | Result |
+| --- | --- |
+| `make demo` in a fresh clone, on five cores | 127 s with the installation. Every checked promise held, and every goal was met. |
+| SIGKILL to the main process of each of the five roles; to a device | One restart each, in 2 to 6 s; the device restarted |
+| `systemctl stop` of each role and of a device | Status 0 in 0.3 to 0.6 s |
+| Reboot of one control host; of all containers but the operator's at once | Everything returned by itself, the device offloaded again, and no spend decreased |
+| A store member with `data/` deleted | It rejoined in 5 s |
+| A helper with `data/` deleted | Status 2, and no restart |
+| An edge whose own name did not resolve; an RTSP camera that was down at the start | Status 1, and restarts until the cause ended |
+| Renewal, recalibration, `reset-store` and `restore` as root; a third accountant | The services and Mosquitto could read their files |
+| Rounds after the helper's replacement, with 230 more devices that had no frames, in four processes | Two committed with 231 devices. The second manifest, which was exported, listed the RTSP board. The V4L2 board kept its old bundle, and was charged and left out, as documented. |
+| The sandbox | The store and the device had no capabilities and a core limit of 0. The store's `credentials/` was read-only. The device's `memory.swap.max` was 0. |
+| The RTSP password | In neither the journal, `systemctl show` nor `/var/lib/dpsplit` |
+| V4L2 with the fix: a reboot, the driver unbound and bound again, and another size set | The camera opened at the calibrated size each time |
+
+Under plain emulation the V4L2 board labelled all 240 frames `device_overloaded`, and reconnected every 20 s for lag. The
+first suspect was the V4L2 timestamps, but PyAV alone read frames with no growing delay: the device's main thread was saturated.
+With `-icount shift=0`, which ties the guest's clock to its instruction count, 201 of 202 frames were offloaded. Neither
+figure says anything about a board's speed.
+
+### Still not run
+
+- A physical camera. A USB camera that offers a size only as MJPEG may get another size in FFmpeg's pixel format.
+- A reboot of a server's kernel: containers share one, and their network was up before they booted.
+- `LimitNOFILE=1048576`: the containers' limit was 20,000.
+- `make test` on the bare system. No automatic test opens a V4L2 driver; one checks only that FFmpeg receives the size.
