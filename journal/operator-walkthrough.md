@@ -115,7 +115,7 @@ The first walkthrough ran every process as root in a development environment. Th
 | `reset-store NAME` failed outside `/var/lib/dpsplit`, and the example of `serve device` failed without `--edge` | Documents |
 | A replaced helper exited with status 2, because root owned its new files | Documents |
 | Nothing said how renewed certificates reach the servers that `init` created | Documents |
-| After `enroll helper`, the operator's `credentials/` still had the old helper's certificate, and `enroll renew` certified that key again | The documents renew a replaced helper from its bundle |
+| After `enroll helper`, the operator's `credentials/` still had the old helper's certificate, and `enroll renew` certified that key again | The command rewrites that directory, as `init` does, and writes no bundle |
 
 ### What worked
 

@@ -33,7 +33,6 @@ async def test_rounds_resume_with_a_new_helper_and_without_uploads_for_the_old_o
     table["aggregation_helper"] |= json.loads(output)
     (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
     await run_in_deployment("enroll", "helper", "--reason", "lost disk")
-    await run_in_deployment("enroll", "install", "helper-0.bundle")
     await run_in_deployment("enroll", "renew")
     assert not (tmp_path / "authority/aggregation_helper.key").exists()
     await cluster.start_role(Role.AGGREGATION_HELPER)

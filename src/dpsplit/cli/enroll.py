@@ -168,25 +168,21 @@ def enroll_devices_locally(
 @add_option_groups(runtime=build_operator_runtime)
 def replace_helper(
     *,
-    output_directory: OutputDirectoryOption = Path(),
     reason: ReasonOption = "",
     authority_directory: AuthorityOption = None,
     configuration_path: Path,
     runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
-    """As the operator: trust aggregation_helper.public_keys in place of the earlier helper, and write its bundle."""
-    from dpsplit.cluster.certificate_requests import BUNDLE_SUFFIX
+    """As the operator: trust aggregation_helper.public_keys in place of the earlier helper, and certify them."""
     from dpsplit.cluster.helper_keys import enroll_helper
 
     authority = _open_authority(configuration_path, authority_directory)
-    output_directory.mkdir(parents=True, exist_ok=True)
-    name = run_with_client(runtime, lambda client: enroll_helper(client, authority, output_directory, reason))
-    path = output_directory / f"{name}{BUNDLE_SUFFIX}"
+    directory = run_with_client(runtime, lambda client: enroll_helper(client, authority, reason))
     if as_json:
-        print_json({"bundle": str(path)})
+        print_json({"credentials_directory": str(directory)})
     else:
-        print(f"wrote {path}\nnext: install it on the helper's host, then renew and restart every device")
+        print(f"wrote {directory}\nnext: copy it to the helper's host, then renew and restart every device")
 
 
 @app.command("renew")

@@ -7,12 +7,12 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from dpsplit.accountant.client import OperatorClient
 from dpsplit.cluster.authority import Authority, encode_tls_key, generate_tls_key
-from dpsplit.cluster.certificate_requests import Applicant, write_bundle
 from dpsplit.cluster.enrollment import check_name
+from dpsplit.protocol.configuration import Endpoint
 from dpsplit.protocol.credentials import KEY_FILE_NAME, ROLE_KEY_FILE_NAME
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.files import create_private_directory, write_files_atomically
-from dpsplit.protocol.identity import Role, read_identity
+from dpsplit.protocol.identity import Role
 from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
 
 
@@ -33,8 +33,8 @@ def initialize_helper(directory: Path, name: str) -> str:
     return f"{role_key.public_key().public_bytes_raw().hex()}:{tls_point.hex()}"
 
 
-async def enroll_helper(client: OperatorClient, authority: Authority, output_directory: Path, reason: str) -> str:
-    """Trust the configuration's helper in place of the earlier one, write its bundle, and return its name.
+async def enroll_helper(client: OperatorClient, authority: Authority, reason: str) -> Path:
+    """Trust the configuration's helper in place of the earlier one, and return the directory of its public files.
 
     It cannot open a seed that was sealed to the earlier key, so its empty store lets it answer no round twice.
     """
@@ -42,13 +42,20 @@ async def enroll_helper(client: OperatorClient, authority: Authority, output_dir
     if not (helper := configuration.aggregation_helper) or not helper.public_keys:
         raise InvalidInputError("aggregation_helper.public_keys is not set; `dpsplit init-helper` prints its value")
     role_key, tls_key = parse_public_keys(helper.public_keys)
-    identity = read_identity(authority.sign_certificate(Role.AGGREGATION_HELPER, helper.name, tls_key))
     action = client.build_action("enroll_helper", reason)
     action.changes[helper.name] = {"public_keys": helper.public_keys}
     await client.log_action(action)
     authority.replace_helper_key(role_key)
-    write_bundle(configuration, authority, Applicant(identity, tls_key), output_directory)
-    return helper.name
+    directory = configuration.get_credentials_directory(Role.AGGREGATION_HELPER, helper.name)
+    write_helper_certificate(authority, directory, helper, tls_key)
+    return directory
+
+
+def write_helper_certificate(
+    authority: Authority, directory: Path, helper: Endpoint, tls_key: ec.EllipticCurvePublicKey
+) -> None:
+    certificate = authority.sign_certificate(Role.AGGREGATION_HELPER, helper.name, tls_key, [helper.host])
+    write_files_atomically(authority.build_public_files(directory, Role.AGGREGATION_HELPER, certificate))
 
 
 def parse_public_keys(public_keys: str) -> tuple[bytes, ec.EllipticCurvePublicKey]:

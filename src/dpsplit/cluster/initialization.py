@@ -7,7 +7,7 @@ import pydantic
 import tomli_w
 
 from dpsplit.cluster.authority import Authority
-from dpsplit.cluster.helper_keys import parse_public_keys
+from dpsplit.cluster.helper_keys import parse_public_keys, write_helper_certificate
 from dpsplit.cluster.local_configuration import build_local_table, parse_table
 from dpsplit.detector.model import load_model
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
@@ -18,7 +18,7 @@ from dpsplit.protocol.configuration import (
     RoundSettings,
 )
 from dpsplit.protocol.errors import InvalidInputError
-from dpsplit.protocol.files import write_file_atomically, write_files_atomically
+from dpsplit.protocol.files import write_file_atomically
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.settings import describe_validation_error
 from dpsplit.store.server import initialize_store
@@ -111,12 +111,11 @@ def initialize_deployment(
         authority.issue_credentials(configuration.get_credentials_directory(role, name), role, name)
     for role in Role:
         for endpoint in configuration.get_endpoints(role):
-            credentials_directory, hosts = configuration.get_credentials_directory(role, endpoint.name), [endpoint.host]
+            credentials_directory = configuration.get_credentials_directory(role, endpoint.name)
             if role is Role.AGGREGATION_HELPER and helper_tls_key:
-                certificate = authority.sign_certificate(role, endpoint.name, helper_tls_key, hosts)
-                write_files_atomically(authority.build_public_files(credentials_directory, role, certificate))
+                write_helper_certificate(authority, credentials_directory, endpoint, helper_tls_key)
             else:
-                authority.issue_credentials(credentials_directory, role, endpoint.name, hosts)
+                authority.issue_credentials(credentials_directory, role, endpoint.name, [endpoint.host])
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
     write_file_atomically(configuration_path, file_content or format_configuration(table).encode())
