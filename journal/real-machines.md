@@ -107,5 +107,5 @@ them ran two scenarios on 23 machines at commit a426f61.
   up from 112. One figure got worse: 7,385 frames were not offloaded during the accountant's outage, against 1. None lacked budget.
   We suspect the downloads and trainings after the version at 67 s, and did not verify that.
 
-Models were about 85% of the bytes that those devices received, although a round changes only 32 kB of 620. Sending the changed values
-alone is the next step for the failover; it is not built.
+Models were about 85% of the bytes that those devices received, although a round changes only 32 kB of 620. [model-deltas.md](model-deltas.md)
+corrects those sizes, and sends the difference alone.
