@@ -7,11 +7,13 @@ import shutil
 import pytest
 import tomli_w
 
+from dpsplit.cluster.helper_keys import enroll_helper, initialize_helper
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from tests.support.accountant import open_operator
 from tests.support.command import run_command
 from tests.support.rounds import UploadFactory
+from tests.support.store import serve_store
 
 
 async def test_rounds_resume_with_a_new_helper_and_without_uploads_for_the_old_one(cluster, tmp_path):
@@ -53,3 +55,18 @@ async def test_rounds_resume_with_a_new_helper_and_without_uploads_for_the_old_o
     (credentials_directory / "role.key").write_bytes(old_role_key)
     with pytest.raises(InvalidInputError, match="dpsplit enroll helper"):
         await cluster.start_role(Role.AGGREGATION_HELPER)
+
+
+async def test_directory_for_the_new_helper_holds_no_private_key_of_the_earlier_one(deployment, tmp_path):
+    directory = deployment.build_runtime(Role.AGGREGATION_HELPER).credentials.directory
+    public_keys = initialize_helper(tmp_path / "helper_host", directory.name)
+    helper = deployment.configuration.aggregation_helper.model_copy(update={"public_keys": public_keys})
+    deployment.configuration = deployment.configuration.model_copy(update={"aggregation_helper": helper})
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        for file_name in ("key.pem", "role.key"):
+            with pytest.raises(InvalidInputError, match=file_name):
+                await enroll_helper(operator, deployment.authority, "")
+            assert not await operator.read_actions()
+            (directory / file_name).unlink()
+        assert await enroll_helper(operator, deployment.authority, "") == directory
+    assert {path.name for path in directory.iterdir()} == {"authority.pem", "certificate.pem", "trust.json"}

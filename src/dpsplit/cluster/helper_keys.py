@@ -6,7 +6,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, x25519
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from dpsplit.accountant.client import OperatorClient
-from dpsplit.cluster.authority import Authority, encode_tls_key, generate_tls_key
+from dpsplit.cluster.authority import Authority, encode_tls_key, generate_tls_key, read_tls_key
 from dpsplit.cluster.enrollment import check_name
 from dpsplit.protocol.configuration import Endpoint
 from dpsplit.protocol.credentials import KEY_FILE_NAME, ROLE_KEY_FILE_NAME
@@ -42,13 +42,25 @@ async def enroll_helper(client: OperatorClient, authority: Authority, reason: st
     if not (helper := configuration.aggregation_helper) or not helper.public_keys:
         raise InvalidInputError("aggregation_helper.public_keys is not set; `dpsplit init-helper` prints its value")
     role_key, tls_key = parse_public_keys(helper.public_keys)
+    directory = configuration.get_credentials_directory(Role.AGGREGATION_HELPER, helper.name)
+    _reject_other_private_keys(directory, tls_key)
     action = client.build_action("enroll_helper", reason)
     action.changes[helper.name] = {"public_keys": helper.public_keys}
     await client.log_action(action)
     authority.replace_helper_key(role_key)
-    directory = configuration.get_credentials_directory(Role.AGGREGATION_HELPER, helper.name)
     write_helper_certificate(authority, directory, helper, tls_key)
     return directory
+
+
+def _reject_other_private_keys(directory: Path, tls_key: ec.EllipticCurvePublicKey) -> None:
+    """`directory` is copied to the helper's host, where an earlier helper's private keys would overwrite its own."""
+    key_path = directory / KEY_FILE_NAME
+    file_names = [name for name in (KEY_FILE_NAME, ROLE_KEY_FILE_NAME) if (directory / name).exists()]
+    if file_names and not (key_path.exists() and read_tls_key(key_path).public_key() == tls_key):
+        raise InvalidInputError(
+            f"{directory}: holds private keys ({', '.join(file_names)}) of another helper than that of "
+            "aggregation_helper.public_keys; check that value, then stop the earlier helper and delete the directory"
+        )
 
 
 def write_helper_certificate(
