@@ -5,11 +5,13 @@ import threading
 import pytest
 
 from dpsplit.cluster.device_runtime import open_device_runtime
+from dpsplit.cluster.local_configuration import build_local_table
 from dpsplit.data.calibration import Calibration, Mask
 from dpsplit.data.video import parse_source
 from dpsplit.device.camera_device import CameraDevice, CameraOptions, scale_privacy_rate
 from dpsplit.device.video_pipeline import process_video
 from dpsplit.privacy.certificate import Region
+from dpsplit.protocol.configuration import Configuration
 from tests.support.deployment import wait_until
 from tests.support.video import RtspServer, write_test_pattern
 
@@ -23,6 +25,16 @@ def test_appearance_in_a_fast_recording_costs_no_more_than_at_the_fleet_rate(dep
     profile = scale_privacy_rate(deployment.configuration, fps).privacy.build_profile()
     declared_cost = deployment.configuration.privacy.build_profile().compute_appearance_cost(10 * 15)
     assert profile.compute_appearance_cost(10 * fps) <= declared_cost
+
+
+@pytest.mark.parametrize("fps", [15, 30, 240])
+@pytest.mark.parametrize(("fleet_fps", "rate_fraction"), [(1, 0.5), (5, 0.5), (12.5, 0.5), (15, 1)])
+def test_fast_recording_cannot_spend_a_burst_that_the_fleet_rate_cannot(fps, fleet_fps, rate_fraction):
+    table = build_local_table() | {"fleet": {"fps": fleet_fps}, "privacy": {"rate_fraction": rate_fraction}}
+    configuration = Configuration.model_validate(table)
+    profile = scale_privacy_rate(configuration, fps).privacy.build_profile()
+    declared_cost = configuration.privacy.build_profile().compute_appearance_cost(round(10 * fleet_fps))
+    assert 0.99 * declared_cost < profile.compute_appearance_cost(10 * fps) <= declared_cost
 
 
 async def test_releases_use_the_calibration_and_continue_while_the_output_blocks(tmp_path):

@@ -13,6 +13,7 @@ from dpsplit.data.calibration import Calibration
 from dpsplit.data.frames import Pixels
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.protocol.configuration import Configuration
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.runtime import Runtime
@@ -60,9 +61,16 @@ class CameraOptions:
 
 def scale_privacy_rate(configuration: Configuration, fps: float) -> Configuration:
     """The token bucket counts frames. A recording above `fleet.fps` gets less per frame, and the same per second."""
-    rate_fraction = configuration.privacy.rate_fraction * min(1, configuration.fleet.fps / fps)
-    privacy = configuration.privacy.model_copy(update={"rate_fraction": rate_fraction})
-    return configuration.model_copy(update={"privacy": privacy})
+    privacy, fleet_fps = configuration.privacy, configuration.fleet.fps
+    if fps <= fleet_fps:
+        return configuration
+    # At `fleet.fps`, the per-frame cap lets an appearance spend only this much of the burst.
+    max_burst_frame_count = int(APPEARANCE_DURATION_S * fleet_fps * (1 - privacy.rate_fraction))
+    update = {
+        "rate_fraction": privacy.rate_fraction * (fleet_fps / fps),
+        "burst_frame_count": min(privacy.burst_frame_count, max_burst_frame_count),
+    }
+    return configuration.model_copy(update={"privacy": privacy.model_copy(update=update)})
 
 
 class CameraDevice:
