@@ -7,7 +7,7 @@ import os
 import pytest
 import pytest_asyncio
 
-from dpsplit.cluster.fenced_writer import FencedWriter
+from dpsplit.cluster.fenced_writer import FENCE_KEY, FencedWriter
 from dpsplit.protocol.errors import (
     DpsplitError,
     InvalidInputError,
@@ -41,7 +41,7 @@ async def store(deployment):
 
 
 async def put_values(store, values):
-    await FencedWriter(store, ABSENT_REVISION).write_values(values)
+    await FencedWriter(store, {FENCE_KEY: ABSENT_REVISION}).write_values(values)
 
 
 async def test_transaction_applies_only_at_the_expected_revisions(store):
