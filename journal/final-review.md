@@ -117,4 +117,46 @@ Left:
 - The leader's test for a negative wall time, which only a simulated clock meets. A round test depends on it.
 - `decode_record` in both the accountant and the federation, whose stored formats state their version differently.
 - The checker's own arithmetic and constants, which are independent on purpose.
-- One-word methods whose object is their receiver, such as `close`, `kill` and `create`, and the test helpers `detect` and `serve`.
+- One-word methods whose object is their receiver, such as `close`, `kill` and `create`.
+
+## Tests, benchmarks and examples
+
+All three directories were read in full at 377d5e0. Every property test is derandomised, and no test asserts a speed.
+
+### Mutations
+
+| Mutation | Before | Change |
+| --- | --- | --- |
+| The trainer sets no frame aside | **All 14 trainer tests passed** | A test follows frames into the upload |
+| An edge always reports 0 sessions | **The expiry test passed** | It first waits for a positive count |
+| Two etcd members restart without the third; a scan changes its snapshot; the trainer ignores its tokens; TLS 1.2 or chunked requests are accepted; a checker worker is omitted | Each failed its test | None |
+| Each of 51 conditional `raise` statements in 17 privacy, accountant, round, edge, signature and store modules is deleted | **11 passed their module's tests** | Ten fail new tests. The test for a finite certificate remains uncovered, because non-finite weights are refused earlier. |
+
+The ten include the helper's compare-and-swap on its answer, which its lock hid from the concurrency test, and the edge's
+refusal of sessions before it has read the revocations. None of the new tests found a fault in the source.
+
+`test_packaged_device_graphs_equal_the_network` failed in 36 of 27,000 runs, in a few boxes each time. Its reply had fresh
+noise, and the likely cause is a rounding error at a tie in non-maximum suppression. The noise is now seeded, and the
+tolerances are unchanged.
+
+### Benchmarks
+
+`benchmarks/ruff.toml` sorts dpsplit before NumPy, so the package's OpenBLAS default applies without being repeated. Our
+aggregation took 0.34, 0.36 and 0.40 CPU-seconds before, and 0.32, 0.32 and 0.35 after, alternately on 3 cores. Flower's
+process already inherited one thread from `round_cost.py`, and is unchanged.
+
+| Benchmark | Finding |
+| --- | --- |
+| `fleet_start.py` | It exited with 0 if a device was charged but got no grant. Fixed. Its devices use a minimal HTTP client in place of aiohttp. |
+| `round_cost.py` | Its edges run no detection workers. Flower uses 51 shares and a threshold of 26, and only its completed rounds count. |
+| `edge_capacity.py` | The head alone runs moving cameras only, while the edge serves both types. Frames/s: 17,770, 12,707 and 11,068, against 12,430, 10,847 and 12,153 with both. Kept, since it does not favour the edge. |
+
+### Structure
+
+Five helpers that ran the command, three tables of entry points and four deployment fixtures are now one each. Seven test
+files were split out of files that covered two modules. Of about 1,650 distinct function names, 18 in the source and about 15 in the
+tests' helpers were changed, most because they had no noun. `retry_unavailable` and a few like `run_concurrently` remain.
+
+Of 23 pairs of similar passages, two repeated logic and were merged: holding a simulated process down or paused, and the update
+source of a simulated camera. The other 21 hold no logic: 9 lists of fields, constants or properties, 4 signatures,
+3 constructors' assignments, 2 calls' keyword arguments, 2 tables of test cases and 1 import list.
