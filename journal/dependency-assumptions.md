@@ -88,7 +88,7 @@ PyAV 19.2's wheel holds FFmpeg 9.1. The documents are the sections on the option
 | PyAV's `open` sets `genpts` | B-frames in AVI and ASF got timestamps in decoding order. At `--fps 15`, 16 of 30 frames of a 15 frames/s file were used. | `-genpts`, and the DTS where there is no PTS. `best_effort_timestamp` was rejected: `decode.c` switches to the DTS when a PTS repeats, which would pass a repeated frame. |
 | `display.h`: the matrix can mirror, and its angle can be NaN | All four mirrored orientations were wrong, and a singular matrix raised `ValueError` | The matrix's signs decide. The output equals the `ffmpeg` program's. |
 | `avcodec.h`: any other negative code is a decoding error | Only `INVALIDDATA` was skipped, so one damaged MJPEG header ended a file. A camera whose packets stopped decoding never reconnected. | Every code except `ENOMEM` skips the packet, and the stall timeout applies between packets |
-| `av_url_split`: the authority ends at the first `/`, `?` or `#` | With one in a password, the user name became the host | Refused, unless the password begins with digits that read as a port |
+| `av_url_split`: the authority ends at the first `/`, `?` or `#` | With one in a password, the user name became the host | Refused, as is an `@` in the path after a port, which reads alike |
 | `frame.h`: the encoder's user sets the colour space | The annotated video stated no matrix, and began at 1 ms | BT.709, from 0 |
 
 These hold:

@@ -118,7 +118,7 @@ def test_fps_of_a_file_is_that_of_its_fastest_appearance(tmp_path, name):
 def test_playlist_is_refused_because_its_digest_does_not_cover_its_frames(tmp_path, name, text):
     write_test_pattern(tmp_path / "street.ts")
     (tmp_path / name).write_text(text)
-    with pytest.raises(InvalidInputError, match=name):
+    with pytest.raises(InvalidInputError, match=f"{name}.*not a playlist"):
         read_file(tmp_path / name)
 
 
@@ -175,7 +175,13 @@ def test_ffmpeg_parses_the_capture_size_before_it_opens_a_v4l2_camera(size, mess
 
 @pytest.mark.parametrize(
     "text",
-    ["rtsp:/u:PASSWORD@camera/1", "u:PASSWORD@camera", "http://u:PASSWORD@camera/1", "rtsp://u:PASSWORD#@camera"],
+    [
+        "rtsp:/u:PASSWORD@camera/1",
+        "u:PASSWORD@camera",
+        "http://u:PASSWORD@camera/1",
+        "rtsp://u:PASSWORD#@camera",
+        "rtsp://u:12/PASSWORD@camera",
+    ],
 )
 def test_mistyped_url_is_refused_without_its_password(text):
     with pytest.raises(InvalidInputError) as error:

@@ -78,8 +78,10 @@ def parse_source(text: str) -> VideoSource:
     if match := re.match(r"([A-Za-z][A-Za-z0-9+.-]*)://(.*)", text.strip()):
         if (scheme := match[1].lower()) in ("rtsp", "rtsps"):
             # FFmpeg would take the user name for the host, and send it the rest of the password as a path.
-            if re.match(r"[^/?#@:\[]*:(?!\d+[/?])[^/?#@]*[/?#].*@", match[2]):
-                raise InvalidInputError("write /, ? and # in an RTSP password as %2F, %3F and %23")
+            if re.match(r"[^/?#@:\[]*:[^/?#@]*[/?#].*@", match[2]):
+                raise InvalidInputError(
+                    "write /, ? and # in an RTSP password as %2F, %3F and %23, and @ in its path as %40"
+                )
             return VideoSource("rtsp", f"{scheme}://{match[2]}")
         raise InvalidInputError(f"a source is a file, an rtsp:// or rtsps:// URL or a V4L2 device, got {scheme}://")
     path = Path(text)
@@ -174,6 +176,8 @@ def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
     except (av.FFmpegError, OSError) as error:
         # FFmpeg's own message and exception chain hold the address.
         cause = "no data within the timeout" if isinstance(error, av.ExitError) else error.strerror
+        if not source.is_live and isinstance(error, av.InvalidDataError | av.ArgumentError):
+            cause = f"{cause}; expected one video file, and not a playlist"
         raise (UnavailableError if source.kind == "rtsp" else InvalidInputError)(f"{source}: {cause}") from None
 
 
