@@ -103,6 +103,12 @@ def test_version_with_two_digests_is_a_violation(script, assert_violation):
     assert_violation("M4", "saw version 2")
 
 
+def test_repeated_download_is_a_violation(script, assert_violation):
+    with script.record_history():
+        start_device(script).load_version(1)
+    assert_violation("M4", "rejected 1 downloads")
+
+
 def test_version_with_the_wrong_parent_is_a_violation(script, assert_violation):
     with script.record_history():
         script.versions.append(StoredVersion(replace(build_version(3), parent_version=1), 2))

@@ -1,5 +1,6 @@
 """M1 to M5 and M9: the committed versions, and the versions that each process saw."""
 
+import collections
 import itertools
 from typing import Any
 
@@ -8,7 +9,7 @@ import numpy as np
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
-from dpsplit.simulation.checker.device_history import DeviceHistory, join_records
+from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, join_records
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.final_read import FinalState, StoredVersion
 
@@ -112,6 +113,7 @@ def check_seen_versions(history: DeviceHistory, registry: Registry, summary: Sum
             announced_version <= registry.latest_version,
             f"{run.label} was told of version {announced_version}, and the latest stored is {registry.latest_version}",
         )
+        _check_repeated_downloads(run, summary)
         _check_digests(run.label, run.results[run.results["version"] > 0], "M4", registry, summary)
         _check_digests(run.label, run.releases, "M9", registry, summary)
         offloaded = run.results[run.results["status"] == 1]
@@ -133,6 +135,14 @@ def check_seen_versions(history: DeviceHistory, registry: Registry, summary: Sum
             f"{device_id}: the result of frame {{}} has an older version than an earlier result",
             results["frame_index"],
         )
+
+
+def _check_repeated_downloads(run: ProcessRun, summary: Summary) -> None:
+    """A delta has no recorded digest. A device repeats a download only if it rejects it, or its incarnation ends."""
+    counts = collections.Counter(event.values["statement"] for event in run.events["model_downloaded"])
+    answers = {call.response for call in run.get_calls(messages.OPEN_INCARNATION.name) if call.response}
+    repeat_count = counts.total() - len(counts)
+    summary.check_item("M4", repeat_count < max(len(answers), 1), f"{run.label} rejected {repeat_count} downloads")
 
 
 def _check_digests(label: str, records: Any, condition: str, registry: Registry, summary: Summary) -> None:
