@@ -57,14 +57,14 @@ def check_replies(run, findings):
 
 def check_backoff(run, findings):
     """docs/architecture.md: at least one frame in five is released, and every frame from 6 s after a refusal."""
-    refused_at_s, refusal_ages_s, skipped_count = -np.inf, collections.deque(), 0
+    refused_at_s, refusal_ages_s, skipped_count = -np.inf, {}, 0
     for record in run.records:
         if record.kind == "received" and REPLY.unpack_from(record.message)[2] == OVERLOADED_STATUS:
             refused_at_s = record.time_s
         elif record.kind == "capture":
-            refusal_ages_s.append(record.time_s - refused_at_s)
+            refusal_ages_s[record.frame_index] = record.time_s - refused_at_s
         elif record.kind == "result":
-            age_s = refusal_ages_s.popleft()
+            age_s = refusal_ages_s[record.frame_index]
             skipped_count = skipped_count + 1 if record.reason == "edge_overloaded" else 0
             if skipped_count:
                 findings.require("P5 a backoff follows a refusal", age_s < 6 and record.sequence is None, run.name)

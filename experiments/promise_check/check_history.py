@@ -15,7 +15,15 @@ from types import SimpleNamespace
 
 import numpy as np
 from check_edges import RELEASE_KIND, REPLY, REQUEST, check_backoff, check_replies, check_revocations
-from check_rounds import check_rounds, check_store, check_versions, decode_statement, list_calls
+from check_rounds import (
+    check_downloads,
+    check_rounds,
+    check_store,
+    check_versions,
+    decode_statement,
+    list_calls,
+    list_records,
+)
 from msgspec.msgpack import decode
 
 from dpsplit.privacy.profiles import get_profile
@@ -64,15 +72,22 @@ def measure_noise(payload, clean_values, cost):
     return noise, np.abs(clean) < 128 * code_steps - 3 * NOISE_SIGMA_STEPS
 
 
+def check_result_order(run, findings):
+    captured, delivered = ([each.frame_index for each in list_records([run], kind)] for kind in ("capture", "result"))
+    missing_count = len(captured) - len(delivered)
+    findings.require("D1 one result per frame, in order", delivered == captured[: len(delivered)], run.name)
+    findings.require("D1 only the last frames of a killed run lack results", missing_count <= 4, run.name)
+
+
 def check_run(run, digests_by_version, findings):
     """Check one process run of one device, and return what the checks across runs need."""
     require, granted_total, incarnation_spend, incarnation = findings.require, 0, 0, None
-    captures, result_count, clean_values, releases, replies = [], 0, {}, {}, collections.defaultdict(set)
+    captures, clean_values, releases, reply_times_s = {}, {}, {}, {}
     summary = SimpleNamespace(spend=0, costs=[], frames=[], versions=[], noises=[], grants={}, requested={})
     summary.opened, summary.exhausted_at_s, transmission_counts = [], None, collections.Counter()
     for record in run.records:
         if record.kind == "capture":
-            captures.append(record)
+            captures[record.frame_index] = record
         elif record.kind == "clean":
             clean_values[record.sequence] = record.values
         elif record.kind == "request" and record.method == "reserve_budget":
@@ -122,10 +137,9 @@ def check_run(run, digests_by_version, findings):
             )
             require("D4 a reply answers a release", sequence in releases, run.name, sequence)
             require("B3 no edge finds a malformed release", status != 6, run.name, sequence)
-            replies[sequence].add(record.message[REPLY.size :])
+            reply_times_s.setdefault((sequence, record.message[REPLY.size :]), record.time_s)
         elif record.kind == "result":
-            capture, result_count = captures[result_count], result_count + 1
-            require("D1 one result per frame, in order", capture.frame_index == record.frame_index, run.name)
+            capture = captures[record.frame_index]
             findings.figures[f"result {record.reason or 'offloaded'}"] += 1
             release = releases.get(record.sequence)
             summary.costs.append(release[1] if release else 0)
@@ -138,7 +152,9 @@ def check_run(run, digests_by_version, findings):
                 observed_ms = round(1000 * (record.time_s - capture.captured_at_s))
                 findings.figures["offloaded, recorded after 150 ms"] += observed_ms > 150
                 findings.figures["offloaded, max ms"] = max(findings.figures["offloaded, max ms"], observed_ms)
-                is_own_reply = release and release[3] == record.frame_index and record.reply in replies[record.sequence]
+                reply_ms = 1000 * (reply_times_s.get((record.sequence, record.reply), math.inf) - capture.captured_at_s)
+                require("D2 the stated latency includes the reply's arrival", reply_ms <= record.latency_ms, run.name)
+                is_own_reply = release and release[3] == record.frame_index and reply_ms < math.inf
                 require("D4 offloaded holds the frame's reply", is_own_reply and record.reason is None, run.name)
                 is_own_model = release and release[0] == int.from_bytes(record.model_digest[:8], "little")
                 require("M9 release and result name one model", is_own_model, run.name)
@@ -149,7 +165,6 @@ def check_run(run, digests_by_version, findings):
                 summary.unspent_grant = granted_total - max((each[2] for each in releases.values()), default=0)
             elif summary.exhausted_at_s:
                 require("B8 nothing is released after exhaustion", release is None, run.name)
-    require("D1 only the last frames of a killed run lack results", len(captures) - result_count <= 4, run.name)
     return summary
 
 
@@ -223,6 +238,7 @@ def check_history(directory, runs):
         if run.role == "device":
             runs_by_device[run.name].append(run)
             findings.figures["device runs"] += 1
+            check_result_order(run, findings)
             check_replies(run, findings)
             check_backoff(run, findings)
     check_revocations(runs, findings)
@@ -242,6 +258,7 @@ def check_history(directory, runs):
             findings.require("no process fails by itself", False, record.name, record.message)
     check_store(records, findings)
     check_versions(runs, final, findings)
+    check_downloads(runs, directory / "blobs", findings)
     helper_key = Credentials(directory / "credentials" / "aggregation_helper" / "helper-0").role_key
     check_rounds(runs, final, helper_key, findings)
     [ended_at_s] = [record.time_s for record in records if record.kind == "faults_ended"]

@@ -2,9 +2,11 @@
 
 import bisect
 import collections
+import functools
 import hashlib
 import itertools
 import math
+import zlib
 
 import numpy as np
 from cryptography.hazmat.primitives import hpke
@@ -77,8 +79,7 @@ def check_versions(runs, final, findings):
         require("M3 a commit survives", statements.get(record.version, {}).get("digest") == record.digest)
     for record in list_records(runs, "download"):
         statement = decode_statement(record.statement)
-        is_stored = statements.get(statement["version"]) == statement
-        require("M3, M4 a download is stored", is_stored and record.digest in (None, statement["digest"]))
+        require("M3, M4 a download is stored", statements.get(statement["version"]) == statement)
     reads = []
     for record, request, response in list_calls(runs, "get_version"):
         statement = decode_statement(response)
@@ -92,6 +93,29 @@ def check_versions(runs, final, findings):
     for _, started_at_s, version in reads:
         min_version = max_versions[bisect.bisect_left(reads, (started_at_s,))]
         require("M5 the latest version never decreases", version >= min_version, version, min_version)
+
+
+def check_downloads(runs, blob_directory, findings):
+    """Rebuild each download from the model that its request names. Some edge has downloaded every such model whole."""
+
+    @functools.cache
+    def compute_patched_digest(held_digest, delta_digest):
+        held, delta = ((blob_directory / digest.hex()).read_bytes() for digest in (held_digest, delta_digest))
+        findings.figures["max delta bytes"] = max(findings.figures["max delta bytes"], len(delta))
+        try:
+            return hashlib.sha256(bytes(a ^ b for a, b in zip(held, zlib.decompress(delta), strict=True))).digest()
+        except (zlib.error, ValueError):
+            return None
+
+    for record in list_records(runs, "download"):
+        request, statement = decode(record.request), decode_statement(record.statement)
+        if record.delta_digest:
+            kind, digest = "delta", compute_patched_digest(request["held_digest"], record.delta_digest)
+        else:
+            kind, digest = ("whole", record.digest) if record.digest else ("unchanged", request["held_digest"])
+        version = statement["version"]
+        findings.require(f"M4 a download has its signed digest: {kind}", digest == statement["digest"], version)
+        findings.require("M5 a download meets its minimum version", version >= request["minimum_version"], version)
 
 
 def expand_mask(header, parameters_body, private_key, size_bytes):
@@ -116,9 +140,8 @@ def check_rounds(runs, final, helper_key, findings):
     findings.figures["uploads"] = len(uploads)
     updates = {each.upload_digest: np.frombuffer(each.values, "<u4") for each in list_records(runs, "update")}
     for _, request, response in list_calls(runs, "sum_uploads"):
-        parts = [
-            np.frombuffer(uploads[request["round_number"], name]["values"], "<u4") for name in request["device_ids"]
-        ]
+        keys = [(request["round_number"], name) for name in request["device_ids"]]
+        parts = [np.frombuffer(uploads[key]["values"], "<u4") for key in keys if key in uploads]
         require("M2 a district sum is exact", np.sum(parts, axis=0, dtype="<u4").tobytes() == response)
     answers = {}
     for _, request, response in list_calls(runs, "get_mask_sum"):
@@ -137,10 +160,12 @@ def check_rounds(runs, final, helper_key, findings):
         mask_sum, noised_sum, clean_sum = np.zeros((3, parameters["value_count"]), "<u4")
         tolerance, manifests[round_number] = 6 / math.sqrt(2 * len(mask_sum)), []
         for header in headers:
-            upload = uploads[round_number, header[0]]
+            upload = uploads.get((round_number, header[0]))
+            require("M1 a listed upload was sent", upload and upload["header"] == header, round_number, header[0])
+            if upload is None:
+                continue
             digest = hashlib.sha256(hashlib.sha256(upload["values"]).digest() + header[2]).digest()
             manifests[round_number].append([header[0], digest])
-            require("M1 a listed upload was sent", upload["header"] == header, round_number, header[0])
             mask = expand_mask(header, request["parameters"]["body"], private_key, len(answer))
             noised_update = np.frombuffer(upload["values"], "<u4") - mask
             share_sigma = measure_deviation(noised_update - updates[digest]) * math.sqrt(parameters["planned_count"])
@@ -164,6 +189,11 @@ def check_rounds(runs, final, helper_key, findings):
     for statement in final.versions:
         if statement["origin"] == "round" or statement["manifest_digest"]:
             contributions = final.manifests[statement["version"]]["contributions"]
+            device_count = len({name for name, _ in contributions})
+            has_enough_devices = (
+                len(contributions) == statement["contributor_count"] == device_count >= MIN_DEVICE_COUNT
+            )
+            require("M1 a version lists 200 distinct devices", has_enough_devices, statement["version"], device_count)
             is_answered = contributions == manifests.get(statement["round_number"])
             require("M1 a version lists its unmasked sum", is_answered, statement["version"])
     for outcome in final.outcomes:

@@ -72,6 +72,7 @@ class Driver:
         plan["has_overload"] = "overload" in modes
         (directory / "plan.json").write_bytes(msgspec.json.encode(plan))
         (directory / "history").mkdir()
+        (directory / "blobs").mkdir()
         self.table = FaultTable.create(directory / "faults", len(self.rows))
         self.log = Log(directory, "operator", "operator")
         network = RecordedNetwork(self.log, self.table, self.rows["operator"], self.rows)

@@ -58,6 +58,18 @@ class Log:
     def __init__(self, directory, role, name):
         path = directory / "history" / f"{role}@{name}@{time.monotonic_ns()}"
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        self._blob_directory = directory / "blobs"
+
+    def store_blob(self, content):
+        """Return the digest under which a model or a delta is stored once for all processes, or None if it is empty."""
+        if not content:
+            return None
+        digest = hashlib.sha256(content).digest()
+        if not (path := self._blob_directory / digest.hex()).exists():
+            temporary_path = path.with_suffix(f".{os.getpid()}")
+            temporary_path.write_bytes(content)
+            temporary_path.replace(path)
+        return digest
 
     def append_record(self, kind, **values):
         content = msgspec.msgpack.encode({"kind": kind, "time_s": time.monotonic(), **values})
@@ -96,6 +108,7 @@ class RecordedNetwork(Network):
             if method_name in RECORDED_METHODS:
                 self._log.append_record("error", method=method_name, code=error.code, message=str(error))
             raise
+        self._scan_message(response)
         self._record_response(method_name, request, response, started_at_s)
         if server_row != self._row and self._table.drop_counts[server_row]:
             await asyncio.Future()
@@ -109,8 +122,12 @@ class RecordedNetwork(Network):
             )
         elif method_name == "get_model":
             model = msgspec.msgpack.decode(response)
-            digest = hashlib.sha256(model["content"]).digest() if model["content"] else None
-            self._log.append_record("download", statement=model["version"], digest=digest)
+            digest, delta_digest = self._log.store_blob(model["content"]), self._log.store_blob(model["delta"])
+            self._log.append_record(
+                "download", request=request, statement=model["version"], digest=digest, delta_digest=delta_digest
+            )
+        elif method_name == "get_content":
+            self._log.store_blob(msgspec.msgpack.decode(response))
         elif method := STORE_METHODS.get(method_name):
             request = msgspec.msgpack.decode(request, type=method.request_type)
             response = msgspec.msgpack.decode(response, type=method.response_type)
