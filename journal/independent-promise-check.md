@@ -183,7 +183,8 @@ All came from reading. Each has a regression test that failed before its fix.
 - Dropout beyond 13%, which needs more than 230 devices.
 - Real video sources, budget raises under faults, the feed, and hostile clients.
 - A partition holds calls above TCP, so only a paused server leaves a connection silent.
-- The canary scan reads requests and datagrams from their senders, above TLS, and knows no compressed or scaled encoding.
+- The canary scan reads requests and datagrams from their senders, above TLS, and from seed 9401 on responses too. It knows
+  no compressed or scaled encoding.
 - Clean values, clipped updates and the unmasked sum come from the product's event hook. Sensitivity is not bounded again
   (B9). Replies are replayed with the product's own head, and all versions of a run share it.
 
@@ -192,3 +193,98 @@ All came from reading. Each has a regression test that failed before its fix.
 The same harness, on the same source as d85e0de. Seed 9301 passed 1,101,152 checks, and seed 9302, with a restore and an overload, 609,914; none failed.
 With 10 or more cores each, simulator seeds 9211, 9212, 9213 and 9311 had no violation, and L3 was 96.7%, 99.7%, 64.1% and 70.8%. In the last two, every
 value under 95% coincides with a fault in another district, which the figure does not exclude. The figure is unchanged.
+
+## The third check
+
+It covers the changes after 377d5e0. Its author wrote none of those, but did write the three fixes below.
+
+These promises are new, or were outside the first table:
+
+| Promise | Where | How it was checked |
+| --- | --- | --- |
+| A delta gives the signed version | rounds | From the record. The recorder keeps every model and delta, and the check applies each delta with its own code, also across a restore. An empty response must name the digest that the device holds. |
+| A new helper answers no round twice, and its directory holds no secret | deployment | By reading, and by running the steps: finding 12 |
+| A fast file has the same epsilon per appearance; no frame of a file is released twice | cameras | By reading: finding 13. The harness submits frames, and decodes no video. |
+| The feed fits a broker's packet size and drops the rest | operations | By reading the code and its tests |
+
+| Commit | Seed | Duration | Faults | Releases | Releases resent | Deltas, whole models | Rounds committed, aborted | Checks | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1386f5b | 9401 | 240 s | 466 | 48,350 | 3,819 | 1,109, 359 | 5, 4 | 1,036,754 | 0 |
+| 6295376 | 9403 | 240 s | 454 | 49,985 | 4,394 | 1,570, 449 | 8, 2 | 1,097,478 | 0 |
+| 6295376 | 9404 | 130 s, restore and overload | 232 | 29,457 | 2,918 | 199, 719 | 1, 2 | 602,786 | 0 |
+| 82e573a | 9405 | 240 s | 475 | 48,396 | 4,215 | 921, 346 | 5, 2 | 1,042,984 | 0 |
+| 82e573a | 9406 | 130 s, restore and overload | 218 | 29,093 | 2,901 | 225, 718 | 1, 2 | 589,536 | 0 |
+
+The last two follow all three fixes. Each run had nine cores, which seed 9401 shared with a training job. Only there were
+`offloaded` results recorded after 150 ms: 7, at most 236 ms, all with replies that had arrived in time. There, too, a
+revoked device offloaded for 4.8 s, while an accountant was paused; in the other runs, for at most 1.8 s. The stated 2 s
+assumes that an edge's accountant answers.
+
+`dpsplit simulate examples/scenarios/replicated.toml --random-faults SEED`, with the fixes, had no violation at seeds 9411
+and 9412 (15 and 20 faults). L1 was 1.0 s. L3 was 0% in both, under overlapping faults: a whole other district was cut off in
+the first, and two of three edges were down in the second.
+
+### Defects
+
+A copy of 1386f5b got these at once (seed 9402). The last two rows are edits of that record instead.
+
+| Defect | The check as it was | Violations now |
+| --- | --- | --- |
+| D1: one result is missing | Present | 1 |
+| D1: a device stops delivering results | Present | 1 |
+| D1: one result is delivered twice | Ended with an `IndexError` | 1 |
+| D2: a reply after 200 ms is `offloaded` | Present | 135 |
+| D2: the same, with a stated latency that is 200 ms too low | **Passed**: it trusted the device. It now compares the reply's recorded arrival. | 142 |
+| L4: every transmission is doubled | Present | 114 |
+| M1: rounds commit with 173 to 194 devices | Only through M6 | 4 |
+| M1: a manifest omits a summed device | Present | 2 |
+| A delta with one wrong bit | Absent | 12 |
+| An empty response for another digest | Absent | 21 |
+| A truncated whole model | Present, except with a restore | 24 |
+| M1: a listed upload that no device sent | Ended with a `KeyError` | 3 |
+| A download below its requested version | Absent | 5 |
+
+### Findings
+
+Each has a regression test that failed before its fix.
+
+| | Fault | Fix |
+| --- | --- | --- |
+| 12 | After a default `init`, the helper's credential directory holds its private keys. `enroll helper` left them there, so the documented copy overwrote the new helper's only keys, and it refused to start. The existing test deleted the directory first. | The command refuses before any change. Deleting the keys was rejected: with an outdated `public_keys` it would delete those in use. |
+| 13 | A file above `fleet.fps` got a lower rate but the whole burst. Below 15 frames/s, or with `rate_fraction` above 0.5, the stated bound is that of the cap, which the file could exceed: epsilon 179 against 105 at `fleet.fps = 5`. The defaults lie exactly on the boundary, and were the only case tested. | The burst is limited to what an appearance can spend at `fleet.fps`. |
+| 14 | With deltas, the simulator's M3 and M4 no longer saw a download's content. Edges that served a wrong delta to all 216 devices gave exit status 0 (seed 9410). Only if devices accepted it too did M3, M4 and M9 fail. | A download that a device repeats within one incarnation was rejected, and violates M4: 216 violations in the same history. Applying deltas in the recorder would add CPU time to the measured devices. |
+
+Fix 14 misses a wrong delta if the device dies, or gets a later version, before its retry; the harness does not. The
+simulator's P1 is as strict as before, because a delta derives from two models that are scanned whole on their way to the
+edge. Its L2 figure ignores a version that no device ever loaded; in seed 9410 it was missed only because a round aborted.
+
+The helper's replacement is sound. A device has one receipt per round, so one upload, sealed to one key. The old and the
+new helper can therefore answer one round only for disjoint sets of 200 devices, each with the full noise. Two statements
+were missing, and the pages now make them: the old key still opens all earlier uploads, and the fleet's operator is
+trusted to put the real helper's key into a bundle.
+
+### Changed tests and checks
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's M3 and M4 with deltas | Weaker: finding 14 |
+| One function decodes stored records; `commit_last_write` ends a restore | Equivalent: the same comparisons, retries and order. One expected error text changed. |
+| `CounterLoad` takes one store and has no `max_gap_s` | As strict: every test passed one store, and none read the gap |
+| `hold_state`, `deployment_options`, `wait_for_exit`, the scan test's fence; renamed and moved tests | As strict: the same limits, timing, workloads and assertions |
+| Assertions on `Traceback` are removed | As strict: `run_command` makes them, now for more commands |
+| Lost commits, an accountant's exception, idle sessions, an edge's upload memory | Stricter: each now shows that the fault, the session or the deallocation occurred |
+| A late gradient returns NaN, not ones | As strict: it follows a sleep of 600 s, which no run reaches |
+| Two comparisons of graphs with PyTorch have seeded noise | Narrower: one draw, with the same tolerances. Neither is a fault test or tests the sampler. |
+
+### Caveats in the documents
+
+These cover a leak or a wrong result under the defaults, and remain:
+
+| Caveat | Why no default removes it |
+| --- | --- |
+| Release times follow a file's decoding, and a live frame that outlasts the jitter buffer | It needs a bound on decoding time for any content |
+| A file that has grown or was remuxed is released again. The page did not say so, and now does. | Recognising it would make sending depend on pixels, or need a record of packets |
+| An `rtsps://` camera can redirect to `rtsp://` | FFmpeg follows it. Only the authenticated camera can ask, on a link that must be private. |
+| `init` gives the helper's key to the fleet's operator | A second party cannot be a default |
+| A copied SQLite directory gives back budget; a lost `changes.jsonl` undoes a revocation in a restore; a copied key releases twice | Each needs state outside the one disk or machine |
+| The packaged model gives wrong boxes on real video | It needs training on real data |
