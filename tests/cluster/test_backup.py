@@ -338,6 +338,12 @@ async def test_commands_move_a_deployment_from_sqlite_to_etcd(tmp_path):
     await coordinator_runtime.client.close()
 
     assert "store-1" in await run_command_async(tmp_path, "restore", "first.backup", expected_status=2)
+    log_directory = (tmp_path / "data/operator").rename(tmp_path / "moved_logs")
+    assert "no change log" in await run_command_async(tmp_path, "restore", "first.backup", expected_status=2)
+    assert "store-1" in await run_command_async(
+        tmp_path, "restore", "first.backup", "--change-log-lost", expected_status=2
+    )
+    log_directory.rename(tmp_path / "data/operator")
     await asyncio.gather(*(run_command_async(tmp_path, "enroll", "install", f"{name}.bundle") for name in names))
     result = await run_command_async(tmp_path, "restore", "first.backup", "--json")
     assert (result["device_count"], result["max_training_charge"]) == (1, 0)

@@ -20,7 +20,7 @@ from dpsplit.cli.output import (
     print_json,
     stderr_console,
 )
-from dpsplit.protocol.errors import DpsplitError
+from dpsplit.protocol.errors import DpsplitError, InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.protocol.runtime import Runtime
@@ -67,6 +67,9 @@ def restore_store(
             help="When the old store last served. Later time is not charged. [default: now]",
         ),
     ] = None,
+    is_change_log_lost: Annotated[
+        bool, typer.Option("--change-log-lost", help="Restore without the operators' changes since the backup.")
+    ] = False,
     reason: ReasonOption = "",
     configuration_path: Path,
     runtime: "Runtime",
@@ -81,6 +84,11 @@ def restore_store(
     max_fps = MAX_FPS if max_fps is None else max_fps
     stopped_at_s = stopped_at.timestamp() if stopped_at else None
     plan = plan_restore(runtime, path, max_fps=max_fps, stopped_at_s=stopped_at_s, reason=reason)
+    if not plan.change_log_paths and not is_change_log_lost:
+        raise InvalidInputError(
+            f"{runtime.data_directory.parent} holds no change log, so a device that was revoked after the backup would "
+            "be accepted again; copy the logs there, or pass --change-log-lost and repeat those actions"
+        )
     for log_path in plan.change_log_paths:
         stderr_console.print(f"Repeating the operator's changes since the backup from {log_path}", soft_wrap=True)
 
