@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from dpsplit.device.frames import Reason
+from dpsplit.protocol.round_messages import RoundOutcome
 from dpsplit.simulation.checker import check_history, host
 from dpsplit.simulation.checker.host import write_host_summary
 from dpsplit.simulation.history import FaultRecord, read_run_record, write_run_record
@@ -85,6 +86,17 @@ def test_hosts_merge_into_one_check_of_a_round(script, tmp_path):
     report = build_report(check_history(script.directory))
     assert (report["violations"], report["device_count"], report["host_count"]) == ([], 200, 2)
     assert report["round_noise"][0]["contributor_count"] == 200
+
+
+@pytest.mark.parametrize(("remaining_s", "is_met"), [(5, True), (15, False)])
+def test_version_that_no_device_loads_misses_l2_after_one_interval(script, remaining_s, is_met):
+    script.run_fields["round_interval_s"] = 10
+    with script.record_history():
+        close_round(script, [send_upload(ScriptedDevice(script, "camera"))])
+        script.time_s += remaining_s
+    checked_run = check_history(script.directory)
+    checked_run.final_state.outcomes.append(RoundOutcome(1, "committed", 0, 2, 1, 1, 3))
+    assert build_report(checked_run)["figures"]["L2"]["is_met"] is is_met
 
 
 def test_parallel_check_gives_the_same_report(script, monkeypatch):
