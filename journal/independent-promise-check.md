@@ -288,3 +288,36 @@ These cover a leak or a wrong result under the defaults, and remain:
 | `init` gives the helper's key to the fleet's operator | A second party cannot be a default |
 | A copied SQLite directory gives back budget; a lost `changes.jsonl` undoes a revocation in a restore; a copied key releases twice | Each needs state outside the one disk or machine |
 | The packaged model gives wrong boxes on real video | It needs training on real data |
+
+## On commit 028fc97
+
+This check covers the changes after 1386f5b. Its author wrote none of those. Both runs had nine cores, which the first
+shared with the trials below.
+
+| Seed | Duration | Faults | Releases | Releases resent | Deltas, whole models | Rounds committed, aborted | Checks | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9617 | 240 s | 480 | 49,568 | 4,728 | 1,540, 396 | 8, 1 | 1,091,144 | 0 |
+| 9618 | 130 s, restore and overload | 216 | 29,159 | 2,938 | 447, 709 | 2, 1 | 598,235 | 0 |
+
+No `offloaded` result was recorded after 150 ms, and a revoked device offloaded for at most 1.7 s.
+
+Fix 13 meets the stated appearance cost if 10 s hold at most 10 x `fps` frames, also at `rate_fraction = 1`. Over 3,200
+combinations of the two frame rates, `rate_fraction` and the burst, the largest excess was 1.2 parts per million, from
+rounding the rate to an integer.
+
+With its change log deleted, `dpsplit restore` on a SQLite deployment exits with status 2 and changes no data file. With
+`--change-log-lost` it succeeds, and a device that was revoked after the backup is active again, as documented.
+
+The changed tests and checks are at least as strict as before, with one exception. The harness's district sum now skips a
+listed device without a recorded upload, which used to end the check with a `KeyError`. M1 reports that device only if the
+round reaches the helper; no other sum is unmasked.
+
+### Findings
+
+None is fixed in 028fc97.
+
+| | Fault | Evidence |
+| --- | --- | --- |
+| 15 | The restore requires only that a change log exists, and the next operator change creates a lost one again. | Back up, revoke, delete the log, `offloading stop`, restore without the option: exit status 0, no warning, and the revoked device is active. |
+| 16 | Fix 13 sets the burst to 0 if 10 x `fleet.fps` x (1 - `rate_fraction`) is below 1. The bucket then carries nothing between frames, so a file above about 16 times `fleet.fps` is never offloaded. A slower one loses the remainder above a cost level. The defaults are unaffected. | At `fleet.fps = 1` and `rate_fraction = 1`, `dpsplit detect` offloads 0 of 300 frames of a 30 frames/s file; 1386f5b offloads 159, without the bound. At `fleet.fps = 15`, a file at 15.1 frames/s gets at most half the cap per frame. |
+| 17 | With `--fps`, 10 s of a file can hold one frame more than 10 x `fps`, because the first frame of each period passes. This predates fix 13. | Computed from `RecordedSchedule` and the bucket's bound, for a 29.97 frames/s file with `--fps` at `fleet.fps`: epsilon 249.6 against 248.9 at 15 frames/s, 106.2 against 104.6 at 5, and 35.5 against 33.3 at 1. |
