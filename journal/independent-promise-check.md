@@ -321,3 +321,9 @@ None is fixed in 028fc97.
 | 15 | The restore requires only that a change log exists, and the next operator change creates a lost one again. | Back up, revoke, delete the log, `offloading stop`, restore without the option: exit status 0, no warning, and the revoked device is active. |
 | 16 | Fix 13 sets the burst to 0 if 10 x `fleet.fps` x (1 - `rate_fraction`) is below 1. The bucket then carries nothing between frames, so a file above about 16 times `fleet.fps` is never offloaded. A slower one loses the remainder above a cost level. The defaults are unaffected. | At `fleet.fps = 1` and `rate_fraction = 1`, `dpsplit detect` offloads 0 of 300 frames of a 30 frames/s file; 1386f5b offloads 159, without the bound. At `fleet.fps = 15`, a file at 15.1 frames/s gets at most half the cap per frame. |
 | 17 | With `--fps`, 10 s of a file can hold one frame more than 10 x `fps`, because the first frame of each period passes. This predates fix 13. | Computed from `RecordedSchedule` and the bucket's bound, for a 29.97 frames/s file with `--fps` at `fleet.fps`: epsilon 249.6 against 248.9 at 15 frames/s, 106.2 against 104.6 at 5, and 35.5 against 33.3 at 1. |
+
+| | Change |
+| --- | --- |
+| 15 | The restore looks for each operator's last action of the backup in the logs. That also finds a second operator's missing file. |
+| 16 | A fast file keeps a burst of one cap, which its rate pays for. |
+| 17 | Stated in privacy.md. The bound is for a count of frames, and remains exact for it. |

@@ -11,6 +11,7 @@ import pytest
 import tomli_w
 from msgspec.structs import replace
 
+from dpsplit.accountant.change_log import append_change
 from dpsplit.accountant.client import Enrollment, open_operator_client
 from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, create_account
 from dpsplit.accountant.records import ACTION_PREFIX, read_revoked_key_digests
@@ -343,7 +344,9 @@ async def test_commands_move_a_deployment_from_sqlite_to_etcd(tmp_path):
     assert "store-1" in await run_command_async(
         tmp_path, "restore", "first.backup", "--change-log-lost", expected_status=2
     )
-    log_directory.rename(tmp_path / "data/operator")
+    append_change(operator_runtime, {})  # a later command starts a new log
+    assert "no change log" in await run_command_async(tmp_path, "restore", "first.backup", expected_status=2)
+    (log_directory / "operator").rename(tmp_path / "data/operator/earlier")
     await asyncio.gather(*(run_command_async(tmp_path, "enroll", "install", f"{name}.bundle") for name in names))
     result = await run_command_async(tmp_path, "restore", "first.backup", "--json")
     assert (result["device_count"], result["max_training_charge"]) == (1, 0)

@@ -11,6 +11,7 @@ from dpsplit.data.video import parse_source
 from dpsplit.device.camera_device import CameraDevice, CameraOptions, scale_privacy_rate
 from dpsplit.device.video_pipeline import process_video
 from dpsplit.privacy.certificate import Region
+from dpsplit.privacy.token_bucket import TokenBucket
 from dpsplit.protocol.configuration import Configuration
 from tests.support.deployment import wait_until
 from tests.support.video import RtspServer, write_test_pattern
@@ -35,6 +36,13 @@ def test_fast_recording_cannot_spend_a_burst_that_the_fleet_rate_cannot(fps, fle
     profile = scale_privacy_rate(configuration, fps).privacy.build_profile()
     declared_cost = configuration.privacy.build_profile().compute_appearance_cost(round(10 * fleet_fps))
     assert 0.99 * declared_cost < profile.compute_appearance_cost(10 * fps) <= declared_cost
+
+
+def test_fast_recording_accumulates_a_cap_at_the_highest_rate_fraction():
+    table = build_local_table() | {"fleet": {"fps": 1}, "privacy": {"rate_fraction": 1}}
+    profile = scale_privacy_rate(Configuration.model_validate(table), 30).privacy.build_profile()
+    bucket = TokenBucket(profile)
+    assert max(bucket.add_frame() for _ in range(40)) == profile.cap
 
 
 async def test_releases_use_the_calibration_and_continue_while_the_output_blocks(tmp_path):

@@ -68,7 +68,7 @@ def restore_store(
         ),
     ] = None,
     is_change_log_lost: Annotated[
-        bool, typer.Option("--change-log-lost", help="Restore without the operators' changes since the backup.")
+        bool, typer.Option("--change-log-lost", help="Restore although an operator's change log is missing.")
     ] = False,
     reason: ReasonOption = "",
     configuration_path: Path,
@@ -84,10 +84,11 @@ def restore_store(
     max_fps = MAX_FPS if max_fps is None else max_fps
     stopped_at_s = stopped_at.timestamp() if stopped_at else None
     plan = plan_restore(runtime, path, max_fps=max_fps, stopped_at_s=stopped_at_s, reason=reason)
-    if not plan.change_log_paths and not is_change_log_lost:
+    if plan.unlogged_operators and not is_change_log_lost:
         raise InvalidInputError(
-            f"{runtime.data_directory.parent} holds no change log, so a device that was revoked after the backup would "
-            "be accepted again; copy the logs there, or pass --change-log-lost and repeat those actions"
+            f"{runtime.data_directory.parent} holds no change log of {plan.unlogged_operators} that reaches back to "
+            "the backup, so a device that they revoked later would be accepted again; copy their logs there, or pass "
+            "--change-log-lost and repeat their actions"
         )
     for log_path in plan.change_log_paths:
         stderr_console.print(f"Repeating the operator's changes since the backup from {log_path}", soft_wrap=True)

@@ -23,6 +23,7 @@ from dpsplit.federation.aggregation_helper import ANSWER_KEY
 from dpsplit.federation.records import RESTORE_KEY
 from dpsplit.federation.restoration import build_restore_marker, count_rounds
 from dpsplit.federation.round_log import ROUND_KEY
+from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.configuration import LOOPBACK_HOST, Configuration, get_deployment_directory
 from dpsplit.protocol.credentials import Credentials
@@ -34,6 +35,7 @@ from dpsplit.store.server import is_member_running, reset_store
 
 # The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
 CLOCK_MARGIN_S = 60
+_RESTORE_ACTION = "restore"  # the only action that no change log holds
 _REWRITTEN_PREFIXES = (records.ACCOUNT_PREFIX, records.ACTION_PREFIX, "policy/", ANSWER_KEY, RESTORE_KEY, COMPLETE_KEY)
 
 
@@ -44,6 +46,7 @@ class RestorePlan:
     path: Path
     header: BackupHeader
     change_log_paths: list[Path]
+    unlogged_operators: list[str]  # whose change logs are lost, or began after their last action in the backup
     changes: list[Change]
     max_fps: float
     stopped_at_s: float | None
@@ -85,16 +88,35 @@ def plan_restore(
     check_reason(reason)
     log_paths = list_change_logs(runtime.configuration)
     first_time_s = header.started_at_s - CLOCK_MARGIN_S
-    changes = [change for log_path in log_paths for change in read_changes(log_path) if change.time_s >= first_time_s]
+    changes = [change for log_path in log_paths for change in read_changes(log_path)]
     return RestorePlan(
         path=path,
         header=header,
         change_log_paths=log_paths,
-        changes=sorted(changes, key=lambda change: change.time_s),
+        unlogged_operators=_find_unlogged_operators(path, header, changes),
+        changes=sorted(
+            (change for change in changes if change.time_s >= first_time_s), key=lambda change: change.time_s
+        ),
         max_fps=max_fps,
         stopped_at_s=stopped_at_s,
         reason=reason,
     )
+
+
+def _find_unlogged_operators(path: Path, header: BackupHeader, changes: list[Change]) -> list[str]:
+    actions = {
+        key: records.decode_record(key, value, OperatorAction)
+        for page in read_pages(path, header)
+        for key, value in page.items()
+        if key.startswith(records.ACTION_PREFIX)
+    }
+    last_keys = {
+        action.operator: key
+        for key, action in sorted(actions.items(), key=lambda item: item[1].time_s)
+        if action.action != _RESTORE_ACTION
+    }
+    logged_keys = {key for change in changes for key in change.puts}
+    return sorted(operator for operator, key in last_keys.items() if key not in logged_keys)
 
 
 @contextlib.asynccontextmanager
@@ -170,7 +192,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         first_version=marker.min_version,
         first_round_number=marker.min_round_number,
     )
-    action = client.build_action("restore", plan.reason)
+    action = client.build_action(_RESTORE_ACTION, plan.reason)
     action.changes["store"] = {
         "backup_sha256": plan.header.sha256,
         "charged_duration_s": round(result.charged_duration_s),

@@ -64,12 +64,13 @@ def scale_privacy_rate(configuration: Configuration, fps: float) -> Configuratio
     privacy, fleet_fps = configuration.privacy, configuration.fleet.fps
     if fps <= fleet_fps:
         return configuration
+    frame_count = APPEARANCE_DURATION_S * fleet_fps
+    rate_cap_count = frame_count * privacy.rate_fraction
     # At `fleet.fps`, the per-frame cap lets an appearance spend only this much of the burst.
-    max_burst_frame_count = int(APPEARANCE_DURATION_S * fleet_fps * (1 - privacy.rate_fraction))
-    update = {
-        "rate_fraction": privacy.rate_fraction * (fleet_fps / fps),
-        "burst_frame_count": min(privacy.burst_frame_count, max_burst_frame_count),
-    }
+    burst_cap_count = min(privacy.burst_frame_count, int(frame_count - rate_cap_count))
+    if burst_cap_count == 0 and rate_cap_count >= 2:  # without a burst, no token carries over to the next frame
+        burst_cap_count, rate_cap_count = 1, rate_cap_count - 1
+    update = {"rate_fraction": rate_cap_count / (APPEARANCE_DURATION_S * fps), "burst_frame_count": burst_cap_count}
     return configuration.model_copy(update={"privacy": privacy.model_copy(update=update)})
 
 
