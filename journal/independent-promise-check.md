@@ -327,3 +327,32 @@ None is fixed in 028fc97.
 | 15 | The restore looks for each operator's last action of the backup in the logs. That also finds a second operator's missing file. |
 | 16 | A fast file keeps a burst of one cap, which its rate pays for. |
 | 17 | Stated in privacy.md. The bound is for a count of frames, and remains exact for it. |
+
+## On commit ca6dc21
+
+This check covers the changes for findings 15 and 16. Its author wrote none of the code. The first run had nine cores,
+which it shared with the trials below; the second had eight.
+
+| Seed | Duration | Faults | Releases | Releases resent | Deltas, whole models | Rounds committed, aborted | Checks | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9731 | 240 s | 469 | 50,556 | 4,730 | 1,746, 372 | 8, 2 | 1,112,577 | 0 |
+| 9732 | 130 s, restore and overload | 225 | 29,056 | 2,958 | 448, 702 | 2, 1 | 594,347 | 0 |
+
+One `offloaded` result of the first run was recorded at 163 ms; its reply and its stated latency were within 150 ms. A
+revoked device offloaded for at most 1.7 s.
+
+| Trial through the command line, on SQLite | Result |
+| --- | --- |
+| Finding 15's reproduction | Exit status 2, and no data file changes. With `--change-log-lost` the restore succeeds. |
+| Back up, revoke, restore; then the same on the restored store | Neither restore needs an option, and both devices stay revoked. |
+| Finding 16's reproduction | 143 of 300 frames are offloaded. |
+
+Over 1,656 combinations of the two frame rates, `rate_fraction` and the burst, a fast file's computed appearance cost
+exceeded the stated one by at most 1.5 parts per million. A configured burst can still become 0, but only at a
+`fleet.fps` below 0.3, where the rate gives an appearance less than two caps.
+
+### Findings
+
+| | Fault | Evidence |
+| --- | --- | --- |
+| 18 | Fix 15 removed the check that any change log exists. If the backup holds no operator action, a restore without a log now proceeds with no warning. storage.md states the limit. Not fixed in ca6dc21. | `init`, back up, enrol, revoke, `offloading stop`, delete the log, restore without the option: exit status 0, and the accounts, the revocation and the stop are lost. 028fc97 exits with status 2. |
