@@ -356,3 +356,5 @@ exceeded the stated one by at most 1.5 parts per million. A configured burst can
 | | Fault | Evidence |
 | --- | --- | --- |
 | 18 | Fix 15 removed the check that any change log exists. If the backup holds no operator action, a restore without a log now proceeds with no warning. storage.md states the limit. Not fixed in ca6dc21. | `init`, back up, enrol, revoke, `offloading stop`, delete the log, restore without the option: exit status 0, and the accounts, the revocation and the stop are lost. 028fc97 exits with status 2. |
+
+The next commit fixes finding 18 as suggested: the command also refuses when there is no log at all. The harness does not run that command.

@@ -325,6 +325,8 @@ async def test_commands_move_a_deployment_from_sqlite_to_etcd(tmp_path):
         open_operator_client(operator_runtime) as operator,
     ):
         plan = BudgetPlan(feature_budget=10**15, training_budget=1, planned_frame_count=10**10)
+        await run_command_async(tmp_path, "backup", "empty.backup")
+        assert "any operator" in await run_command_async(tmp_path, "restore", "empty.backup", expected_status=2)
         await operator.enroll_devices({"a": Enrollment(bytes(32), plan)})
         store_table = build_local_table(store_kind="etcd")["store"]
         store_table["members"][0]["port"] = configuration.store.members[0].port

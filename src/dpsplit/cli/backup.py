@@ -84,11 +84,11 @@ def restore_store(
     max_fps = MAX_FPS if max_fps is None else max_fps
     stopped_at_s = stopped_at.timestamp() if stopped_at else None
     plan = plan_restore(runtime, path, max_fps=max_fps, stopped_at_s=stopped_at_s, reason=reason)
-    if plan.unlogged_operators and not is_change_log_lost:
+    if (plan.unlogged_operators or not plan.change_log_paths) and not is_change_log_lost:
         raise InvalidInputError(
-            f"{runtime.data_directory.parent} holds no change log of {plan.unlogged_operators} that reaches back to "
-            "the backup, so a device that they revoked later would be accepted again; copy their logs there, or pass "
-            "--change-log-lost and repeat their actions"
+            f"{runtime.data_directory.parent} holds no change log of {plan.unlogged_operators or 'any operator'} that "
+            "reaches back to the backup, so a device that was revoked later would be accepted again; copy the logs "
+            "there, or pass --change-log-lost and repeat the lost actions"
         )
     for log_path in plan.change_log_paths:
         stderr_console.print(f"Repeating the operator's changes since the backup from {log_path}", soft_wrap=True)
