@@ -75,7 +75,7 @@ These did not change:
 The import order does not slow the Python API: 4.5 ms of CPU per frame with NumPy first, and 4.9 ms with dpsplit first, in
 one run each.
 
-## Not repeated
+## Left by that pass
 
 Figures:
 
@@ -93,3 +93,46 @@ Commands:
 - `train` ran for 10 steps, and `torchrun` for 12 s as two nodes of two processes on one machine.
 - The timing benchmarks and `distill_head*.py` ran only with `--help`, `fault_schedules.py` was only imported, and
   `compare_head_precision.py` was stopped after 25 s. `first_design/variants.py` does not import: it needs the commit that it names.
+
+## The second pass
+
+It covers that list. [sizing-figures.md](sizing-figures.md) has the operation counts, etcd, the feed and the jitter buffer,
+[operator-walkthrough.md](operator-walkthrough.md) the commands, and [arm64-device.md](arm64-device.md) ARM64.
+
+| Figure | Old | New |
+| --- | --- | --- |
+| 50 random schedules, at 1386f5b | No violation; 99 versions; 59% of frames skipped | No violation; 163 versions, 27 aborted rounds; 0.2% skipped |
+| One hour, at 1386f5b | No violation; 67 versions; 35% offloaded | No violation; 120 versions; 99.6% offloaded |
+| The accountant in that hour | 38 to 54 MiB | 17.9 to 19.7 MiB, constant in the second half |
+| Three failures on 32 cores; `one_machine.toml` | 12%; 23% | 25%; 54% |
+| Cluster rounds: labels, teacher | +0.050, +0.054 | +0.048, +0.055 |
+| Offline rounds, seeds 1 and 2: labels; teacher | 0.056, 0.054; 0.059, 0.055 | 0.052, 0.056; 0.056, 0.057 |
+| PETS, edge: `balanced`, `accurate`, no noise | 0.38, 0.83, 0.88 | 0.37, 0.79, 0.89 |
+| PETS: fused `balanced`, `accurate`; local-only | 0.86, 0.91; 0.89 | 0.86, 0.88; 0.89 |
+| CamVid video, the same six | 0.01, 0.19, 0.34; 0.37, 0.38; 0.37 | 0.03, 0.18, 0.33; 0.35, 0.32; 0.34 |
+| CamVid stills | 0.01, 0.09, 0.19; 0.22, 0.22; 0.26 | 0.00, 0.07, 0.18; 0.24, 0.22; 0.26 |
+| CamVid video, cyclist recall without noise | 0.30 | 0.01 |
+| The default training on 8 cores | About 35 minutes | 43 minutes, beside other jobs |
+| Edge and mosec, frames/s per core | 9,992, 4,532 | 12,804, 5,622 |
+| Device, ms per frame | 3.4 to 4.5 | 3.2 |
+| 40,000 devices hold grants | 26.7 to 29.0 s | 21.6 s |
+
+The speed figures rose because the host was faster: the code that handles a frame had not changed. performance.md therefore
+keeps both sets of runs. The first two rows had their own cores this time. The real-footage models now start from the packaged
+model of their profile, so that the documented commands give the table.
+
+L3 was missed in 35 of the 50 schedules. Of their 621 fault records with a district, 208 had no fault in another district
+during them or in the 3 s before, and the lowest of those was 99.2%. The figure was left as it is, because it errs towards a miss.
+
+### Power loss without the seven machines
+
+`experiments/power_loss.py` replaces them with network namespaces and ext4 images. It has half of the earlier frame rate, and two
+devices per process. Its one run, at 7209624, had no violation. It missed D5 with 85%: the simulator does not know of the partitions, and
+11 cores were saturated at times. One round aborted without any upload when all three store hosts lost power. In the negative control,
+without etcd's `fsync`, the members found their data missing after that fault and refused to serve.
+
+### Still not repeated
+
+- The four runs of scale.md, which need 23 to 180 hosts. The page names their commits.
+- The edge on a processor without VNNI, and the training of the packaged models on 24 hosts. Their accuracy was measured again.
+- `train` on a GPU, a physical camera and a physical ARM board.
