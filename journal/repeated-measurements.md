@@ -133,6 +133,6 @@ without etcd's `fsync`, the members found their data missing after that fault an
 
 ### Still not repeated
 
-- The four runs of scale.md, which need 23 to 180 hosts. The page names their commits.
+- The four runs of scale.md, which need up to 180 hosts. The page names their commits.
 - The edge on a processor without VNNI, and the training of the packaged models on 24 hosts. Their accuracy was measured again.
 - `train` on a GPU, a physical camera and a physical ARM board.
