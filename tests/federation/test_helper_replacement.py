@@ -1,7 +1,6 @@
 """The documented steps that replace the aggregation helper, as after the loss of its disk."""
 
 import asyncio
-import json
 import shutil
 
 import pytest
@@ -11,19 +10,17 @@ from dpsplit.cluster.helper_keys import enroll_helper, initialize_helper
 from dpsplit.protocol.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from tests.support.accountant import open_operator
-from tests.support.command import run_command
+from tests.support.command import run_command, run_command_async
 from tests.support.rounds import UploadFactory
 from tests.support.store import serve_store
 
 
 async def test_rounds_resume_with_a_new_helper_and_without_uploads_for_the_old_one(cluster, tmp_path):
-    async def run_in_deployment(*arguments, **options):
-        return await asyncio.to_thread(run_command, *arguments, cwd=tmp_path, **options)
-
     configuration, old_factory = cluster.deployment.configuration, cluster.factory
     table = configuration.model_dump(mode="json", exclude_none=True)
     (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
-    assert "public_keys is not set" in (await run_in_deployment("enroll", "helper", expected_status=2)).stderr
+    refusal = await asyncio.to_thread(run_command, "enroll", "helper", expected_status=2, cwd=tmp_path)
+    assert "public_keys is not set" in refusal.stderr
     old_device_id, *device_ids = await cluster.connect_devices(201)
     await cluster.fill_round(1, device_ids)
 
@@ -31,11 +28,11 @@ async def test_rounds_resume_with_a_new_helper_and_without_uploads_for_the_old_o
     credentials_directory = configuration.get_credentials_directory(Role.AGGREGATION_HELPER, "helper-0")
     old_role_key = (credentials_directory / "role.key").read_bytes()
     shutil.rmtree(credentials_directory)
-    output = (await run_in_deployment("init-helper", tmp_path, "--name", "helper-0", "--json")).stdout
-    table["aggregation_helper"] |= json.loads(output)
+    output = await run_command_async(tmp_path, "init-helper", tmp_path, "--name", "helper-0", "--json")
+    table["aggregation_helper"] |= output
     (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
-    await run_in_deployment("enroll", "helper", "--reason", "lost disk")
-    await run_in_deployment("enroll", "renew")
+    await run_command_async(tmp_path, "enroll", "helper", "--reason", "lost disk")
+    await run_command_async(tmp_path, "enroll", "renew")
     assert not (tmp_path / "authority/aggregation_helper.key").exists()
     await cluster.start_role(Role.AGGREGATION_HELPER)
 

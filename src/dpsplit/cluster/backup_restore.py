@@ -1,6 +1,7 @@
 """Loads a backup into a store that was reset for it. Until the last write, that store serves operators only."""
 
 import contextlib
+import itertools
 import math
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
@@ -88,22 +89,25 @@ def plan_restore(
     check_reason(reason)
     log_paths = list_change_logs(runtime.configuration)
     first_time_s = header.started_at_s - CLOCK_MARGIN_S
-    changes = [change for log_path in log_paths for change in read_changes(log_path)]
+    logged_keys: set[str] = set()
+    changes = []
+    for change in itertools.chain.from_iterable(map(read_changes, log_paths)):
+        logged_keys.update(change.puts)
+        if change.time_s >= first_time_s:
+            changes.append(change)
     return RestorePlan(
         path=path,
         header=header,
         change_log_paths=log_paths,
-        unlogged_operators=_find_unlogged_operators(path, header, changes),
-        changes=sorted(
-            (change for change in changes if change.time_s >= first_time_s), key=lambda change: change.time_s
-        ),
+        unlogged_operators=_find_unlogged_operators(path, header, logged_keys),
+        changes=sorted(changes, key=lambda change: change.time_s),
         max_fps=max_fps,
         stopped_at_s=stopped_at_s,
         reason=reason,
     )
 
 
-def _find_unlogged_operators(path: Path, header: BackupHeader, changes: list[Change]) -> list[str]:
+def _find_unlogged_operators(path: Path, header: BackupHeader, logged_keys: set[str]) -> list[str]:
     actions = {
         key: records.decode_record(key, value, OperatorAction)
         for page in read_pages(path, header)
@@ -115,7 +119,6 @@ def _find_unlogged_operators(path: Path, header: BackupHeader, changes: list[Cha
         for key, action in sorted(actions.items(), key=lambda item: item[1].time_s)
         if action.action != _RESTORE_ACTION
     }
-    logged_keys = {key for change in changes for key in change.puts}
     return sorted(operator for operator, key in last_keys.items() if key not in logged_keys)
 
 
