@@ -5,6 +5,7 @@ import pytest
 
 from dpsplit.common.errors import FencedError, PermissionDeniedError, UnavailableError
 from dpsplit.protocol import budget_messages, messages
+from dpsplit.protocol.datagrams import PROTOCOL_VERSION
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
@@ -25,7 +26,7 @@ def sign_grant(cluster, device_id, incarnation=1, role=Role.ACCOUNTANT):
 
 
 async def open_session(cluster, runtime, grant):
-    request = messages.OpenSessionRequest(grant, "edge-0", CAMERA)
+    request = messages.OpenSessionRequest(grant, "edge-0", CAMERA, protocol_version=PROTOCOL_VERSION)
     return await runtime.client.call_method(
         cluster.configuration.edges[0], messages.OPEN_SESSION, request, timeout_s=30
     )

@@ -52,8 +52,8 @@ class RawSession:
         """Return the header of the reply, or None if there is none within a second."""
         self.sequence += 1
         header = RequestHeader(kind, self.sequence, datagrams.get_digest_prefix(digest), COST, COST * self.sequence)
-        envelope = datagrams.ENVELOPE_STRUCT.pack(self.ticket.session_id, self.sequence)
-        plaintext = datagrams.REQUEST_STRUCT.pack(*header._replace(remaining_ms=120)) + body
+        envelope = datagrams.ENVELOPE_STRUCT.pack(self.ticket.protocol_version, self.ticket.session_id, self.sequence)
+        plaintext = datagrams.REQUEST_STRUCT.pack(*header._replace(session_epoch=1, remaining_ms=120)) + body
         self.socket.sendto(
             envelope + self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, plaintext, None), self._address
         )
@@ -101,7 +101,10 @@ class EdgeCluster(DetectionCluster):
         edge = edge or self.configuration.edges[0]
         signer = Signer(self.deployment.build_runtime(Role.ACCOUNTANT).credentials)
         request = messages.OpenSessionRequest(
-            signer.sign_statement(Grant(device.name, 1, 2**60)), "edge-0", CAMERA, **fields
+            signer.sign_statement(Grant(device.name, 1, 2**60)),
+            "edge-0",
+            CAMERA,
+            **{"protocol_version": datagrams.PROTOCOL_VERSION} | fields,
         )
         ticket = await device.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=TIMEOUT_S)
         session = RawSession(ticket, (edge.host, port or ticket.datagram_port))

@@ -105,7 +105,7 @@ def decrypt_datagrams(directory, connections):
     datagrams, field_names = [], ("udp.srcport", "udp.dstport", "udp.payload")
     for source_port, destination_port, payload in _read_fields(directory, "udp && !icmp", field_names):
         envelope, ciphertext = bytes.fromhex(payload[: 2 * ENVELOPE_STRUCT.size]), payload[2 * ENVELOPE_STRUCT.size :]
-        session_id, count = ENVELOPE_STRUCT.unpack(envelope)[0], len(datagrams)
+        session_id, count = ENVELOPE_STRUCT.unpack(envelope)[1], len(datagrams)
         for port, is_from_device in ((destination_port, True), (source_port, False)):
             for cipher, connection in ciphers[int(port), session_id]:
                 try:

@@ -209,7 +209,7 @@ class TimingServer:
             request.kind, request.sequence, datagrams.Status.OK, 0, _UNLIMITED_COUNT, 1, invited_round
         )
         self._counter += 1
-        envelope = datagrams.ENVELOPE_STRUCT.pack(0, self._counter)
+        envelope = datagrams.ENVELOPE_STRUCT.pack(datagrams.PROTOCOL_VERSION, 0, self._counter)
         plaintext = datagrams.REPLY_STRUCT.pack(*header) + body
         with contextlib.suppress(OSError):
             self._socket.sendto(

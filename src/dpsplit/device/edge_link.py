@@ -209,7 +209,12 @@ class EdgeLink:
     async def _open_session(self, edge: Endpoint, *, is_optional: bool) -> None:
         assert self._budget.grant is not None
         request = messages.OpenSessionRequest(
-            self._budget.grant, self._home_edge.name, self._camera, self._minimum_version, is_optional
+            self._budget.grant,
+            self._home_edge.name,
+            self._camera,
+            self._minimum_version,
+            is_optional,
+            datagrams.PROTOCOL_VERSION,
         )
         ticket = await self._runtime.client.call_method(
             edge, messages.OPEN_SESSION, request, timeout_s=_CONNECT_TIMEOUT_S

@@ -65,7 +65,9 @@ class EdgeSession:
         if self.number is None:
             return
         remaining_ms = min(max(0, int((timeout_at_s - now_s - self.round_trip_s) * 1000)), DEADLINE_MS)
-        self._actions.append(SendDatagram(REQUEST_STRUCT.pack(*header[:-1], remaining_ms) + release.payload))
+        self._actions.append(
+            SendDatagram(REQUEST_STRUCT.pack(*header[:-2], self.number, remaining_ms) + release.payload)
+        )
         if not self._unserved_count:
             self._unserved_since_s, self._refusal_status = now_s, None
         self._unserved_count += 1
@@ -79,7 +81,7 @@ class EdgeSession:
         if self.number is not None:
             self._heartbeat_sequence += 1
             self._heartbeat_sent_at_s = now_s
-            header = REQUEST_STRUCT.pack(*RequestHeader(kind, self._heartbeat_sequence))
+            header = REQUEST_STRUCT.pack(*RequestHeader(kind, self._heartbeat_sequence, session_epoch=self.number))
             self._actions.append(SendDatagram(header + body))
 
     def check_heartbeat(self, now_s: float) -> None:

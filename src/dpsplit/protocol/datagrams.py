@@ -2,6 +2,7 @@
 
 A datagram is an envelope, then an AES-GCM ciphertext and its tag. The nonce is `NONCE_PREFIX` and the envelope, whose
 counter rises with each datagram. Its top bit is set from edge to device, so the two directions never share a nonce.
+The envelope's first byte is the session's protocol version, in every version of the protocol.
 """
 
 import enum
@@ -10,13 +11,15 @@ from typing import NamedTuple
 
 import numpy as np
 
+# A session uses the highest version that both of its ends support. Release 0.2 has version 1.
+MIN_PROTOCOL_VERSION = PROTOCOL_VERSION = 2
 DEADLINE_MS = 150
 # An edge with spare capacity runs a release for the feed until it has waited this long, although its reply is late.
 FEED_DEADLINE_S = 1.0
 MAX_EDGE_LATENCY_MS = 255
 MAX_DATAGRAM_BYTES = 1200
 TAG_BYTES = 16
-NONCE_PREFIX = bytes(6)
+NONCE_PREFIX = bytes(5)
 EDGE_COUNTER_BIT = 1 << 31
 TIMESTAMP_MODULUS = 2**32
 REPLAY_WINDOW_SIZE = 64
@@ -26,7 +29,7 @@ IDLE_REASON_PATTERN = rb"[a-z_]{1,32}"
 
 
 class Kind(enum.IntEnum):
-    RELEASE = 1  # the body is a payload, and the reply's body is the edge's detections without trailing zeros
+    RELEASE = 1  # the body is a payload, and the reply's body is the edge's detections
     HEARTBEAT = 2  # the body is empty, or a signed grant that the edge has not acknowledged
     IDLE_REASON = 3  # the body names why the device releases nothing, and matches IDLE_REASON_PATTERN
 
@@ -44,7 +47,7 @@ class Status(enum.IntEnum):
     STOPPED = 7
 
 
-ENVELOPE_DTYPE = np.dtype([("session_id", "<u2"), ("counter", "<u4")])
+ENVELOPE_DTYPE = np.dtype([("protocol_version", "u1"), ("session_id", "<u2"), ("counter", "<u4")])
 REQUEST_DTYPE = np.dtype(
     [
         ("kind", "u1"),
@@ -53,6 +56,7 @@ REQUEST_DTYPE = np.dtype(
         ("cost", "<u4"),
         ("cumulative_spend", "<u8"),
         ("timestamp_ms", "<u4"),
+        ("session_epoch", "<u4"),
         ("remaining_ms", "u1"),
     ]
 )
@@ -71,7 +75,11 @@ REPLY_DTYPE = np.dtype(
 
 
 class RequestHeader(NamedTuple):
-    """With the device and incarnation of the session, `sequence` identifies a release."""
+    """With the device and incarnation of the session, `sequence` identifies a release.
+
+    `session_epoch` rises whenever the device gives its counting to another session. It is 0 in a request that the
+    session must not count, such as a hedged release. The last two fields may differ between a release's transmissions.
+    """
 
     kind: int
     sequence: int
@@ -79,7 +87,8 @@ class RequestHeader(NamedTuple):
     cost: int = 0
     cumulative_spend: int = 0
     timestamp_ms: int = 0  # on the source's own time axis, modulo TIMESTAMP_MODULUS
-    remaining_ms: int = 0  # the only field that a retry changes
+    session_epoch: int = 0
+    remaining_ms: int = 0
 
 
 class ReplyHeader(NamedTuple):

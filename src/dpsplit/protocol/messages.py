@@ -5,6 +5,7 @@ from typing import Annotated, ClassVar, Literal
 from msgspec import Meta, Struct
 
 from dpsplit.common.files import MAX_MODEL_BYTES as MAX_MODEL_BYTES
+from dpsplit.protocol.datagrams import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from dpsplit.protocol.identity import NAME_PATTERN, Role
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.signatures import Signed, Statement
@@ -49,16 +50,12 @@ class ModelVersion(Statement, frozen=True):
 class CameraDescription(Struct, frozen=True):
     """The public part of a device's configuration. None of it depends on a frame."""
 
-    camera_type: Literal["fixed", "moving"]
-    # In input pixels of the network of `camera_type`: one size per input row, or one for all rows.
-    region_sizes: Annotated[tuple[PixelCount, ...], Meta(min_length=1, max_length=1024)]
     frame_width: PixelCount
     frame_height: PixelCount
     pixel_aspect_ratio: Annotated[float, Meta(ge=1 / 64, le=64)]
     fps: Annotated[float, Meta(ge=0.001, le=1000)]
     profile: Name
     software_version: Annotated[str, Meta(pattern=r"^[A-Za-z0-9.+!_-]{1,64}\Z")]
-    region_excess: Annotated[float, Meta(ge=0.5, le=8)] = 1.0  # see `CameraView`
 
 
 class OpenSessionRequest(Struct, frozen=True):
@@ -69,6 +66,7 @@ class OpenSessionRequest(Struct, frozen=True):
     camera: CameraDescription
     minimum_version: Count = 0
     is_optional: bool = False  # the device has a working session with another edge
+    protocol_version: Count = 1  # the highest that the device supports; a request of version 1 lacks the field
 
 
 class SessionTicket(Struct, frozen=True):
@@ -77,6 +75,7 @@ class SessionTicket(Struct, frozen=True):
     session_id: Annotated[int, Meta(ge=0, le=2**16 - 1)]
     key: Digest
     datagram_port: Annotated[int, Meta(ge=1, le=65535)]
+    protocol_version: Annotated[int, Meta(ge=MIN_PROTOCOL_VERSION, le=PROTOCOL_VERSION)] = PROTOCOL_VERSION
 
 
 class GetModelRequest(Struct, frozen=True):

@@ -32,7 +32,7 @@ class DatagramChannel:
     def __init__(
         self, host: str, ticket: SessionTicket, on_message: Callable[[bytes], None], on_broken: Callable[[], None]
     ) -> None:
-        self._session_id = ticket.session_id
+        self._ticket = ticket
         self._cipher = AESGCM(ticket.key)
         self._on_message = on_message
         self._on_broken = on_broken
@@ -48,7 +48,7 @@ class DatagramChannel:
         if self._counter >= EDGE_COUNTER_BIT:  # the key has no unused nonce left
             self._on_broken()
             return
-        envelope = ENVELOPE_STRUCT.pack(self._session_id, self._counter)
+        envelope = ENVELOPE_STRUCT.pack(self._ticket.protocol_version, self._ticket.session_id, self._counter)
         self._send_datagram(envelope + self._cipher.encrypt(NONCE_PREFIX + envelope, plaintext, None))
 
     def close(self) -> None:
@@ -102,7 +102,7 @@ class DatagramChannel:
             )
         except InvalidTag:
             return
-        counter = ENVELOPE_STRUCT.unpack_from(datagram)[1]
+        counter = ENVELOPE_STRUCT.unpack_from(datagram)[-1]
         if counter & EDGE_COUNTER_BIT and self._replay_window.accept_counter(counter ^ EDGE_COUNTER_BIT):
             if len(self._sockets) > 1:
                 self._keep_sockets([udp_socket])
