@@ -1,13 +1,12 @@
-"""The privacy guarantee. No I/O. docs/privacy-proof.md has the proof.
+"""The privacy guarantees. No I/O. docs/privacy-proof.md has the proof.
 
-Read in this order:
+The bound on a release depends on these modules alone:
 
-    accounting, regions, sampler, release       costs, the unit of privacy, and the discrete Gaussian mechanism
-    spending                                    the token bucket
-    lattice, reference, pooling, text_mask      the parts of fixed_camera
-    projection, certificate, cell_gate          the parts of moving_camera
-    profiles, guarantees                        each camera's limits, and the stated epsilons
-    update_mechanism                            training updates
+    randomness, levels, release         exact draws, each level's epsilon, and the decoy mechanism
+    profiles, spending, guarantees      each camera's cap, its token bucket, and the stated epsilons
 
-No bound depends on payload, controller or encoder_limits.
+`cell_grid` and `layout` give the cells a meaning, `emission` chooses them from a frame's candidates, and `controller`
+chooses the level. The bound holds for any output of these.
+
+`accounting`, `sampler` and `update_mechanism` bound the updates of training rounds.
 """

@@ -1,15 +1,21 @@
-"""Zero-concentrated differential privacy (zCDP) arithmetic.
+"""The units of both budgets. Costs are integers, are rounded up, and compose by addition.
 
-A cost is an integer number of millionths of rho. Costs are rounded up and compose by addition, which remains valid
-when each cost is chosen from earlier outputs. Epsilon is computed for display only.
+A release's cost is in thousandths of epsilon, with delta 0. An update's cost is in millionths of rho, the parameter of
+zero-concentrated differential privacy (zCDP). Addition remains valid when each cost is chosen from earlier outputs.
+The two kinds are never added to each other.
 """
 
+import functools
 import math
 from fractions import Fraction
 
+COST_PER_EPSILON = 1000
 COST_PER_RHO = 1_000_000
 DEFAULT_DELTA = 1e-6
-_TRAINING_FRAME_COST_FACTOR = 4
+
+
+def convert_cost_to_epsilon(cost: float) -> float:
+    return cost / COST_PER_EPSILON
 
 
 def convert_rho_to_cost(rho: float | Fraction) -> int:
@@ -51,6 +57,7 @@ def format_epsilon(epsilon: float) -> str:
     return f"{math.ceil(epsilon):,}" if epsilon >= 100 else f"{math.ceil(epsilon * 100) / 100:.2f}"
 
 
+@functools.lru_cache(maxsize=16)
 def compute_max_cost(*, epsilon: float, delta: float = DEFAULT_DELTA) -> int:
     """Return the largest cost whose epsilon at `delta` does not exceed `epsilon`."""
     if not 0 < epsilon < math.inf:
@@ -70,13 +77,3 @@ def compute_update_cost(*, noise_multiplier: float) -> int:
     if not 0 < noise_multiplier < math.inf:
         raise ValueError(f"noise_multiplier must be finite and positive, got {noise_multiplier}")
     return convert_rho_to_cost(1 / (2 * Fraction(noise_multiplier) ** 2))
-
-
-def compute_training_frame_cost(*, noise_multiplier: float) -> int:
-    """Return the cost to one training frame, 2 / z^2: replacing it moves an update by up to twice the clip norm."""
-    return _TRAINING_FRAME_COST_FACTOR * compute_update_cost(noise_multiplier=noise_multiplier)
-
-
-def compute_max_update_cost(*, max_frame_cost: int) -> int:
-    """Return the largest cost of an upload that costs each of its training frames at most `max_frame_cost`."""
-    return max_frame_cost // _TRAINING_FRAME_COST_FACTOR

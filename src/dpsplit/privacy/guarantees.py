@@ -1,120 +1,55 @@
 """Each camera's limits, and every epsilon that a report states. All come from enforced bounds, never from spend."""
 
-import bisect
-import functools
 import math
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
-from dpsplit.privacy import fixed_camera, moving_camera
-from dpsplit.privacy.accounting import compute_epsilon, convert_cost_to_rho
+from dpsplit.privacy.accounting import DEFAULT_DELTA, compute_epsilon, convert_cost_to_epsilon, convert_cost_to_rho
 from dpsplit.privacy.profiles import Profile
-from dpsplit.privacy.regions import FACE_REGION, PLATE_REGION
-from dpsplit.privacy.spending import CameraType, SpendingLimits
+from dpsplit.privacy.spending import SpendingLimits
 
 APPEARANCE_DURATION_S = 10
-
-CameraMechanism: TypeAlias = fixed_camera.FixedCameraMechanism | moving_camera.MovingCameraMechanism
+# A faster camera divides this rate's spend among its frames.
+FULL_RATE_FPS = 15
 
 
 class Guarantee(NamedTuple):
-    """zCDP at `rho`, and so `epsilon` at the default delta, for two inputs that differ only in `unit`."""
+    """(`epsilon`, `delta`)-differential privacy of `unit`, for any two videos."""
 
-    rho: float
     epsilon: float
+    delta: float
     unit: str
 
 
-def compute_appearance_cost(limits: SpendingLimits, *, duration_s: float) -> float:
-    """Bound the total cost of one region in every frame of `duration_s` seconds, or in one frame if that is 0."""
-    if limits.camera_type == "fixed":
-        return fixed_camera.compute_appearance_cost(limits, duration_s=duration_s)
-    return moving_camera.compute_appearance_cost(limits, duration_s=duration_s)
-
-
-@functools.lru_cache(maxsize=256)
-def compute_limits(profile: Profile, camera_type: CameraType, *, fps: float) -> SpendingLimits:
-    """Return the largest limits under which a camera keeps the bounds of `profile` for one frame and for 10 s.
-
-    The bounds hold at any actual frame rate. `fps` decides how the spend is divided among frames. A fixed camera's
-    limits are the higher ones, because its charges include the reference.
-    """
+def compute_limits(profile: Profile, *, fps: float) -> SpendingLimits:
     if not 0 < fps < math.inf:
         raise ValueError(f"fps must be finite and positive, got {fps}")
-    charge_factor = fixed_camera.CHARGE_FACTOR if camera_type == "fixed" else 1.0
-    max_cap = math.ceil(profile.cap * charge_factor)
-
-    def build_limits(cap: int) -> SpendingLimits:
-        return SpendingLimits(
-            camera_type=camera_type,
-            fps=fps,
-            cap=cap,
-            rate_per_s=math.ceil(
-                (cap + 1) * fps * profile.rate_fraction
-            ),  # The bucket rounds each frame's tokens down.
-            burst=max(max_cap, cap * profile.burst_frame_count),  # A training frame can take `max_cap`.
-            charge_factor=charge_factor,
-        )
-
-    def exceeds_profile(cap: int) -> bool:
-        return any(
-            compute_appearance_cost(build_limits(cap), duration_s=duration_s) > max_cost - 1
-            for duration_s, max_cost in ((0, profile.cap), (APPEARANCE_DURATION_S, profile.appearance_cap))
-        )
-
-    return build_limits(bisect.bisect(range(1, max_cap), False, key=exceeds_profile))
+    # The bucket rounds each frame's tokens down, so each frame gets one more.
+    rate_per_s = math.ceil(profile.cap * min(fps, FULL_RATE_FPS) * profile.rate_fraction + min(fps, FULL_RATE_FPS))
+    return SpendingLimits(
+        fps=fps, cap=profile.cap, rate_per_s=rate_per_s, burst=profile.cap * max(1, profile.burst_frame_count)
+    )
 
 
 def compute_default_budget(profile: Profile, *, fps: float, frame_count: int) -> int:
-    """Return the feature budget with which a camera of either type can spend at its rate for `frame_count` frames."""
-    return math.ceil(compute_limits(profile, "fixed", fps=fps).rate_per_s / fps) * frame_count
+    """Return the feature budget with which a camera can spend at its rate for `frame_count` frames."""
+    return math.ceil(compute_limits(profile, fps=fps).rate_per_s / fps) * frame_count
 
 
 def compute_max_feature_spend(profile: Profile, *, max_fps: float, duration_s: float) -> int:
-    """Bound the charges of any camera of `profile`, at any frame rate up to `max_fps`, within `duration_s` seconds.
-
-    No camera is charged more than `CHARGE_FACTOR` times the cost of an appearance.
-    """
-    appearance_cost = profile.appearance_cap * math.ceil(duration_s / APPEARANCE_DURATION_S)
-    return math.ceil(fixed_camera.CHARGE_FACTOR * min(appearance_cost, profile.cap * (max_fps * duration_s + 1)))
+    """Bound the spend of any camera of `profile`, at any frame rate up to `max_fps`, within `duration_s` seconds."""
+    return math.ceil(compute_limits(profile, fps=max_fps).compute_max_spend(duration_s))
 
 
-def build_guarantee(cost: float, unit: str) -> Guarantee:
-    return Guarantee(rho := convert_cost_to_rho(cost), compute_epsilon(rho=rho), unit)
-
-
-def compute_face_guarantees(limits: SpendingLimits, *, feature_budget: int) -> dict[str, Guarantee]:
-    """Return the guarantees for the protected region. They depend neither on its size nor on the model."""
-    durations = {
-        "frame": (0, "one frame"),
-        "appearance": (APPEARANCE_DURATION_S, f"every frame for {APPEARANCE_DURATION_S} s"),
-        "minute": (60, "every frame for 1 minute"),
-        "ten_minutes": (600, "every frame for 10 minutes"),
+def compute_guarantees(limits: SpendingLimits, *, feature_budget: int, training_budget: int) -> dict[str, Guarantee]:
+    """Return the guarantees of one camera. They depend neither on the model nor on what the camera shows."""
+    costs = {
+        "frame": (limits.cap, "one release"),
+        "appearance": (limits.compute_max_spend(APPEARANCE_DURATION_S), f"the releases of {APPEARANCE_DURATION_S} s"),
+        "minute": (limits.compute_max_spend(60), "the releases of 1 minute"),
+        "ten_minutes": (limits.compute_max_spend(600), "the releases of 10 minutes"),
+        "lifetime": (feature_budget, "all releases of a device"),
     }
-    return {
-        name: build_guarantee(
-            compute_appearance_cost(limits, duration_s=duration_s), f"a face-sized region of {frames}"
-        )
-        for name, (duration_s, frames) in durations.items()
-    } | {"lifetime": build_guarantee(feature_budget, "a face-sized region of every frame that a device ever releases")}
-
-
-def compute_guarantees(
-    limits: SpendingLimits, mechanism: CameraMechanism, *, feature_budget: int, training_budget: int
-) -> dict[str, Guarantee]:
-    """Return the guarantees of one camera. A plate's size follows the face's, as in the synthetic scenes."""
-    plate_factor = mechanism.compute_cost_factor(
-        PLATE_REGION.height / FACE_REGION.height, PLATE_REGION.width / FACE_REGION.width
-    )
-    frame_cost, appearance_cost = (
-        compute_appearance_cost(limits, duration_s=duration_s) for duration_s in (0, APPEARANCE_DURATION_S)
-    )
-    return compute_face_guarantees(limits, feature_budget=feature_budget) | {
-        "plate": build_guarantee(plate_factor * frame_cost, "a plate-sized region of one frame"),
-        "passing_plate": build_guarantee(
-            plate_factor * appearance_cost, f"a plate-sized region of every frame for {APPEARANCE_DURATION_S} s"
-        ),
-        "whole_frame": build_guarantee(
-            mechanism.compute_cost_factor(math.inf, math.inf) * frame_cost, "all of one frame"
-        ),
-        "training": build_guarantee(training_budget, "all updates that a device ever contributes"),
+    training_epsilon = compute_epsilon(rho=convert_cost_to_rho(training_budget))
+    return {name: Guarantee(convert_cost_to_epsilon(cost), 0, unit) for name, (cost, unit) in costs.items()} | {
+        "training": Guarantee(training_epsilon, DEFAULT_DELTA, "all updates of a device")
     }

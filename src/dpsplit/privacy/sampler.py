@@ -4,20 +4,18 @@ A sample is the integer k with CDF(k - 1) <= u < CDF(k), for a uniform real u. T
 decide k. If they lie within the table's error of a boundary, or in a tail beyond the table, the sampler draws more
 bits of u and tabulates the CDF at higher precision. No outcome is approximated or truncated: the total-variation error
 is zero, and sampling adds nothing to delta.
-
-A call without `key` takes a new one from the kernel. A process holds no generator state that a fork could copy.
 """
 
 import bisect
 import decimal
 import functools
 import itertools
-import os
 import secrets
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from numpy.typing import NDArray
+
+from dpsplit.privacy.randomness import draw_bytes
 
 MAX_SIGMA = 2**15
 _GUARD_BIT_COUNT = 96
@@ -94,21 +92,6 @@ def invert_prefixes(sigma: int, prefixes: NDArray[np.uint64]) -> NDArray[np.int6
     return samples
 
 
-def invert_prefix(sigma: int, prefix: int) -> int:
-    """Return one sample of `invert_prefixes`, in a fifth of its time."""
-    table = _build_table(sigma)
-    boundaries = table.boundaries.data
-    index = bisect.bisect(boundaries, prefix, 1, len(boundaries) - 1)
-    if boundaries[index - 1] + _BOUNDARY_MARGIN <= prefix <= boundaries[index] - _BOUNDARY_MARGIN:
-        return table.first_sample + index - 1
-    return refine_sample(sigma, prefix, 64)
-
-
-def _draw_prefixes(count: int, key: bytes) -> NDArray[np.uint64]:
-    """Return the AES-256 counter-mode key stream of `key`, which is the AES-GCM ciphertext of zeros."""
-    return np.frombuffer(AESGCM(key).encrypt(bytes(12), bytes(8 * count), None), np.uint64, count)
-
-
 def sample_discrete_gaussian(*, sigma: int, count: int, key: bytes | None = None) -> NDArray[np.int64]:
     """Return `count` independent integers, each k with probability proportional to exp(-k^2 / (2 sigma^2)).
 
@@ -116,6 +99,4 @@ def sample_discrete_gaussian(*, sigma: int, count: int, key: bytes | None = None
     """
     if not 1 <= sigma <= MAX_SIGMA:
         raise ValueError(f"sigma must be between 1 and {MAX_SIGMA}, got {sigma}")
-    if count == 1 and key is None:
-        return np.array([invert_prefix(sigma, int.from_bytes(os.urandom(8)))], np.int64)
-    return invert_prefixes(sigma, _draw_prefixes(count, key or os.urandom(32)))
+    return invert_prefixes(sigma, np.frombuffer(draw_bytes(8 * count, key), np.uint64, count))

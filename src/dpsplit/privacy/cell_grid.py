@@ -1,0 +1,76 @@
+"""The cells that stand for boxes: a grid over class, size, shape and position.
+
+A box's state is (x, y, log extent, log aspect ratio). The extent is the square root of the area, and the aspect ratio
+is the width divided by the height. Each anchor (class, extent, aspect ratio) has its own grid of positions, whose
+strides are proportional to its size.
+"""
+
+from typing import TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+States: TypeAlias = NDArray[np.float64]
+
+# The coordinate system of all boxes.
+FRAME_WIDTH, FRAME_HEIGHT = 256, 192
+FRAME_SIZE = np.array([FRAME_WIDTH, FRAME_HEIGHT], np.float64)
+SHAPE_STEPS = np.array([0.45, 0.8])  # of the log extent and the log aspect ratio
+MAX_LOG_ASPECT = 2.0
+_SHAPE_COUNTS = (9, 3)
+_SHAPE_MATRIX, _SIZE_MATRIX = np.array([[0.5, 1], [0.5, -1]]), np.array([[1, 1], [0.5, -0.5]])
+_MIN_LOG_EXTENT = np.log(8)
+_RELATIVE_STRIDE, _MIN_STRIDE = 0.55, 4.0
+# The increments of a low-discrepancy sequence in four dimensions, in units of 2^-32.
+_DITHER_INCREMENTS = (1.1673039782614187 ** -np.arange(1.0, 5) * 2**32).astype(np.uint64)
+
+
+def compute_states(boxes: NDArray[np.floating]) -> States:
+    """Convert rows that start with (x0, y0, x1, y1). A side counts as at least 1."""
+    log_sizes = np.log(np.maximum(boxes[:, 2:4] - boxes[:, :2], 1))
+    return np.concatenate([(boxes[:, :2] + boxes[:, 2:4]) / 2, log_sizes @ _SHAPE_MATRIX], 1)
+
+
+def compute_sizes(log_shapes: States) -> NDArray[np.float64]:
+    """Convert rows of (log extent, log aspect ratio) to (width, height)."""
+    return np.exp(log_shapes @ _SIZE_MATRIX)
+
+
+def compute_dither(sequence: int | NDArray[np.uint64]) -> NDArray[np.float64]:
+    """Return the grid's public offset in cells, along a last axis. It decorrelates the frames' quantisation errors."""
+    return (np.asarray(sequence, np.uint64)[..., None] * _DITHER_INCREMENTS).astype(np.uint32) * 2.0**-32
+
+
+class CellGrid:
+    """`log_aspects` has each class's typical log aspect ratio. The arrays have one row per anchor."""
+
+    def __init__(self, log_aspects: tuple[float, ...]) -> None:
+        if not log_aspects or not all(abs(value) <= MAX_LOG_ASPECT for value in log_aspects):
+            raise ValueError(f"log_aspects must have one value within {MAX_LOG_ASPECT} per class, got {log_aspects}")
+        self.class_count = len(log_aspects)
+        self._min_shapes = np.array([(_MIN_LOG_EXTENT, value - SHAPE_STEPS[1]) for value in log_aspects])
+        self.class_indexes, *shape_indexes = np.indices((self.class_count, *_SHAPE_COUNTS)).reshape(3, -1)
+        self.shapes = self._min_shapes[self.class_indexes] + np.column_stack(shape_indexes) * SHAPE_STEPS
+        self.strides = np.maximum(_RELATIVE_STRIDE * compute_sizes(self.shapes), _MIN_STRIDE)
+        self.position_counts = np.ceil(FRAME_SIZE / self.strides).astype(np.intp) + 1  # columns and rows
+        cell_counts = self.position_counts.prod(1)
+        self.start_indexes, self.cell_count = np.cumsum(cell_counts) - cell_counts, int(cell_counts.sum())
+
+    def encode_states(self, states: States, class_indexes: NDArray[np.intp], sequence: int) -> NDArray[np.intp]:
+        """Return the cell of each finite state. A state beyond the grid gets the nearest cell."""
+        dither = compute_dither(sequence)
+        shape_steps = (states[:, 2:] - self._min_shapes[class_indexes]) / SHAPE_STEPS + dither[2:]
+        anchors = np.ravel_multi_index(
+            (class_indexes, *shape_steps.astype(np.intp).T), (self.class_count, *_SHAPE_COUNTS), "clip"
+        )
+        positions = np.minimum(np.maximum(states[:, :2], 0), FRAME_SIZE)
+        columns, rows = (positions / self.strides[anchors] + dither[:2]).astype(np.intp).T
+        return self.start_indexes[anchors] + rows * self.position_counts[anchors, 0] + columns
+
+    def decode_cells(self, cell_indexes: NDArray[np.intp], sequence: int) -> tuple[States, NDArray[np.intp]]:
+        """Return the state at the middle of each cell, and its anchor."""
+        offsets = 0.5 - compute_dither(sequence)
+        anchors = self.start_indexes.searchsorted(cell_indexes, "right") - 1
+        rows, columns = np.divmod(cell_indexes - self.start_indexes[anchors], self.position_counts[anchors, 0])
+        positions = (np.column_stack([columns, rows]) + offsets[:2]) * self.strides[anchors]
+        return np.concatenate([positions, self.shapes[anchors] + offsets[2:] * SHAPE_STEPS], 1), anchors

@@ -1,0 +1,121 @@
+"""Chooses a frame's clean cells from the detector's candidates. No bound depends on it.
+
+Its job is to keep a small change of the picture, such as another face, from changing the cells' distribution by much.
+A score threshold or greedy suppression would turn such a change into a different set of boxes. So overlapping
+candidates suppress each other in a random order and at a random overlap, a survivor is emitted with a probability
+that is smooth in the score, and its box gets secret jitter.
+"""
+
+import bisect
+import functools
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.privacy.cell_grid import FRAME_HEIGHT, FRAME_WIDTH, States, compute_sizes, compute_states
+from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS, STATUS_INTERVAL, ReleaseLayout
+from dpsplit.privacy.levels import MAX_CELL_COUNT
+from dpsplit.privacy.randomness import draw_uniforms
+from dpsplit.privacy.release import NO_CELL, CleanCells
+
+# The jitter's deviations: of x and y relative to the width and height, of the log extent, and of the log aspect ratio.
+JITTER_DEVIATIONS = np.array([0.12, 0.12, 0.108, 0.216])
+MIN_CANDIDATE_SCORE = 0.15
+MAX_CANDIDATE_COUNT = 160
+SCORE_RANGE = (0.25, 0.65)  # the emission probability rises from 0 to 1
+OVERLAP_RANGE = (0.45, 0.7)  # the probability that two candidates compete rises from 0 to 1
+_MAX_CORNERS = np.array((FRAME_WIDTH, FRAME_HEIGHT) * 2)
+
+
+class Emissions(NamedTuple):
+    """The distribution of a frame's cells. Each array has one row per candidate."""
+
+    states: States
+    jitter_deviations: States
+    class_indexes: NDArray[np.intp]
+    weights: NDArray[np.float64]  # among competitors, the chance to survive is proportional to it
+    rivalries: NDArray[np.float32]  # for each pair, the probability that both compete
+    probabilities: NDArray[np.float64]  # that a survivor is emitted
+
+
+@dataclass(frozen=True)
+class Observation:
+    """All that the mechanism takes from one frame. `candidates` are rows of (x0, y0, x1, y1, score, class index)."""
+
+    candidates: NDArray[np.float32]
+    covered_probability: float = 0.0
+    moved_probability: float = 0.0
+
+    @functools.cached_property
+    def emissions(self) -> Emissions:
+        return compute_emissions(self.candidates)
+
+
+def compute_emissions(candidates: NDArray[np.float32]) -> Emissions:
+    """Accept any values: a row with a value that is not finite is no candidate."""
+    rows = candidates[(candidates[:, 4] > MIN_CANDIDATE_SCORE) & np.isfinite(candidates).all(1)]
+    if len(rows) > MAX_CANDIDATE_COUNT:
+        rows = rows[rows[:, 4].argsort()[-MAX_CANDIDATE_COUNT:]]
+    boxes, scores = rows[:, :4].clip(0, _MAX_CORNERS).astype(np.float32), np.minimum(rows[:, 4], 1)
+    rivalries = _compute_ramp(_compute_overlaps(boxes), OVERLAP_RANGE)
+    np.fill_diagonal(rivalries, 1)
+    weights = (scores.astype(np.float64) - MIN_CANDIDATE_SCORE) ** 4 + 1e-30
+    # Competitors stand for one object, so each takes their weighted mean box and their highest score.
+    states = compute_states(rivalries @ (boxes * weights[:, None]) / (rivalries @ weights)[:, None])
+    probabilities = np.sin(_compute_ramp((rivalries * scores).max(1, initial=0), SCORE_RANGE) * (np.pi / 2)) ** 2
+    deviations = np.concatenate([compute_sizes(states[:, 2:]), np.ones((len(rows), 2))], 1) * JITTER_DEVIATIONS
+    class_indexes = rows[:, 5].clip(0, 2**15).astype(np.intp)
+    return Emissions(states, deviations, class_indexes, weights, rivalries, probabilities.astype(np.float64))
+
+
+def select_cells(observation: Observation, *, layout: ReleaseLayout, sequence: int) -> CleanCells:
+    """Draw the clean value of the release with this `sequence` number. The status comes first, then boxes at random."""
+    cells, emissions = np.full(MAX_CELL_COUNT, NO_CELL, np.int32), observation.emissions
+    indexes = draw_emitted_indexes(emissions)
+    start = int(sequence % STATUS_INTERVAL == 0)
+    if start:
+        cells[0] = layout.grid.cell_count + _draw_status(observation, object_count=len(indexes))
+    if len(indexes := indexes[: MAX_CELL_COUNT - start]):
+        radii, angles = draw_uniforms(2, len(indexes), 4)
+        jitter = np.sqrt(-2 * np.log(radii)) * np.cos(2 * np.pi * angles) * emissions.jitter_deviations[indexes]
+        class_indexes = np.minimum(emissions.class_indexes[indexes], layout.grid.class_count - 1)
+        cells[start : start + len(indexes)] = layout.grid.encode_states(
+            emissions.states[indexes] + jitter, class_indexes, sequence
+        )
+    return cells
+
+
+def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
+    """Return the emitted candidates, in a random order that favours the more probable ones."""
+    if not (count := len(emissions.weights)):
+        return np.zeros(0, np.intp)
+    uniforms = draw_uniforms(2 * count + 1)
+    # Of independent exponential times with these rates, each is the earliest in proportion to its rate.
+    times = -np.log(uniforms[:count]) / emissions.weights
+    is_suppressed = ((emissions.rivalries > uniforms[-1]) & (times < times[:, None])).any(1)
+    keys = uniforms[count:-1] / (emissions.probabilities + 1e-12) + is_suppressed
+    return keys.argsort()[: np.count_nonzero(keys < 1)]
+
+
+def _draw_status(observation: Observation, *, object_count: int) -> int:
+    covered_uniform, moved_uniform = draw_uniforms(2).tolist()
+    if covered_uniform < observation.covered_probability:
+        return COVERED_STATUS
+    if moved_uniform < observation.moved_probability:
+        return MOVED_STATUS
+    return bisect.bisect(MIN_OBJECT_COUNTS, object_count) - 1
+
+
+def _compute_overlaps(boxes: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return each pair's intersection, relative to the geometric mean of both areas."""
+    x0, y0, x1, y1 = np.ascontiguousarray(boxes.T)
+    widths = np.maximum(np.minimum.outer(x1, x1) - np.maximum.outer(x0, x0), 0)
+    intersections = widths * np.maximum(np.minimum.outer(y1, y1) - np.maximum.outer(y0, y0), 0)
+    extents = np.sqrt(intersections.diagonal() + 1e-6)
+    return intersections / np.multiply.outer(extents, extents)
+
+
+def _compute_ramp(values: NDArray[np.float32], limits: tuple[float, float]) -> NDArray[np.float32]:
+    return np.minimum(np.maximum((values - limits[0]) / (limits[1] - limits[0]), 0), 1)
