@@ -31,7 +31,7 @@ def compute_states(boxes: NDArray[np.floating]) -> States:
     return np.concatenate([(boxes[:, :2] + boxes[:, 2:4]) / 2, log_sizes @ _SHAPE_MATRIX], 1)
 
 
-def compute_sizes(log_shapes: States) -> NDArray[np.float64]:
+def compute_sizes(log_shapes: NDArray[np.floating]) -> NDArray[np.floating]:
     """Convert rows of (log extent, log aspect ratio) to (width, height)."""
     return np.exp(log_shapes @ _SIZE_MATRIX)
 
