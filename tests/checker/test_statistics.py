@@ -1,13 +1,9 @@
-import itertools
-
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from scipy.stats import binom
 
-from dpsplit.privacy.certificate import certify_projection
-from dpsplit.privacy.projection import CELL_NORM_STEPS, Projection
-from dpsplit.privacy.regions import Region
 from dpsplit.simulation.checker import arithmetic, statistics
 
 
@@ -34,10 +30,11 @@ def test_window_excess_equals_the_maximum_over_all_windows(costs):
     assert arithmetic.compute_window_excesses(np.array(costs), np.full(len(costs), 4)).tolist() == expected
 
 
-@pytest.mark.parametrize(("stride", "span", "region"), list(itertools.product([2, 4], [1, 3], [(13, 13), (10, 24)])))
-def test_own_sensitivity_bound_agrees_with_the_certificate(stride, span, region):
-    projection = Projection(np.random.default_rng(0).normal(size=(3, 5, stride * span, stride * span)), stride=stride)
-    bound, output_count = arithmetic.bound_sensitivity(projection.weights, stride=stride, region_pixels=region)
-    certificate = certify_projection(projection, Region(*region))
-    assert certificate.l2_bound == pytest.approx(bound * CELL_NORM_STEPS, rel=1e-4)
-    assert certificate.output_count == output_count
+@pytest.mark.parametrize(("trial_count", "probability"), [(37_335, 0.0026), (2000, 0.1), (500, 0.001)])
+def test_counts_are_refused_only_beyond_the_false_alarm_probability(trial_count, probability):
+    mean, counts = trial_count * probability, range(trial_count)
+    first_excess = next(count for count in counts if statistics.exceeds_mean(count, mean))
+    assert 1e-26 < binom.sf(first_excess - 1, trial_count, probability) < statistics.FALSE_ALARM_PROBABILITY
+    deficits = [count for count in counts if statistics.is_below_mean(count, mean)]
+    assert bool(deficits) == (mean > statistics.SURPRISAL_LIMIT)
+    assert binom.cdf(max(deficits, default=-1), trial_count, probability) < statistics.FALSE_ALARM_PROBABILITY

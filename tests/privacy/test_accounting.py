@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from scipy.stats import norm
 
 from dpsplit.privacy import accounting
-from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
+from dpsplit.privacy.profiles import get_profile
 
 opendp.enable_features("contrib")
 
@@ -33,14 +33,13 @@ def test_epsilon_is_not_below_the_exact_gaussian_curve(rho):
     assert exact_delta <= accounting.DEFAULT_DELTA
 
 
-@pytest.mark.parametrize(("name", "epsilon"), PROFILE_EPSILONS.items())
-def test_profile_cap_is_the_largest_cost_within_its_epsilon(name, epsilon):
-    rho = accounting.convert_cost_to_rho(get_profile(name).cap)
-    assert compute_opendp_epsilon(rho, 1e-6) <= epsilon < compute_opendp_epsilon(rho + 2e-6, 1e-6)
+@pytest.mark.parametrize(("name", "epsilon"), [("strict", 2), ("balanced", 8), ("accurate", 64)])
+def test_largest_update_keeps_a_training_frame_within_its_epsilon(name, epsilon):
+    rho = 4 * accounting.convert_cost_to_rho(get_profile(name).max_update_cost)
+    assert compute_opendp_epsilon(rho, 1e-6) <= epsilon < compute_opendp_epsilon(rho + 5e-6, 1e-6)
 
 
 @given(st.floats(0.01, 1000))
 def test_update_cost_is_rounded_up(noise_multiplier):
     exact_cost = accounting.COST_PER_RHO / (2 * Fraction(noise_multiplier) ** 2)
     assert exact_cost <= accounting.compute_update_cost(noise_multiplier=noise_multiplier) < exact_cost + 1
-    assert accounting.compute_training_frame_cost(noise_multiplier=noise_multiplier) >= 4 * exact_cost

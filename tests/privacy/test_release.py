@@ -1,76 +1,126 @@
-import dataclasses
+import itertools
+import math
+import sys
+from fractions import Fraction
 
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from scipy import stats
 
-from dpsplit.detector.model import load_packaged_model
-from dpsplit.privacy.controller import DEFAULT_SETTINGS
-from dpsplit.privacy.fixed_camera import PAYLOAD_LAYOUT
-from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.privacy.moving_camera import build_payload_layout
-from dpsplit.privacy.payload import MAX_PAYLOAD_BYTES, NOISE_SIGMA_STEPS, PayloadLayout
-from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
-from dpsplit.privacy.release import Release, Sensitivity, add_count_noise, create_release, scale_sums
-from dpsplit.protocol import datagrams
+from dpsplit.privacy import levels, release
+from dpsplit.privacy.layout import get_layout
+from dpsplit.privacy.levels import MAX_CELL_COUNT, PROBABILITY_STEPS, Level, build_level
+from dpsplit.privacy.release import NO_CELL, Release, create_release, sample_cells
 
-LAYOUTS = {"fixed": PAYLOAD_LAYOUT, "moving": build_payload_layout((11, 15, 5))}
-
-
-@pytest.mark.parametrize("profile_name", PROFILE_EPSILONS)
-@pytest.mark.parametrize("camera_type", LAYOUTS)
-@pytest.mark.parametrize("value", [None, 1.0])
-def test_batch_of_mixed_costs_decodes_to_the_clean_values_plus_the_declared_noise(profile_name, camera_type, value):
-    layout = LAYOUTS[camera_type]
-    costs = np.tile(compute_limits(get_profile(profile_name), camera_type, fps=15).levels, 60)
-    deviations = np.sqrt(layout.cost_factor * 1e6 / (2 * costs))
-    payloads = np.full((len(costs), layout.max_payload_size), 255, np.uint8)
-    for row, cost, deviation in zip(payloads, costs.tolist(), deviations, strict=True):
-        clean_values = value and np.full(layout.value_count, round(value * NOISE_SIGMA_STEPS / deviation))
-        row[: layout.get_payload_size(cost)] = list(create_release(clean_values, cost=cost, layout=layout).payload)
-    errors = ((layout.decode_payloads(payloads, costs) - (value or 0)) / deviations[:, None]).reshape(60, 5, -1)
-    assert errors.mean(axis=(0, 2)) == pytest.approx(0, abs=0.06)
-    assert errors.std(axis=(0, 2)) == pytest.approx(1, abs=0.15)  # Two bits saturate in the tails.
+LAYOUT = get_layout((-0.7, -0.5, 0.2))
+SMALL_LEVEL = build_level(cost=2000, cell_count=4, max_cell_count=2, dropout_probability=0.4)
+SMALL_INPUTS = [cells for count in range(4) for cells in itertools.product([NO_CELL, 0, 1, 2, 3, 4], repeat=count)]
 
 
-def test_payloads_fit_one_datagram_and_shrink_with_the_cost():
-    header_size = datagrams.ENVELOPE_STRUCT.size + datagrams.REQUEST_STRUCT.size + datagrams.TAG_BYTES
-    assert header_size + MAX_PAYLOAD_BYTES <= datagrams.MAX_DATAGRAM_BYTES
-    levels = compute_limits(get_profile("balanced"), "fixed", fps=10).levels
-    assert [PAYLOAD_LAYOUT.get_payload_size(cost) for cost in (*levels, 10**12)] == [384, 384, 576, 576, 768, 960]
+def build_clean_cells(cells):
+    return np.array([*cells, *[NO_CELL] * (MAX_CELL_COUNT - len(cells))], np.int32)
 
 
-@pytest.mark.parametrize(("camera_type", "expected_sizes"), [("fixed", [384, 576]), ("moving", [240, 480])])
-def test_idle_and_largest_payloads_have_the_sizes_of_the_stated_traffic(camera_type, expected_sizes):
-    levels = compute_limits(get_profile("balanced"), camera_type, fps=15).levels
-    costs = levels[DEFAULT_SETTINGS[camera_type].idle_level], levels[-1]
-    layout = load_packaged_model("balanced").spec.networks[camera_type].payload
-    assert list(map(layout.get_payload_size, costs)) == expected_sizes
+def enumerate_distribution(cells, level, monkeypatch):
+    """Run the production sampler on every outcome of its draws, and sum each output's exact probability."""
+    thresholds = [level.decoy_threshold] * level.cell_count + [level.dropout_threshold]
+    distribution = {}
+    for outcomes in itertools.product([True, False], repeat=len(thresholds)):
+        # Each draw is the last value below its threshold, or the first one that is not.
+        draws = np.array(thresholds, np.uint16) - np.array(outcomes, np.uint16)
+        monkeypatch.setattr(release, "draw_bytes", lambda _, draws=draws: draws.tobytes())
+        output = tuple(sample_cells(build_clean_cells(cells), level).tolist())
+        probability = math.prod(
+            Fraction(threshold if is_below else PROBABILITY_STEPS - threshold, PROBABILITY_STEPS)
+            for threshold, is_below in zip(thresholds, outcomes, strict=True)
+        )
+        distribution[output] = distribution.get(output, 0) + probability
+    return distribution
 
 
-def test_only_create_release_constructs_a_release():
+def test_exact_privacy_loss_on_a_small_grid_meets_the_cost(monkeypatch):
+    distributions = [enumerate_distribution(cells, SMALL_LEVEL, monkeypatch) for cells in SMALL_INPUTS]
+    assert all(len(distribution) == 16 and sum(distribution.values()) == 1 for distribution in distributions)
+    ratios = [
+        max(probabilities := [distribution[output] for distribution in distributions]) / min(probabilities)
+        for output in distributions[0]
+    ]
+    assert 1.999 < math.log(max(ratios)) <= 2
+
+
+@pytest.mark.parametrize("cells", [(), (2,), (1, 3), (0, 0, 3), (3, 1, 0)])
+def test_sampler_draws_the_enumerated_distribution(cells, monkeypatch):
+    with monkeypatch.context() as patches:
+        expected = enumerate_distribution(cells, SMALL_LEVEL, patches)
+    outputs = [tuple(sample_cells(build_clean_cells(cells), SMALL_LEVEL).tolist()) for _ in range(10_000)]
+    counts = [outputs.count(output) for output in expected]
+    assert stats.chisquare(counts, [10_000 * float(value) for value in expected.values()]).pvalue > 1e-6
+
+
+@pytest.mark.parametrize("cost", levels.LEVEL_COSTS)
+def test_payloads_have_the_declared_decoys_dropout_and_clip(cost):
+    level, clean_cells, count = LAYOUT.get_level(cost), np.arange(MAX_CELL_COUNT, dtype=np.int32) * 1000, 4000
+    is_released = np.zeros((count, LAYOUT.grid.cell_count), np.bool_)
+    for row in is_released:
+        row[LAYOUT.decode_payload(create_release(clean_cells, cost=cost, layout=LAYOUT).payload)] = True
+    kept_cells = clean_cells[: level.max_cell_count]
+    decoys = np.delete(is_released, kept_cells, 1)
+    assert stats.binomtest(int(decoys.sum()), decoys.size, level.decoy_probability).pvalue > 1e-6
+    assert stats.chisquare([part.sum() for part in np.split(decoys[:, :37_000], 100, 1)]).pvalue > 1e-6
+    assert decoys.sum(1).var() == pytest.approx(decoys.sum(1).mean(), rel=0.12)
+    assert decoys[:, clean_cells[level.max_cell_count :] - level.max_cell_count].sum() <= count * 0.04
+    dropout_count = int((~is_released[:, kept_cells].all(1)).sum())
+    assert stats.binomtest(dropout_count, count, level.dropout_probability).pvalue > 1e-6
+
+
+@pytest.mark.parametrize("class_count", [1, 3, 6, 20, 128])
+def test_every_level_of_any_class_count_meets_its_cost_and_fits_a_datagram(class_count):
+    for cost, level in get_layout((0.0,) * class_count).levels.items():
+        odds = (1 - level.dropout_probability) / level.dropout_probability
+        assert math.log1p(odds / level.decoy_probability**level.max_cell_count) <= cost / 1000
+        assert level.payload_size_bytes <= 1120
+
+
+def test_level_with_too_few_decoys_cannot_be_constructed():
+    level = LAYOUT.get_level(32_000)
+    fields = {"cost": level.cost, "cell_count": level.cell_count, "dropout_threshold": level.dropout_threshold}
+    for max_cell_count, decoy_threshold in [(5, level.decoy_threshold - 1), (6, level.decoy_threshold), (1, 0)]:
+        with pytest.raises(ValueError, match="exceeds its cost"):
+            Level(**fields, max_cell_count=max_cell_count, decoy_threshold=decoy_threshold)
+
+
+@given(st.lists(st.integers(-(2**31), 2**31 - 1), max_size=MAX_CELL_COUNT), st.sampled_from(levels.LEVEL_COSTS))
+def test_payload_size_depends_only_on_the_level(cells, cost):
+    for clean_cells in (None, build_clean_cells(cells)):
+        payload = create_release(clean_cells, cost=cost, layout=LAYOUT).payload
+        assert len(payload) == LAYOUT.get_level(cost).payload_size_bytes
+
+
+def test_sampler_runs_the_same_instructions_for_any_clean_cells():
+    def trace_instructions(clean_cells):
+        offsets = []
+
+        def record_instruction(frame, event, _):
+            frame.f_trace_opcodes = True
+            offsets.append((frame.f_code.co_name, frame.f_lasti))
+            return record_instruction
+
+        previous_trace = sys.gettrace()
+        sys.settrace(record_instruction)
+        try:
+            sample_cells(clean_cells, LAYOUT.get_level(32_000))
+        finally:
+            sys.settrace(previous_trace)
+        return tuple(offsets)
+
+    inputs = [(), (5,), range(MAX_CELL_COUNT), (2**31 - 1, -(2**31))] * 10
+    assert len({trace_instructions(build_clean_cells(cells)) for cells in inputs}) == 1
+
+
+def test_only_the_mechanism_constructs_a_release_and_only_at_a_level():
     with pytest.raises(TypeError, match="only by create_release"):
-        Release(b"clean", 1000, object())
-    with pytest.raises((TypeError, ValueError), match="construction_token"):
-        dataclasses.replace(create_release(None, cost=1000, layout=PAYLOAD_LAYOUT), payload=b"clean")
-
-
-@pytest.mark.parametrize("clean_values", [np.zeros(1536), np.zeros(5, np.int64)])
-def test_clean_values_of_another_type_or_shape_are_rejected(clean_values):
-    with pytest.raises(ValueError, match="clean_values must be int64"):
-        create_release(clean_values, cost=1000, layout=PAYLOAD_LAYOUT)
-
-
-@pytest.mark.parametrize("fields", [{"shape": (5000,)}, {"shape": ()}, {"min_value": np.nan}, {"cost_factor": 0}])
-def test_invalid_layout_is_rejected(fields):
-    with pytest.raises(ValueError, match="got"):
-        PayloadLayout(**{"shape": (8,)} | fields)
-
-
-def test_cost_below_the_rounding_term_gives_no_signal():
-    assert not scale_sums(np.array([10**15, -(10**15)]), ((Sensitivity(1, 1000), 1),), cost=1).any()
-
-
-def test_statistic_has_the_noise_that_its_cost_pays_for():
-    values, deviations = np.transpose([add_count_noise(70, ((Sensitivity(3, 1), 1),), cost=5000) for _ in range(4000)])
-    assert 30 <= deviations[0] < 30.1
-    assert (values.mean(), values.std()) == pytest.approx((70, 30), abs=3)
+        Release(b"", 8000, object())
+    with pytest.raises(ValueError, match="cost must be one of"):
+        create_release(None, cost=7999, layout=LAYOUT)

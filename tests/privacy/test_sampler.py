@@ -76,14 +76,6 @@ def test_both_ends_of_every_interval_give_its_sample_and_every_boundary_is_refin
     for prefixes in (starts + 3, starts + (ends - starts) // 1000, ends - (ends - starts) // 1000, ends - 3):
         np.testing.assert_array_equal(sampler.invert_prefixes(sigma, prefixes), values)
     assert (sampler.invert_prefixes(sigma, np.concatenate([starts - 2, starts + 2])) == 2**40).all()
-    prefixes = np.concatenate([starts - 3, starts - 2, starts + 2, starts + 3])[::11]
-    expected = sampler.invert_prefixes(sigma, prefixes).tolist()
-    assert [sampler.invert_prefix(sigma, prefix) for prefix in prefixes.tolist()] == expected
-
-
-def test_single_samples_have_the_distribution():
-    samples = [sampler.sample_discrete_gaussian(sigma=8192, count=1)[0] for _ in range(100_000)]
-    assert compute_fit_probability(samples, 8192) > SIGNIFICANCE
 
 
 def test_prefix_on_a_boundary_is_decided_by_further_bits():
@@ -99,19 +91,25 @@ def test_tails_are_not_truncated():
 
 FORKING_SCRIPT = """
 import os
+from dpsplit.privacy.layout import get_layout
+from dpsplit.privacy.release import create_release
 from dpsplit.privacy.sampler import sample_discrete_gaussian
 
-sample_discrete_gaussian(sigma=2048, count=8)
+def draw_noise():
+    release = create_release(None, cost=8000, layout=get_layout((0,)))
+    return sample_discrete_gaussian(sigma=2048, count=8).tolist(), release.payload
+
+draw_noise()
 for _ in range(1000):
     if os.fork() == 0:
-        print(sample_discrete_gaussian(sigma=2048, count=8).tolist(), flush=True)
+        print(*draw_noise(), sep="\\n", flush=True)
         os._exit(0)
     os.wait()
 """
 
 
 def test_forked_processes_share_no_noise():
-    assert len(set(subprocess.check_output([sys.executable, "-c", FORKING_SCRIPT]).splitlines())) == 1000
+    assert len(set(subprocess.check_output([sys.executable, "-c", FORKING_SCRIPT]).splitlines())) == 2000
 
 
 def test_each_call_takes_a_256_bit_key_from_the_kernel(monkeypatch):

@@ -4,15 +4,15 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from dpsplit.privacy.guarantees import compute_face_guarantees, compute_limits
-from dpsplit.privacy.profiles import build_profile, get_profile
+from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
+from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.spending import TokenBucket
 
 PROFILE = get_profile("balanced")
-LIMITS = compute_limits(PROFILE, "fixed", fps=15)
+LIMITS = compute_limits(PROFILE, fps=15)
 
 
-@given(st.lists(st.tuples(st.sampled_from(["idle", "spend", "train", "restart"]), st.floats(0, 0.3)), max_size=40))
+@given(st.lists(st.tuples(st.sampled_from(["idle", "spend", "restart"]), st.floats(0, 0.3)), max_size=40))
 def test_spend_of_every_interval_is_within_the_limits(steps):
     bucket, timestamp_s, spends = TokenBucket(LIMITS), 0.0, []
     for action, interval_s in steps:
@@ -20,11 +20,8 @@ def test_spend_of_every_interval_is_within_the_limits(steps):
             bucket, timestamp_s = TokenBucket(LIMITS), timestamp_s + 0.5 / LIMITS.fps
         timestamp_s += interval_s
         cost = bucket.add_frame(timestamp_s) * (action != "idle")
-        if action == "train":
-            bucket.spend_training_tokens(cost := bucket.get_max_training_cost())
-        else:
-            bucket.spend_tokens(cost)
-        spends.append((timestamp_s, cost * (LIMITS.charge_factor if action == "train" else 1)))
+        bucket.spend_tokens(cost)
+        spends.append((timestamp_s, cost))
     for start, end in itertools.combinations_with_replacement(range(len(spends)), 2):
         total = sum(cost for _, cost in spends[start : end + 1])
         assert total <= LIMITS.burst + LIMITS.rate_per_s * (spends[end][0] - spends[start][0]) + 1e-6
@@ -43,20 +40,13 @@ def test_bucket_refuses_more_than_it_holds_and_a_decreasing_timestamp():
     bucket = TokenBucket(LIMITS)
     with pytest.raises(ValueError, match="cost must be between"):
         bucket.spend_tokens(bucket.add_frame(5) + 1)
-    with pytest.raises(ValueError, match="training cost must be between"):
-        bucket.spend_training_tokens(PROFILE.cap)
     with pytest.raises(ValueError, match="not decrease"):
         bucket.add_frame(4)
 
 
-@pytest.mark.parametrize(("epsilon", "appearance_epsilon"), [(2, 39), (8, 249), (64, 4521)])
-@pytest.mark.parametrize("camera_type", ["fixed", "moving"])
-def test_every_frame_rate_and_setting_keeps_the_profile(epsilon, appearance_epsilon, camera_type):
-    for rate_fraction, burst_frame_count in [(1, 2), (0.5, 75), (1, 10_000), (0.125, 0)]:
-        profile = build_profile(epsilon=epsilon, rate_fraction=rate_fraction, burst_frame_count=burst_frame_count)
-        for fps in (0.01, 0.5, 1, 7, 15, 29.97, 60, 1000):
-            limits = compute_limits(profile, camera_type, fps=fps)
-            guarantees = compute_face_guarantees(limits, feature_budget=0)
-            assert limits.levels[0] > 0
-            assert guarantees["frame"].epsilon <= epsilon
-            assert guarantees["appearance"].epsilon <= appearance_epsilon
+@pytest.mark.parametrize(("name", "epsilon"), [("strict", 8), ("balanced", 32), ("accurate", 64)])
+@pytest.mark.parametrize("fps", [0.01, 0.5, 1, 7, 15, 29.97, 60, 1000])
+def test_no_frame_rate_spends_more_than_15_caps_per_second(name, epsilon, fps):
+    guarantees = compute_guarantees(compute_limits(get_profile(name), fps=fps), feature_budget=0, training_budget=0)
+    assert guarantees["frame"][:2] == (epsilon, 0)
+    assert guarantees["appearance"].epsilon <= 152.02 * epsilon

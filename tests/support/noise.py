@@ -1,4 +1,4 @@
-"""Repeatable noise in the test's own process. The product has no seed: this replaces the sampler's `os.urandom`.
+"""Repeatable noise in the test's own process. The product has no seed: this replaces its `os.urandom`.
 
 DPSPLIT_TEST_SEED selects other draws. A test must hold for any of them, with a margin of several standard deviations.
 """
@@ -8,10 +8,10 @@ import random
 import types
 from unittest import mock
 
-from dpsplit.privacy import sampler
+from dpsplit.privacy import randomness
 
 
 def seed_noise(stream_name):
     """Return a context manager in which equal sequences of sampler calls give equal noise."""
     generator = random.Random(f"{os.environ.get('DPSPLIT_TEST_SEED', 0)}/{stream_name}")
-    return mock.patch.object(sampler, "os", types.SimpleNamespace(**vars(os) | {"urandom": generator.randbytes}))
+    return mock.patch.object(randomness, "os", types.SimpleNamespace(**vars(os) | {"urandom": generator.randbytes}))

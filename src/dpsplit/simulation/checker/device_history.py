@@ -8,8 +8,6 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.privacy.fixed_camera import PAYLOAD_LAYOUT
-from dpsplit.privacy.spending import CameraType
 from dpsplit.protocol.datagrams import Kind
 from dpsplit.simulation import recorded_events
 from dpsplit.simulation.checker.limits import Limits, derive_limits
@@ -102,15 +100,9 @@ class DeviceHistory:
         device_id = self.device.device_id
         return [fault for fault in self.run_record.faults if fault.role == "device" and device_id in fault.names]
 
-    @functools.cached_property
-    def camera_type(self) -> CameraType:
-        """A fixed camera runs as a moving one if the model has no fixed network."""
-        shapes = {sample.layout.shape for _, sample in self.list_events(recorded_events.ReleaseSampled)}
-        return "fixed" if self.device.is_fixed_camera and shapes <= {PAYLOAD_LAYOUT.shape} else "moving"
-
     @property
     def limits(self) -> Limits:
-        return derive_limits(self.run_record.profile, self.camera_type, self.run_record.fps)
+        return derive_limits(self.run_record.profile, self.run_record.fps)
 
     def list_events(self, event_type: type[EventT]) -> list[tuple[float, EventT]]:
         return [entry for run in self.runs for entry in run.events.list_events(event_type)]

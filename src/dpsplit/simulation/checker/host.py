@@ -12,9 +12,9 @@ from dpsplit.common.parallel import count_cores
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.checker import (
     budgets,
+    decoys,
     feed,
     metrics,
-    noise,
     releases,
     results,
     rounds,
@@ -92,7 +92,7 @@ def _check_devices(history_directory: Path, first_index: int, step: int) -> Summ
         try:
             results.check_results(history, summary)
             releases.check_releases(history, summary)
-            noise.check_noise(history, summary)
+            decoys.check_decoys(history, summary)
             uploads.check_uploads(history, registry, summary)
             versions.check_seen_versions(history, registry, summary)
             budgets.check_budgets(history, state.accounts.get(device.device_id), summary)

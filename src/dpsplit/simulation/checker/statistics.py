@@ -56,6 +56,16 @@ def is_uniform(bin_counts: NDArray[np.int64]) -> bool:
     return bool(total_count * divergences.max() < SURPRISAL_LIMIT + math.log(2 * len(expected)))
 
 
+def exceeds_mean(count: float, mean: float) -> bool:
+    """Apply Chernoff's bound to the upper tail of a sum of independent values in [0, 1] with at most this `mean`."""
+    return count > mean and count * math.log(count / max(mean, 1e-300)) - count + mean > SURPRISAL_LIMIT
+
+
+def is_below_mean(count: float, mean: float) -> bool:
+    """Apply Chernoff's bound to the lower tail of such a sum, with at least this `mean`."""
+    return count < mean and count * math.log(max(count, 1) / mean) - count + mean > SURPRISAL_LIMIT
+
+
 def describe_central_mass(bin_counts: NDArray[np.int64]) -> str:
     quarter_count = QUANTILE_BIN_COUNT // 4
     fraction = bin_counts[quarter_count:-quarter_count].sum() / bin_counts.sum()

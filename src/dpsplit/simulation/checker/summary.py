@@ -10,7 +10,7 @@ from dpsplit.simulation.history_events import decode_values, encode_values
 
 MAX_DETAIL_COUNT = 10
 SAMPLE_LIMITS = {
-    "noise_signs": 3072,
+    "decoys": 2048,
     "share_signs": 1024,
     "accuracy": 4000,
     "scenes": 3,
