@@ -1,14 +1,13 @@
 """Give frames to a detector, and print each labelled result. A temporary cluster on this machine serves them."""
 
-from dpsplit.api import Calibration, Detector
+from dpsplit.api import Detector
 from dpsplit.scenes.clips import SceneSettings, render_clip
 
 # Any RGB arrays of one size will do. These come from the synthetic street.
 images = render_clip(SceneSettings(seed=3, frame_count=20, condition="day", is_moving=True)).frames
-calibration = Calibration(source_width=256, source_height=192, face_size_pixels=13)
 
-# An enrolled camera passes configuration_path="/var/lib/dpsplit" and load_calibration("calibration.toml").
-with Detector(calibration, min_score=0.5) as detector:
+# An enrolled camera passes configuration_path="/var/lib/dpsplit".
+with Detector(min_score=0.5) as detector:
     for image in images:
         result = detector.detect_frame(image)
         objects = ", ".join(f"{box.class_name} at ({box.x0:.0f}, {box.y0:.0f})" for box in result.boxes)

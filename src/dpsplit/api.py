@@ -11,15 +11,14 @@ from typing import Any, Self, TypeVar
 
 import numpy as np
 
-from dpsplit.camera.calibration import Calibration, Mask, load_calibration
+from dpsplit.camera.calibration import Calibration, Mask, build_calibration, load_calibration
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.detector.frames import Letterbox, Pixels
+from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
 from dpsplit.device.camera_device import CameraDevice, CameraOptions
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.results import Box, FrameResult, ResultFormat
 from dpsplit.launcher.device_runtime import open_device_runtime
 from dpsplit.privacy.profiles import ProfileName
-from dpsplit.privacy.spending import check_timestamp
 
 __all__ = [
     "Box",
@@ -42,11 +41,13 @@ class Detector:
     With `configuration_path` it is an enrolled device of that deployment. Without, it starts a temporary cluster on
     this machine with the given `profile` and `model_path`. Entry waits up to 20 s for the device to come online;
     results are labelled `local` for as long as it is not. `fps` is the rate of the calls, by default `fleet.fps`.
+
+    Without a `calibration`, the first image sets the size, and the first call waits for the device instead of entry.
     """
 
     def __init__(
         self,
-        calibration: Calibration,
+        calibration: Calibration | None = None,
         *,
         configuration_path: str | os.PathLike[str] | None = None,
         device_id: str | None = None,
@@ -57,7 +58,7 @@ class Detector:
         fps: float | None = None,
     ) -> None:
         self._requested_fps = fps
-        self._calibration, self._edge_name, self._min_score = calibration, edge_name, min_score
+        self._edge_name, self._min_score = edge_name, min_score
         self._runtime_context = open_device_runtime(
             None if configuration_path is None else Path(configuration_path),
             device_id,
@@ -67,6 +68,10 @@ class Detector:
         )
         self._executor = concurrent.futures.ThreadPoolExecutor(1, "dpsplit")
         self._started: concurrent.futures.Future[None] = concurrent.futures.Future()
+        self._calibrated: concurrent.futures.Future[Calibration] = concurrent.futures.Future()
+        if calibration is not None:
+            self._calibrated.set_result(calibration)
+        self._has_runtime: concurrent.futures.Future[None] = concurrent.futures.Future()
         self._stopped: concurrent.futures.Future[None] = concurrent.futures.Future()
         self._lock = threading.Lock()
         self._frame_index = -1
@@ -75,7 +80,7 @@ class Detector:
     def __enter__(self) -> Self:
         self._run = self._executor.submit(asyncio.run, self._run_device())
         try:
-            self._wait_for_result(self._started)
+            self._wait_for_result(self._started if self._calibrated.done() else self._has_runtime)
         except BaseException:
             self.__exit__()
             raise
@@ -83,10 +88,11 @@ class Detector:
 
     def __exit__(self, *exception: object) -> None:
         self._stopped.set_result(None)
+        self._calibrated.cancel()
         self._executor.shutdown()
 
     def detect_frame(self, image: Pixels, *, timestamp_s: float | None = None) -> FrameResult:
-        """Return the result for an RGB `image` of shape (height, width, 3) and the calibrated size.
+        """Return the result for an RGB `image` of shape (height, width, 3), which is the same in every call.
 
         Each call is a new frame and a new release, so pass an image once. Each call waits for the device's next tick.
         The guarantee's durations count in `timestamp_s`, the image's capture time on any clock. The default is the time
@@ -95,13 +101,18 @@ class Detector:
         if not (isinstance(image, np.ndarray) and image.dtype == np.uint8 and image.shape[2:] == (3,)):
             found = f"{image.dtype} {image.shape}" if isinstance(image, np.ndarray) else type(image).__name__
             raise InvalidInputError(f"image must be a uint8 array of shape (height, width, 3), got {found}")
-        self._calibration.check_geometry(
-            Letterbox(image.shape[1], image.shape[0], self._calibration.pixel_aspect_ratio)
-        )
-        pixels = self._calibration.resize_image(image)
+        if not image.size:
+            raise InvalidInputError(f"image must have at least one pixel, got shape {image.shape}")
         with self._lock:
-            if self._stopped.done() or not self._started.done():
+            if self._stopped.done() or not self._has_runtime.done():
                 raise DpsplitError("detect_frame must be called inside the Detector's `with` block")
+            height, width, _ = image.shape
+            if not self._calibrated.done():
+                self._calibrated.set_result(build_calibration(Letterbox(width, height)))
+            self._wait_for_result(self._started)
+            calibration = self._calibrated.result()
+            calibration.check_geometry(Letterbox(width, height, calibration.pixel_aspect_ratio))
+            pixels = calibration.letterbox.resize_image(image, INPUT_SCALE)
             self._check_timestamp(timestamp_s)
             self._timestamp_s = timestamp_s
             return self._wait_for_result(asyncio.run_coroutine_threadsafe(self._detect_frame(pixels), self._loop))
@@ -111,11 +122,11 @@ class Detector:
             raise InvalidInputError(
                 f"timestamp_s must be given in every call or in none, got {timestamp_s} after {self._timestamp_s}"
             )
-        if timestamp_s is not None:
-            try:
-                check_timestamp(timestamp_s, self._timestamp_s)
-            except ValueError as error:
-                raise InvalidInputError(str(error)) from None
+        previous_s = -math.inf if self._timestamp_s is None else self._timestamp_s
+        if timestamp_s is not None and not (math.isfinite(timestamp_s) and timestamp_s >= previous_s):
+            raise InvalidInputError(
+                f"timestamp_s must be finite and not decrease, got {timestamp_s} after {self._timestamp_s}"
+            )
 
     def _wait_for_result(self, future: concurrent.futures.Future[ResultT]) -> ResultT:
         """Raise the device's error if its thread ends first."""
@@ -131,17 +142,19 @@ class Detector:
             self._started.set_result(None)
             await asyncio.shield(asyncio.wrap_future(self._stopped))
 
-        async with self._runtime_context as runtime:
-            fleet_fps, letterbox = runtime.configuration.fleet.fps, self._calibration.letterbox
+        async with self._runtime_context as (runtime, warp_secret):
+            fleet_fps = runtime.configuration.fleet.fps
             self._fps = fleet_fps if self._requested_fps is None else self._requested_fps
             if not 0 < self._fps <= fleet_fps:
                 raise InvalidInputError(f"fps must be above 0 and at most fleet.fps = {fleet_fps:g}, got {self._fps}")
-            self._loop, self._format = (
-                asyncio.get_running_loop(),
-                ResultFormat(runtime.name, letterbox, self._min_score),
-            )
-            camera = Camera(view=self._calibration.build_view(self._fps), letterbox=letterbox)
-            options = CameraOptions(camera=camera, edge_name=self._edge_name, awaits_results=True)
+            self._has_runtime.set_result(None)
+            await asyncio.wait([asyncio.wrap_future(self._calibrated)])
+            if self._calibrated.cancelled():
+                return
+            view = self._calibrated.result().build_view(fps=self._fps, warp_secret=warp_secret)
+            self._loop = asyncio.get_running_loop()
+            self._format = ResultFormat(runtime.name, view.letterbox, self._min_score)
+            options = CameraOptions(camera=Camera(view=view), edge_name=self._edge_name, awaits_results=True)
             self._device = CameraDevice(runtime, options)
             await self._device.run_with_producer(serve_calls())
 

@@ -1,33 +1,25 @@
-"""What an operator establishes about one camera, in source pixels, and what follows for the detector input."""
+"""A camera's optional calibration: the rectangles that no layer may read, for frames of one size."""
 
+import dataclasses
 import functools
+import logging
 import os
 from pathlib import Path
-from typing import Annotated, Literal, Self
+from typing import Any, Literal, Self
 
-import numpy as np
 import pydantic
 import tomli_w
-from numpy.typing import NDArray
 from pydantic import Field
 
-from dpsplit.camera.face_sizes import (
-    FaceSizes,
-    RowFaceSize,
-    check_row_face_sizes,
-    compute_region_sizes,
-    format_face_sizes,
-    select_camera_type,
-)
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.configuration.settings import Settings, describe_validation_error, load_settings
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox, Pixels
-from dpsplit.detector.spec import INPUT_SCALES, CameraType
-from dpsplit.detector.view import MAX_REGION_EXCESS, MIN_REGION_EXCESS, CameraView
-from dpsplit.privacy.projection import CELL_SIZE_PIXELS, GRID_SHAPE
+from dpsplit.detector.frames import Letterbox
+from dpsplit.detector.view import CameraView, Rectangle
 
 _FILE_COMMENT = "# One camera's calibration, in source pixels. It stays on the device. See docs/cameras.md.\n"
+
+_logger = logging.getLogger(__name__)
 
 
 class Mask(Settings):
@@ -40,108 +32,64 @@ class Mask(Settings):
 
 
 class Calibration(Settings):
-    """Valid only for frames of the stated size. It has either `face_size_pixels` or `face_sizes_by_row`."""
+    """Its masks are valid only for frames of the stated size."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     source_width: int = Field(ge=1)
     source_height: int = Field(ge=1)
     pixel_aspect_ratio: float = Field(1, gt=0)
-    face_size_pixels: int | None = Field(None, ge=1)  # the longer side of the largest face
-    face_sizes_by_row: Annotated[tuple[RowFaceSize, ...], pydantic.AfterValidator(check_row_face_sizes)] | None = None
-    is_fixed: bool = False
-    region_excess: float = Field(1, ge=MIN_REGION_EXCESS, le=MAX_REGION_EXCESS)  # see `CameraView`
     masks: tuple[Mask, ...] = ()
-    reference_png: str | None = Field(None, repr=False)  # marks a fixed camera in format 1; never enters a release
+    # Formats 1 and 2 have these keys. They have no effect.
+    face_size_pixels: int | None = Field(None, repr=False)
+    face_sizes_by_row: tuple[dict[str, Any], ...] | None = Field(None, repr=False)
+    is_fixed: bool | None = Field(None, repr=False)
+    region_excess: float | None = Field(None, repr=False)
+    reference_png: str | None = Field(None, repr=False)
 
     @pydantic.model_validator(mode="after")
     def check_content(self) -> Self:
         for mask in self.masks:
             if mask.x + mask.width > self.source_width or mask.y + mask.height > self.source_height:
                 raise ValueError(f"the mask {mask} leaves the frame of {self.source_width} x {self.source_height}")
-        if (self.face_size_pixels is None) == (self.face_sizes_by_row is None):
-            raise ValueError("expected exactly one of face_size_pixels and face_sizes_by_row")
-        for entry in self.face_sizes_by_row or ():
-            if entry.row > self.source_height:
-                raise ValueError(f"the face size {entry} is for a row below the frame's {self.source_height} rows")
+        if self.face_size_pixels or self.face_sizes_by_row:
+            _logger.warning(
+                "the calibration's face sizes are not used: each release's epsilon covers the whole frame, and no "
+                "longer a region of that size. Its masks still apply. `dpsplit calibrate` writes a file without them"
+            )
         return self
 
     @functools.cached_property
     def letterbox(self) -> Letterbox:
         return Letterbox(self.source_width, self.source_height, self.pixel_aspect_ratio)
 
-    @property
-    def face_sizes(self) -> FaceSizes:
-        return self.face_size_pixels or self.face_sizes_by_row or ()
+    def build_view(self, *, fps: float, warp_secret: bytes | None) -> CameraView:
+        return CameraView(fps=fps, warp_secret=warp_secret, letterbox=self.letterbox, masks=self.map_masks_to_input())
 
-    @property
-    def camera_type(self) -> CameraType:
-        return select_camera_type(self.face_sizes, is_fixed=self.is_fixed or self.reference_png is not None)
-
-    def build_view(self, fps: float) -> CameraView:
-        """Return the view of the frames from `resize_image`."""
-        camera_type, input_scale = self.camera_type, INPUT_SCALES[self.camera_type]
-        region_sizes = compute_region_sizes(self.face_sizes, self.letterbox, camera_type, input_scale)
-        mask = self.compute_mask(input_scale=input_scale)
-        return CameraView(
-            camera_type=camera_type,
-            region_sizes=region_sizes,
-            fps=fps,
-            input_scale=input_scale,
-            mask=mask,
-            region_excess=self.region_excess,
+    def map_masks_to_input(self) -> tuple[Rectangle, ...]:
+        """Round each mask outwards to whole box coordinates. Resizing moves no source pixel out of its area."""
+        (left, top), (width, height) = self.letterbox.offset, self.letterbox.content_size
+        return tuple(
+            (
+                left + mask.x * width // self.source_width,
+                top + mask.y * height // self.source_height,
+                left + ((mask.x + mask.width) * width - 1) // self.source_width + 1,
+                top + ((mask.y + mask.height) * height - 1) // self.source_height + 1,
+            )
+            for mask in self.masks
         )
-
-    def resize_image(self, image: Pixels) -> Pixels:
-        return self.letterbox.resize_image(image, INPUT_SCALES[self.camera_type])
-
-    def compute_mask(self, *, input_scale: int) -> NDArray[np.bool_] | None:
-        """Return the padding, and all cells that overlap a mask. Resizing moves no source pixel out of its area."""
-        cell_mask = np.zeros(GRID_SHAPE, np.bool_)
-        source_size = np.array([self.source_width, self.source_height])
-        content_size, offset = np.array(self.letterbox.content_size), np.array(self.letterbox.offset)
-        for mask in self.masks:
-            start = np.array([mask.x, mask.y])
-            left, top = (offset + start * content_size // source_size) // CELL_SIZE_PIXELS
-            last_pixel = offset + ((start + np.array([mask.width, mask.height])) * content_size - 1) // source_size
-            right, bottom = last_pixel // CELL_SIZE_PIXELS + 1
-            cell_mask[top:bottom, left:right] = True
-        is_masked = np.ones((FRAME_HEIGHT, FRAME_WIDTH), np.bool_)
-        content = tuple(
-            slice(start, start + size) for start, size in zip(offset[::-1], content_size[::-1], strict=True)
-        )
-        is_masked[content] = cell_mask.repeat(CELL_SIZE_PIXELS, 0).repeat(CELL_SIZE_PIXELS, 1)[content]
-        return is_masked.repeat(input_scale, 0).repeat(input_scale, 1) if is_masked.any() else None
 
     def check_geometry(self, letterbox: Letterbox) -> None:
-        """Refuse frames of another size: the face sizes and the masks would not apply to them."""
+        """Refuse frames of another size: the masks and the boxes' coordinates would not apply to them."""
         if letterbox != self.letterbox:
             raise InvalidInputError(
-                f"the source has {_describe_geometry(letterbox)}, but the face size "
-                f"{' '.join(format_face_sizes(self.face_sizes))} was given for {_describe_geometry(self.letterbox)}; "
-                f"calibrate the camera again"
+                f"the source has {_describe_geometry(letterbox)}, but the camera was calibrated or started with "
+                f"{_describe_geometry(self.letterbox)}; calibrate or start it again"
             )
 
 
-def build_calibration(
-    letterbox: Letterbox,
-    face_sizes: FaceSizes,
-    masks: tuple[Mask, ...] = (),
-    *,
-    is_fixed: bool = False,
-    region_excess: float = 1,
-) -> Calibration:
+def build_calibration(letterbox: Letterbox, masks: tuple[Mask, ...] = ()) -> Calibration:
     try:
-        return Calibration(
-            source_width=letterbox.source_width,
-            source_height=letterbox.source_height,
-            pixel_aspect_ratio=letterbox.pixel_aspect_ratio,
-            face_size_pixels=face_sizes if isinstance(face_sizes, int) else None,
-            face_sizes_by_row=None if isinstance(face_sizes, int) else face_sizes,
-            is_fixed=select_camera_type(face_sizes, is_fixed=is_fixed) == "fixed",
-            region_excess=region_excess,
-            masks=masks,
-            reference_png=None,
-        )
+        return Calibration.model_validate(dataclasses.asdict(letterbox) | {"masks": masks})
     except pydantic.ValidationError as error:
         raise InvalidInputError(describe_validation_error(error)) from error
 

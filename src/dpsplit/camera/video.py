@@ -101,12 +101,15 @@ def parse_source(text: str) -> VideoSource:
     return VideoSource("file", text)
 
 
+def read_first_image(source: VideoSource) -> tuple[Pixels, Letterbox]:
+    with _open_stream(source) as stream:
+        return _decode_first_image(source, stream)
+
+
 def probe_source(source: VideoSource) -> VideoProperties:
     """Decode one frame and read a file's timestamps, or raise an error that says why the source is unusable."""
     with _open_stream(source) as stream:
-        if (frame := next(_decode_frames(source, stream), None)) is None:
-            raise InvalidInputError(f"{source}: no frame can be decoded")
-        letterbox = _convert_frame(stream, frame, VideoReformatter())[1]
+        letterbox = _decode_first_image(source, stream)[1]
         if source.is_live:
             return VideoProperties(letterbox, _get_fps(stream), None, _get_fps(stream))
     with _open_stream(source) as stream:
@@ -281,6 +284,12 @@ def _decode_frames(source: VideoSource, stream: av.VideoStream) -> Iterator[av.V
                 message_delay_s *= 2
 
 
+def _decode_first_image(source: VideoSource, stream: av.VideoStream) -> tuple[Pixels, Letterbox]:
+    if (frame := next(_decode_frames(source, stream), None)) is None:
+        raise InvalidInputError(f"{source}: no frame can be decoded")
+    return _convert_frame(stream, frame, VideoReformatter())
+
+
 def _get_fps(stream: av.VideoStream) -> float:
     return float(stream.guessed_rate or stream.average_rate or _DEFAULT_FPS)
 
@@ -302,7 +311,7 @@ def _get_recorded_time_s(frame: av.VideoFrame) -> float | None:
 
 
 def _convert_to_rgb(frame: av.VideoFrame, reformatter: VideoReformatter, format_name: str) -> av.VideoFrame:
-    # The default, bilinear interpolation of chroma would carry a face's color into neighboring rows.
+    # The default, bilinear interpolation of chroma would carry a masked area's color into neighboring rows.
     return reformatter.reformat(frame, format=format_name, interpolation="POINT", threads=1)
 
 

@@ -10,8 +10,8 @@ import typer
 
 from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json, stderr_console
 from dpsplit.cli.source_options import (
+    CameraTypeOption,
     FaceSizesOption,
-    FixedOption,
     SourceArgument,
     check_outputs,
     parse_source_argument,
@@ -24,9 +24,9 @@ if TYPE_CHECKING:
 
     from dpsplit.device.frames import DetectionResult
     from dpsplit.device.video_pipeline import VideoJob
-    from dpsplit.transport.runtime import Runtime
+    from dpsplit.launcher.device_runtime import DeviceRuntime
 
-CalibrationOption = Annotated[Path | None, typer.Option("--calibration", help="A file from `dpsplit calibrate`.")]
+CalibrationOption = Annotated[Path | None, typer.Option("--calibration", help="Masks, from `dpsplit calibrate`.")]
 DeviceOption = Annotated[
     str | None, typer.Option("--name", help="The device. [default: the one whose credentials are on this machine]")
 ]
@@ -47,17 +47,13 @@ FeedOutputOption = Annotated[
     typer.Option("--feed-output", help="Gets what the servers learn: boxes and tracks, one line of JSON per frame."),
 ]
 _DEFAULT_MIN_SCORE = 0.25
-_FIXED_CAMERA_HINT = (
-    "hint: one --face-size means a camera that may move. If this one is fixed, add --fixed, or give sizes for two rows "
-    "as PIXELS@ROW: detection is then far better."
-)
 
 
 def detect_objects(
     source_text: SourceArgument,
     output_path: Annotated[Path, typer.Option("--output", help="Gets one line of JSON per frame.")],
     face_size_texts: FaceSizesOption = None,
-    is_fixed: FixedOption = False,
+    is_fixed: CameraTypeOption = None,
     calibration_path: CalibrationOption = None,
     video_path: Annotated[
         Path | None, typer.Option("--annotated-video", help="Gets the frames with the device's and the feed's boxes.")
@@ -80,12 +76,12 @@ def detect_objects(
     source = parse_source_argument(source_text)
     from rich.progress import MofNCompleteColumn, Progress
 
-    from dpsplit.device.video_pipeline import VideoJob, open_calibrated_source
+    from dpsplit.device.video_pipeline import VideoJob, open_source
     from dpsplit.launcher.device_runtime import open_device_runtime
 
     check_outputs([output_path, video_path, feed_path], [Path(source.address), calibration_path, model_path])
     job = VideoJob(
-        *open_calibrated_source(source, face_size_texts, calibration_path, is_fixed=is_fixed),
+        *open_source(source, calibration_path),
         is_service=False,
         min_score=min_score,
         edge_name=edge_name,
@@ -95,6 +91,8 @@ def detect_objects(
         feed_path=feed_path,
         video_path=video_path,
     )
+    if configuration_path and not source.is_live:
+        stderr_console.print("note: a recording's crossings are not stored in the deployment's counts", highlight=False)
     counts: collections.Counter[str | None] = collections.Counter()
 
     def count_result(result: "DetectionResult") -> None:
@@ -111,14 +109,12 @@ def detect_objects(
     columns = (*Progress.get_default_columns(), MofNCompleteColumn())
     with Progress(*columns, console=stderr_console, transient=True, disable=not stderr_console.is_terminal) as progress:
         task_id = progress.add_task("frames", total=len(job.plan.frame_indexes) if job.plan else max_frame_count)
-        is_complete = _run_job(runtime_context, job, count_result, has_face_size_option=bool(face_size_texts))
+        is_complete = _run_job(runtime_context, job, count_result)
     if not (is_complete or source.is_live):
         raise DpsplitError(f"interrupted; {output_path} holds the first {counts.total()} frames")
     local_counts = {str(reason): count for reason, count in counts.most_common() if reason}
     if as_json:
-        region = job.calibration.build_view(job.properties.fps).region
-        summary = {"frame_count": counts.total(), "offloaded_count": counts[None], "local_counts": local_counts}
-        print_json(summary | {"region_width": region.width, "region_height": region.height})
+        print_json({"frame_count": counts.total(), "offloaded_count": counts[None], "local_counts": local_counts})
     else:
         reasons = "".join(f", {count} local ({reason})" for reason, count in local_counts.items())
         print(f"{output_path}: {counts.total()} frames, {counts[None]} offloaded{reasons}")
@@ -128,7 +124,7 @@ def serve_device(
     source_text: SourceArgument,
     configuration_path: ConfigurationOption = Path(),
     face_size_texts: FaceSizesOption = None,
-    is_fixed: FixedOption = False,
+    is_fixed: CameraTypeOption = None,
     calibration_path: CalibrationOption = None,
     device_id: DeviceOption = None,
     edge_name: EdgeOption = None,
@@ -148,12 +144,12 @@ def serve_device(
 ) -> None:
     """Run an enrolled camera: detect, offload and take part in rounds."""
     source = parse_source_argument(source_text)
-    from dpsplit.device.video_pipeline import VideoJob, open_calibrated_source
+    from dpsplit.device.video_pipeline import VideoJob, open_source
     from dpsplit.launcher.device_runtime import open_device_runtime
 
     check_outputs([output_path, feed_path], [Path(source.address), calibration_path])
     job = VideoJob(
-        *open_calibrated_source(source, face_size_texts, calibration_path, is_fixed=is_fixed),
+        *open_source(source, calibration_path),
         is_service=True,
         min_score=min_score,
         edge_name=edge_name,
@@ -163,29 +159,25 @@ def serve_device(
         feed_path=feed_path,
     )
     runtime_context = open_device_runtime(configuration_path, device_id)
-    _run_job(runtime_context, job, lambda result: None, has_face_size_option=bool(face_size_texts))
+    _run_job(runtime_context, job, lambda result: None)
 
 
 def _run_job(
-    runtime_context: "AbstractAsyncContextManager[Runtime]",
+    runtime_context: "AbstractAsyncContextManager[DeviceRuntime]",
     job: "VideoJob",
     on_result: "Callable[[DetectionResult], None]",
-    *,
-    has_face_size_option: bool,
 ) -> bool:
     """Return whether the source has ended before SIGTERM or SIGINT."""
     from dpsplit.device.video_pipeline import VideoPipeline
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
 
     async def run_pipeline() -> bool:
-        async with runtime_context as runtime:
+        async with runtime_context as (runtime, warp_secret):
             configure_logging(runtime.name)
             logging.getLogger().setLevel(logging.INFO if job.is_service else logging.WARNING)
-            pipeline = VideoPipeline(runtime, job, on_result)
+            pipeline = VideoPipeline(runtime, job, on_result, warp_secret=warp_secret)
             gc.freeze()  # a full collection of the imported modules' objects would miss a tick
             await pipeline.run()
         return True
 
-    if has_face_size_option and job.calibration.camera_type == "moving":
-        stderr_console.print(_FIXED_CAMERA_HINT, highlight=False)
     return bool(run_until_terminated(run_pipeline()))

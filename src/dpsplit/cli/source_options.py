@@ -19,15 +19,20 @@ SourceArgument = Annotated[
         help="A video file, an rtsp:// URL or a V4L2 device. Put a URL with a password in the environment variable.",
     ),
 ]
-FaceSizesOption = Annotated[
-    list[str] | None,
-    typer.Option(
-        "--face-size",
-        metavar="PIXELS[@ROW]",
-        help="The longer side of the largest face, in source pixels. For a fixed camera, give it for two or more rows.",
-    ),
-]
-FixedOption = Annotated[bool, typer.Option("--fixed", help="The camera keeps its view. Sizes by row imply this.")]
+
+
+def _refuse_face_sizes(texts: list[str] | None) -> None:
+    if texts:
+        raise InvalidInputError(
+            f"--face-size = {' '.join(texts)}: the noise no longer hides a region of that size; each release's epsilon "
+            "covers the whole frame (docs/privacy.md). Remove the option. An enrolled camera then offloads once "
+            "`dpsplit budget open` has opened its budget under the new guarantee"
+        )
+
+
+FaceSizesOption = Annotated[list[str] | None, typer.Option("--face-size", hidden=True, callback=_refuse_face_sizes)]
+# It is accepted and has no effect, because the device finds out by itself whether it moves.
+CameraTypeOption = Annotated[bool | None, typer.Option("--fixed/--moving", hidden=True)]
 
 
 def parse_source_argument(text: str) -> "VideoSource":

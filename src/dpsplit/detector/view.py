@@ -1,74 +1,69 @@
 """The constants of one camera that its pixel work needs. They come from the device's own configuration."""
 
 import dataclasses
+import functools
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox, Pixels
-from dpsplit.detector.spec import CameraType
-from dpsplit.privacy.regions import Region, RowRegions
+from dpsplit.detector.frames import (
+    FRAME_HEIGHT,
+    FRAME_WIDTH,
+    INPUT_SCALE,
+    INPUT_SHAPE,
+    PADDING_VALUE,
+    Letterbox,
+    Pixels,
+    get_planes,
+)
 
-MIN_REGION_EXCESS, MAX_REGION_EXCESS = 0.5, 8.0
+Rectangle = tuple[int, int, int, int]  # left, top, right and bottom in box coordinates; the last two are exclusive
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, eq=False)
 class CameraView:
-    """Frames have `input_scale` (1 or 2) times 256 x 192 pixels. `region_sizes` and `mask` are in those pixels.
+    """No layer reads the pixels in `masks`. A `warp_secret` of None disables the warp, for an experiment's control."""
 
-    `region_sizes` has the side of the protected square whose top is at each row, or one side for all rows.
-    `region_excess` is that side relative to a standing person's head with its margin. It tells the edge how large
-    people are, and has no part in the guarantee.
-    """
-
-    camera_type: CameraType
-    region_sizes: tuple[int, ...]
     fps: float
-    input_scale: int = 1
-    region_excess: float = 1.0
-    mask: NDArray[np.bool_] | None = None  # pixels that no layer reads
+    warp_secret: bytes | None = dataclasses.field(repr=False)
+    letterbox: Letterbox = Letterbox(FRAME_WIDTH, FRAME_HEIGHT)  # noqa: RUF009 (immutable)
+    masks: tuple[Rectangle, ...] = ()
 
-    def __post_init__(self) -> None:
-        if self.input_scale not in (1, 2):
-            raise ValueError(f"input_scale must be 1 or 2, got {self.input_scale}")
-        if len(self.region_sizes) not in (1, self.frame_shape[0]) or min(self.region_sizes) < 1:
-            raise ValueError(f"region_sizes must be 1 or {self.frame_shape[0]} positive sizes, got {self.region_sizes}")
-        if self.mask is not None and self.mask.shape != self.frame_shape[:2]:
-            raise ValueError(f"mask must have shape {self.frame_shape[:2]}, got {self.mask.shape}")
+    @functools.cached_property
+    def hidden_areas(self) -> list[tuple[slice, slice]]:
+        """The rows and columns, in input pixels, of each mask and of the letterbox's padding."""
+        (left, top), (width, height) = self.letterbox.offset, self.letterbox.content_size
+        paddings = (
+            (0, 0, FRAME_WIDTH, top),
+            (0, top + height, FRAME_WIDTH, FRAME_HEIGHT),
+            (0, 0, left, FRAME_HEIGHT),
+            (left + width, 0, FRAME_WIDTH, FRAME_HEIGHT),
+        )
+        return [
+            np.s_[y0 * INPUT_SCALE : y1 * INPUT_SCALE, x0 * INPUT_SCALE : x1 * INPUT_SCALE]
+            for x0, y0, x1, y1 in (*paddings, *self.masks)
+            if x0 < x1 and y0 < y1
+        ]
 
-    @property
-    def frame_shape(self) -> tuple[int, int, int]:
-        return FRAME_HEIGHT * self.input_scale, FRAME_WIDTH * self.input_scale, 3
+    def find_visible_pixels(self) -> NDArray[np.bool_]:
+        is_visible = np.ones(INPUT_SHAPE[:2], np.bool_)
+        for area in self.hidden_areas:
+            is_visible[area] = False
+        return is_visible
 
-    @property
-    def region(self) -> Region:
-        """The rectangle that covers the protected square of every row."""
-        return Region(*(min(max(self.region_sizes), limit) for limit in self.frame_shape[:2]))
-
-    @property
-    def row_regions(self) -> RowRegions:
-        return RowRegions(self.region_sizes * (self.frame_shape[0] // len(self.region_sizes)))
-
-    def rescale_input(self, input_scale: int) -> "CameraView":
-        """Return the view of the frames that `rescale_frame` makes. Each region covers all that one here influences."""
-        if input_scale == self.input_scale:
-            return self
-        mask = self.mask
-        if input_scale > self.input_scale:
-            repeat_count = 1 if len(self.region_sizes) == 1 else 2
-            sizes = tuple(2 * size for size in self.region_sizes for _ in range(repeat_count))
-            mask = None if mask is None else mask.repeat(2, 0).repeat(2, 1)
-        else:
-            sizes = (max(self.region_sizes) // 2 + 1,)
-            mask = None if mask is None else mask.reshape(FRAME_HEIGHT, 2, FRAME_WIDTH, 2).max((1, 3))
-        return dataclasses.replace(self, input_scale=input_scale, region_sizes=sizes, mask=mask)
-
-
-def rescale_frame(pixels: Pixels, input_scale: int) -> Pixels:
-    """Repeat each pixel, or average blocks of 2 x 2, so that the frame has `input_scale`."""
-    if len(pixels) == FRAME_HEIGHT * input_scale:
+    def mask_frame(self, pixels: Pixels) -> Pixels:
+        """Return a copy of `INPUT_SHAPE` whose hidden areas have the padding's gray."""
+        pixels = expand_frame(pixels).copy("K")
+        for area in self.hidden_areas:
+            pixels[area] = PADDING_VALUE
         return pixels
-    if input_scale == 2:
-        pixel_pairs = np.multiply(pixels.transpose(2, 0, 1), np.uint16(0x0101), order="C")
-        return pixel_pairs.view(np.uint8).repeat(2, 1).transpose(1, 2, 0)
-    return Letterbox(2 * FRAME_WIDTH, 2 * FRAME_HEIGHT).resize_image(pixels)
+
+
+def expand_frame(pixels: Pixels) -> Pixels:
+    """Return a frame of `INPUT_SHAPE`. Each pixel of a frame of 256 x 192, such as a synthetic one, is repeated."""
+    if pixels.dtype != np.uint8 or pixels.shape not in (INPUT_SHAPE, (FRAME_HEIGHT, FRAME_WIDTH, 3)):
+        raise ValueError(f"a frame must be uint8 of shape {INPUT_SHAPE} or half that, got {pixels.dtype} {pixels.shape}")
+    if pixels.shape == INPUT_SHAPE:
+        return pixels
+    pixel_pairs = get_planes(pixels) * np.uint16(0x0101)
+    return pixel_pairs.view(np.uint8).repeat(INPUT_SCALE, 1).transpose(1, 2, 0)

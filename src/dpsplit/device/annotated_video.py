@@ -128,7 +128,7 @@ def draw_result(result: DetectionResult, pixels: Pixels, result_format: ResultFo
     draw, font, line_width = ImageDraw.Draw(image), _load_font(max(10, image.height // 44)), max(1, image.height // 280)
     for box in result_format.convert_boxes(result.boxes, class_names):
         color = compute_class_color(class_names.index(box.class_name))
-        draw.rectangle(box[2:], outline=color, width=line_width)
+        draw.rectangle(box[2:6], outline=color, width=line_width)
         draw.text((box.x0, box.y0), f"{box.class_name} {box.score:.2f}", color, font, anchor="ld")
     for box in result_format.convert_boxes(decode_reply(result.reply or b""), class_names):
         _draw_dashed_box(draw, box, compute_class_color(class_names.index(box.class_name)), line_width)
@@ -139,7 +139,7 @@ def draw_result(result: DetectionResult, pixels: Pixels, result_format: ResultFo
 
 def _draw_dashed_box(draw: ImageDraw.ImageDraw, box: Box, color: tuple[int, ...], line_width: int) -> None:
     """White fills the gaps, so that the box stays visible on top of a solid one."""
-    x0, y0, x1, y1 = map(round, box[2:])
+    x0, y0, x1, y1 = map(round, box[2:6])
     length = 3 * line_width + 1
     for index, x in enumerate(range(x0, x1, length)):
         for y in (y0, y1):

@@ -1,4 +1,4 @@
-"""A device behind a calibrated camera. This process does the pixel work, and its link process talks to the servers."""
+"""A device behind a real camera. This process does the pixel work, and its link process talks to the servers."""
 
 import asyncio
 import collections
@@ -16,6 +16,7 @@ from dpsplit.camera.video_schedule import FramePlan
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.frames import INPUT_SCALE
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages, transitions
@@ -28,7 +29,6 @@ from dpsplit.device.models import load_first_model
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
 from dpsplit.device.pacing import LIVE_LEAD_S, RECORDED_LEAD_TICK_COUNT, Pacing
 from dpsplit.device.ticker import MIN_PERIOD_S
-from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
@@ -67,8 +67,7 @@ class CameraDevice:
         self._first_model, self._detector = load_first_model(
             runtime, lambda model: CameraDetector(self._graphs, model, view)
         )
-        self._profile = configuration.privacy.build_profile()
-        self._processor = FrameProcessor(self._detector, self._profile, self._set_result)
+        self._processor = FrameProcessor(self._detector, configuration.privacy.build_profile(), self._set_result)
         self._pacing = self._build_pacing()
         self._orders: collections.deque[transitions.EncodeFrame] = collections.deque()
         self._early_outcomes: dict[int, transitions.DeliverResult] = {}  # of the ticks in `_orders`
@@ -142,16 +141,13 @@ class CameraDevice:
 
     def _build_pacing(self) -> Pacing:
         """Suit the schedule to the board's speed and load, which are measured on a synthetic image."""
-        camera, model = self._options.camera, self._first_model.model
-        detector, letterbox, fps = CameraDetector(self._graphs, model, camera.view), camera.letterbox, camera.view.fps
-        limits = compute_limits(self._profile, detector.spec.camera_type, fps=fps)
+        view = self._options.camera.view
+        detector, letterbox, fps = CameraDetector(self._graphs, self._first_model.model, view), view.letterbox, view.fps
         image, durations_s = np.full((letterbox.source_height, letterbox.source_width, 3), 100, np.uint8), []
         for index in range(2 + _BENCHMARK_FRAME_COUNT):
             start_s = time.monotonic()
-            pixels = letterbox.resize_image(image, camera.view.input_scale)
-            detector.decode_result(
-                detector.encode_frame(pixels, timestamp_s=index / fps, cost=limits.cap, reply=None), None
-            )
+            observation = detector.observe_frame(letterbox.resize_image(image, INPUT_SCALE), timestamp_s=index / fps)
+            detector.decode_result(observation, None)
             durations_s.append(time.monotonic() - start_s)
         allowance_s = 2 * float(np.mean(durations_s[2:]))
         if self._options.plan is None:
@@ -264,7 +260,7 @@ class CameraDevice:
             case link_messages.CheckModel():
                 self._start_task(self._check_model(message.model))
             case link_messages.LoadCheckedModel():
-                self._processor.load_model(self._checked_model)
+                self._detector.load_model(self._checked_model)
             case link_messages.ComputeUpdate():
                 self._start_task(self._compute_update(message))
             case link_messages.DiscardTrainingFrames():
@@ -288,7 +284,7 @@ class CameraDevice:
             self._link.send_message(link_messages.ModelChecked(model.digest, None))
 
     async def _compute_update(self, request: link_messages.ComputeUpdate) -> None:
-        source = build_update_source(self._graphs, self._options.camera, self._profile)
+        source = build_update_source(self._graphs, self._options.camera)
         timeout_s = request.due_at_s - time.monotonic()
         try:
             frames = self._processor.take_training_frames()

@@ -50,7 +50,7 @@ class Device:
         profile = runtime.configuration.privacy.build_profile()
         self._runtime = runtime
         self._processor = FrameProcessor(detector, profile, on_result)
-        self._update_source = build_update_source(graphs, camera, profile)
+        self._update_source = build_update_source(graphs, camera)
         self._run_update = run_update or compute_update_in_child
         self.start_up_s = 0 if run_update else CHILD_START_UP_S
         self.detector = detector
@@ -74,7 +74,7 @@ class Device:
         self._processor.accept_outcome(outcome)
 
     async def load_model(self, model: Model) -> None:
-        self._processor.load_model(model)
+        self.detector.load_model(model)
 
     async def compute_update(self, model: Model, mechanism: UpdateMechanism, timeout_s: float) -> NDArray[np.int64]:
         frames = self._processor.take_training_frames()

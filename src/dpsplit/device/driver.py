@@ -55,6 +55,10 @@ def lock_device_key(runtime: Runtime) -> Iterator[None]:
         yield
 
 
+def _describe_model(model: Model, version: int | None) -> transitions.ModelLoaded:
+    return transitions.ModelLoaded(version, model.digest, model.spec.layout)
+
+
 class Driver:
     """Construct it inside an event loop, and keep `run` running while the caller holds `lock_device_key`."""
 
@@ -71,8 +75,8 @@ class Driver:
         self._logged_reasons: set[Reason] = set()
         self.failure: DpsplitError | None = None
         self.machine = DeviceStateMachine(
-            self._describe_model(held.model, None),
-            fps=self._view.fps,
+            _describe_model(held.model, None),
+            compute_limits(runtime.configuration.privacy.build_profile(), fps=self._view.fps),
             is_recorded=camera.source_digest is not None,
             now_s=time.monotonic(),
         )
@@ -96,13 +100,12 @@ class Driver:
             held,
             link=self._link,
             load_model=pixel_work.load_model,
-            on_change=lambda model, version: self.handle_input(self._describe_model(model, version)),
+            on_change=lambda model, version: self.handle_input(_describe_model(model, version)),
         )
         self._trainer: Trainer = Trainer(
             runtime,
             pixel_work,
             fps=self._view.fps,
-            is_fixed_camera=self._view.camera_type == "fixed",
             request_frames=self.handle_input,
             get_frame_count=lambda: self.machine.training_frame_count,
             get_model=lambda: self._models.held.model if self._models.is_current else None,
@@ -182,20 +185,11 @@ class Driver:
                 self._logged_reasons.clear()
                 _logger.info("frames are offloaded again")
         elif (
-            reason != Reason.TRAINING
-            and reason not in self._logged_reasons
+            reason not in self._logged_reasons
             and time.monotonic() > self._offloaded_at_s + _LOCAL_MESSAGE_DELAY_S
         ):
             self._logged_reasons.add(reason)
             _logger.warning("frames are not offloaded: %s", reason)
-
-    def _describe_model(self, model: Model, version: int | None) -> transitions.ModelLoaded:
-        spec, profile = model.spec, self._runtime.configuration.privacy.build_profile()
-        network = spec.get_network(self._view.camera_type)
-        limits = compute_limits(profile, network.camera_type, fps=self._view.fps)
-        return transitions.ModelLoaded(
-            version, model.digest, network.payload, limits, len(spec.class_names), spec.priority_class_index
-        )
 
     async def _run_incarnation(self) -> None:
         """Return when fenced. A restore from a backup fences every device, and each then opens a new incarnation."""

@@ -1,14 +1,13 @@
 """The events that a device reports to an observer. Some hold clean values, so an observer keeps them on the device."""
 
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.events import Event
-from dpsplit.privacy.payload import PayloadLayout
-from dpsplit.privacy.release import Release
+from dpsplit.privacy.layout import ReleaseLayout
+from dpsplit.privacy.release import CleanCells, Release
 from dpsplit.protocol.messages import RoundParameters
 
 
@@ -25,14 +24,20 @@ class ScoresObserved(Event):
 
 
 @dataclass(frozen=True, slots=True)
+class StatusObserved(Event):
+    statuses: tuple[int, ...]  # the argument of `NoiseController.observe_status`
+    sequence: int
+
+
+@dataclass(frozen=True, slots=True)
 class ReleaseCreated(Event):
     frame_index: int
     incarnation: int
     sequence: int
     release: Release
     cumulative_spend: int
-    clean_values: NDArray[Any] | None
-    layout: PayloadLayout
+    clean_cells: CleanCells | None  # None if the frame missed its tick
+    layout: ReleaseLayout
     version: int
     digest: bytes
 

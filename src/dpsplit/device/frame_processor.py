@@ -4,7 +4,7 @@ import collections
 import dataclasses
 import time
 from collections.abc import Awaitable, Callable
-from typing import Any, Protocol
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,12 +13,12 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
-from dpsplit.detector.spec import NetworkSpec
 from dpsplit.detector.view import CameraView
 from dpsplit.device.child_process import compute_in_child
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.training_data import UpdateSource
+from dpsplit.device.training_data import TrainingFrame, UpdateSource
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
+from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import Profile
 from dpsplit.privacy.spending import TokenBucket
@@ -26,35 +26,32 @@ from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
 # Computes an update outside the calling process, within a timeout in seconds.
-UpdateRunner = Callable[[UpdateSource, Model, list[Frame], UpdateMechanism, float], Awaitable[NDArray[np.int64]]]
+UpdateRunner = Callable[[UpdateSource, Model, list[TrainingFrame], UpdateMechanism, float], Awaitable[NDArray[np.int64]]]
 
 
 class FrameDetector(Protocol):
-    """The part of `CameraDetector` that a device uses. An encoding has the attribute `clean_values`."""
+    """The part of `CameraDetector` that a device uses."""
 
-    model: Model
-    spec: NetworkSpec
     view: CameraView
+
+    @property
+    def model(self) -> Model: ...
+
+    def prepare_model(self, model: Model) -> None: ...
 
     def load_model(self, model: Model) -> None: ...
 
-    def encode_frame(self, pixels: Pixels, *, timestamp_s: float, cost: int, reply: bytes | None) -> Any: ...
+    def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation: ...
 
-    def decode_result(self, encoding: Any, reply: bytes | None) -> Boxes: ...
+    def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes: ...
 
 
-def build_update_source(graphs: Graphs, camera: Camera, profile: Profile) -> UpdateSource:
-    return UpdateSource(
-        graphs=graphs,
-        view=camera.view,
-        label_directory=camera.label_directory,
-        letterbox=camera.letterbox,
-        profile=profile,
-    )
+def build_update_source(graphs: Graphs, camera: Camera) -> UpdateSource:
+    return UpdateSource(graphs=graphs, label_directory=camera.label_directory, letterbox=camera.view.letterbox)
 
 
 async def compute_update_in_child(
-    source: UpdateSource, model: Model, frames: list[Frame], mechanism: UpdateMechanism, timeout_s: float
+    source: UpdateSource, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism, timeout_s: float
 ) -> NDArray[np.int64]:
     return await compute_in_child(source.compute_update, model, frames, mechanism, timeout_s=timeout_s)
 
@@ -63,7 +60,7 @@ async def compute_update_in_child(
 class _PendingFrame:
     frame: Frame
     model: Model
-    encoding: Any
+    observation: Observation
     tick_number: int
     outcome: DeliverResult | None = None
 
@@ -73,19 +70,13 @@ class FrameProcessor:
 
     def __init__(self, detector: FrameDetector, profile: Profile, on_result: Callable[[DetectionResult], None]) -> None:
         self.detector = detector
-        self._profile = profile
         self._on_result = on_result
         self._pending: collections.deque[_PendingFrame] = collections.deque()
-        self._training_frames: list[Frame] = []
+        self._training_frames: list[TrainingFrame] = []
         self._model_version: int | None = None
         self._timestamp_s = 0.0
-        self._reset_bucket()
-
-    def load_model(self, model: Model) -> None:
-        camera_type = self.detector.spec.camera_type
-        self.detector.load_model(model)
-        if self.detector.spec.camera_type != camera_type:
-            self._reset_bucket()
+        self._previous_pixels: Pixels | None = None
+        self._bucket = TokenBucket(compute_limits(profile, fps=detector.view.fps))
 
     def encode_frame(self, order: EncodeFrame, frame: Frame) -> FrameEncoded:
         """Use `frame` for the order's tick.
@@ -93,27 +84,20 @@ class FrameProcessor:
         The state machine's limits count ticks. They are applied again here, to the frame's own index and timestamp,
         since a delayed link or a damaged file can put other frames on the ticks than the schedule assumed.
         """
-        self._timestamp_s = timestamp_s = max(frame.timestamp_s, self._timestamp_s)
+        if order.is_training_frame and self._previous_pixels is not None:
+            previous_pixels, pixels = map(self.detector.view.mask_frame, (self._previous_pixels, frame.pixels))
+            self._training_frames.append(TrainingFrame(previous_pixels, pixels, frame.index, frame.labels))
+        pending = self._observe_frame(frame, order.tick_number)
         is_reserved = order.reserved_indexes is None or frame.index in order.reserved_indexes
-        is_allowed = is_reserved and order.release_cost <= self._bucket.add_frame(timestamp_s)
-        if is_allowed:
-            self._bucket.spend_tokens(order.release_cost)
-            if 0 < order.training_cost <= self._bucket.get_max_training_cost():
-                self._bucket.spend_training_tokens(order.training_cost)
-                training_frame = frame._replace(pixels=frame.pixels.copy(), previous_reply=order.previous_reply)
-                self._training_frames.append(training_frame)
-        encoding = self.detector.encode_frame(
-            frame.pixels, timestamp_s=timestamp_s, cost=order.release_cost * is_allowed, reply=order.previous_reply
-        )
-        self._pending.append(_PendingFrame(frame, self.detector.model, encoding, order.tick_number))
-        return FrameEncoded(order.tick_number, encoding.clean_values)
+        if not (is_reserved and 0 < order.release_cost <= self._bucket.add_frame(self._timestamp_s)):
+            return FrameEncoded(order.tick_number, None)
+        self._bucket.spend_tokens(order.release_cost)
+        cells = select_cells(pending.observation, layout=pending.model.spec.layout, sequence=order.sequence)
+        return FrameEncoded(order.tick_number, cells)
 
     def add_local_frame(self, frame: Frame, reason: Reason) -> None:
         """Give a local result to a frame that has no tick."""
-        self._timestamp_s = max(frame.timestamp_s, self._timestamp_s)
-        encoding = self.detector.encode_frame(frame.pixels, timestamp_s=self._timestamp_s, cost=0, reply=None)
-        outcome = DeliverResult(0, reason, None, 0, None, None)
-        self._pending.append(_PendingFrame(frame, self.detector.model, encoding, 0, outcome))
+        self._observe_frame(frame, 0).outcome = DeliverResult(0, reason, None, 0, None, None)
         self._deliver_results()
 
     def accept_outcome(self, outcome: DeliverResult) -> None:
@@ -131,7 +115,7 @@ class FrameProcessor:
                 pending.outcome = DeliverResult(pending.tick_number, Reason.TIMEOUT, None, 0, None, self._model_version)
         self._deliver_results()
 
-    def take_training_frames(self) -> list[Frame]:
+    def take_training_frames(self) -> list[TrainingFrame]:
         frames, self._training_frames = self._training_frames, []
         if not frames:
             raise DpsplitError("no frame was available for training")
@@ -140,9 +124,11 @@ class FrameProcessor:
     def discard_training_frames(self) -> None:
         self._training_frames = []
 
-    def _reset_bucket(self) -> None:
-        limits = compute_limits(self._profile, self.detector.spec.camera_type, fps=self.detector.view.fps)
-        self._bucket = TokenBucket(limits)
+    def _observe_frame(self, frame: Frame, tick_number: int) -> _PendingFrame:
+        self._timestamp_s, self._previous_pixels = max(frame.timestamp_s, self._timestamp_s), frame.pixels
+        observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
+        self._pending.append(pending := _PendingFrame(frame, self.detector.model, observation, tick_number))
+        return pending
 
     def _deliver_results(self) -> None:
         while self._pending and (outcome := self._pending[0].outcome) is not None:
@@ -150,10 +136,10 @@ class FrameProcessor:
             frame, reason, reply = pending.frame, outcome.reason, outcome.reply
             if pending.tick_number:
                 self._model_version = outcome.model_version
-            boxes = self.detector.decode_result(pending.encoding, reply)
+            boxes = self.detector.decode_result(pending.observation, reply)
             latency_ms = (time.monotonic() - frame.captured_at_s) * 1000
             if reply is not None and latency_ms > DEADLINE_MS:
-                reason, reply, boxes = Reason.TIMEOUT, None, self.detector.decode_result(pending.encoding, None)
+                reason, reply, boxes = Reason.TIMEOUT, None, self.detector.decode_result(pending.observation, None)
             self._on_result(
                 DetectionResult(
                     frame_index=frame.index,
@@ -168,5 +154,6 @@ class FrameProcessor:
                     reply=reply,
                     incarnation=outcome.incarnation,
                     class_names=pending.model.class_names,
+                    cost=outcome.cost,
                 )
             )

@@ -8,7 +8,6 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Letterbox
 from dpsplit.detector.view import CameraView
 
 
@@ -17,7 +16,6 @@ class Camera:
     """The constants of one frame source."""
 
     view: CameraView
-    letterbox: Letterbox = Letterbox(FRAME_WIDTH, FRAME_HEIGHT)  # noqa: RUF009 (immutable)
     source_digest: bytes | None = None  # of a recording's first images; None for a live source
     file_digest: bytes | None = None  # of the whole file, by which ledgers of format version 1 identify a recording
     label_directory: Path | None = None
@@ -29,7 +27,6 @@ class Frame(NamedTuple):
     captured_at_s: float  # on `time.monotonic`; the deadline counts from here
     pixels: NDArray[np.uint8]
     labels: NDArray[np.float32] | None = None
-    previous_reply: bytes | None = None  # the edge's latest reply; set only on the copy that is kept for training
     has_source_time: bool = True  # if False, the time of the frame's tick replaces `timestamp_s`
 
 
@@ -37,7 +34,6 @@ class Reason(enum.StrEnum):
     """Why a result is local. The values that start with `refused_` are the edge's explicit refusals."""
 
     STARTING = "starting"
-    TRAINING = "training"
     BUDGET_EXHAUSTED = "budget_exhausted"
     BUDGET_UNAVAILABLE = "budget_unavailable"
     EDGE_UNREACHABLE = "edge_unreachable"
@@ -65,8 +61,9 @@ class DetectionResult(NamedTuple):
     model_version: int | None  # None until the device holds a version at least as new as any it has seen
     model_digest: bytes
     latency_ms: float
-    boxes: NDArray[np.float32]  # rows of x0, y0, x1, y1, score, class index
+    boxes: NDArray[np.float32]  # rows of x0, y0, x1, y1, score, class index, and track identifier or -1
     sequence: int | None  # of the frame's release, if there is one
     reply: bytes | None  # the edge's detections, if offloaded
     incarnation: int = 0
     class_names: tuple[str, ...] = ()
+    cost: int = 0  # of the frame's release

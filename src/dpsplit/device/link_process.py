@@ -30,8 +30,8 @@ from dpsplit.device.models import HeldModel
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
 from dpsplit.device.ticker import Ticker
 from dpsplit.device.trainer import CHILD_START_UP_S
-from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
-from dpsplit.privacy.sampler import sample_discrete_gaussian
+from dpsplit.privacy.levels import LEVEL_COSTS
+from dpsplit.privacy.release import create_release
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.feed_client import FeedReader
@@ -39,7 +39,7 @@ from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 0.02
 _MODEL_POLL_INTERVAL_S = 0.5
-# Noise is drawn this long before the release leaves, so that its time does not show whether the values were zeros.
+# Noise is drawn this long before the release leaves, so that its time does not show whether the frame had cells.
 _NOISE_ALLOWANCE_S = 0.003
 # For this long before a release, the parent gets no message: the pixel work that it starts could delay the release.
 _QUIET_INTERVAL_S = 0.008
@@ -69,7 +69,7 @@ def run_link(parent: ParentConnection, options: LinkOptions) -> None:
         parent.socket.setblocking(False)
         await _LinkProcess(parent, options).run()
 
-    sample_discrete_gaussian(sigma=NOISE_SIGMA_STEPS, count=1)  # builds the sampler's table
+    create_release(None, cost=LEVEL_COSTS[0], layout=options.held.model.spec.layout)  # a first call is slow
     gc.freeze()
     with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(JitterSelector())) as runner:
         runner.run(run_process())

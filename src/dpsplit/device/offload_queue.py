@@ -3,15 +3,12 @@
 import collections
 import math
 from dataclasses import dataclass
-from typing import Any
-
-from numpy.typing import NDArray
 
 from dpsplit.device.edge_session import EdgeSession
 from dpsplit.device.events import ReleaseCreated
 from dpsplit.device.frames import Reason
 from dpsplit.device.transitions import Action, DeliverResult, FrameEncoded, ModelLoaded
-from dpsplit.privacy.release import Release, create_release
+from dpsplit.privacy.release import CleanCells, Release, create_release
 from dpsplit.protocol.datagrams import DEADLINE_MS, ReplyHeader, RequestHeader, Status
 
 # A release leaves this long after capture, whether or not the frame has been encoded.
@@ -37,7 +34,7 @@ class Tick:
     reason: Reason | None = None
     header: RequestHeader | None = None
     release: Release | None = None
-    is_missed: bool = False  # the release holds zeros plus noise
+    is_missed: bool = False  # the release holds decoys only
     reply: bytes | None = None
     timer_s: float = math.inf  # infinite once the tick has its outcome
     sent_at_s: float = 0.0
@@ -60,11 +57,11 @@ class OffloadQueue:
         else:
             self._deliver_outcomes()
 
-    def accept_values(self, encoded: FrameEncoded) -> None:
-        """Values that arrive after the release are discarded."""
+    def accept_cells(self, encoded: FrameEncoded) -> None:
+        """Cells that arrive after the release are discarded."""
         for tick in self.ticks:
             if tick.number == encoded.tick_number and tick.reason is None and tick.release is None:
-                self._create_release(tick, encoded.clean_values)
+                self._create_release(tick, encoded.clean_cells)
 
     def run_timers(self, now_s: float) -> None:
         for tick in self.ticks:
@@ -123,11 +120,11 @@ class OffloadQueue:
                 tick.reason, tick.timer_s = Reason.OFFLOADING_STOPPED, math.inf
         self._deliver_outcomes()
 
-    def _create_release(self, tick: Tick, clean_values: NDArray[Any] | None) -> Release:
+    def _create_release(self, tick: Tick, clean_cells: CleanCells | None) -> Release:
         header, model = tick.header, tick.model
         assert header is not None and model.version is not None
-        tick.is_missed = clean_values is None
-        tick.release = release = create_release(clean_values, cost=header.cost, layout=model.payload)
+        tick.is_missed = clean_cells is None
+        tick.release = release = create_release(clean_cells, cost=header.cost, layout=model.layout)
         self._actions.append(
             ReleaseCreated(
                 tick.frame_index,
@@ -135,8 +132,8 @@ class OffloadQueue:
                 header.sequence,
                 release,
                 header.cumulative_spend,
-                clean_values,
-                model.payload,
+                clean_cells,
+                model.layout,
                 model.version,
                 model.digest,
             )
@@ -156,6 +153,7 @@ class OffloadQueue:
             tick = self.ticks.popleft()
             sequence = tick.header.sequence if tick.header and tick.release else None
             reason, reply = (Reason.DEVICE_OVERLOADED, None) if tick.is_missed else (tick.reason, tick.reply)
+            cost = tick.release.cost if tick.release else 0
             self._actions.append(
-                DeliverResult(tick.number, reason, reply, tick.incarnation, sequence, tick.model.version)
+                DeliverResult(tick.number, reason, reply, tick.incarnation, sequence, tick.model.version, cost)
             )

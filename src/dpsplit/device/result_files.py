@@ -14,6 +14,7 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.results import Box, FrameResult, ResultFormat
+from dpsplit.privacy.accounting import convert_cost_to_epsilon
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack, TrackedFrame
 
 _MAX_UNMATCHED_COUNT = 4096
@@ -27,6 +28,13 @@ def create_private_file(path: Path) -> None:
         path.touch(mode=0o600)
     if path.is_file():
         path.chmod(0o600)
+
+
+def _format_box(box: Box) -> dict[str, Any]:
+    fields = box._asdict()
+    if box.track_id is None:
+        del fields["track_id"]
+    return fields
 
 
 class LineFile:
@@ -43,7 +51,7 @@ class LineFile:
         self._write_content(msgspec.json.format(msgspec.json.encode(fields), indent=0) + b"\n")
 
     def write_result(self, result: FrameResult) -> None:
-        self.write_line(vars(result) | {"boxes": [box._asdict() for box in result.boxes]})
+        self.write_line(vars(result) | {"boxes": [*map(_format_box, result.boxes)]})
 
     def close(self) -> None:
         if self._file is not None:
@@ -79,12 +87,12 @@ class FeedLines:
     def __init__(self, file: LineFile, result_format: ResultFormat) -> None:
         self._file = file
         self._format = result_format
-        self._frame_indexes: dict[tuple[int, int], int] = {}
+        self._releases: dict[tuple[int, int], tuple[int, int]] = {}  # the frame index and the cost
         self._feed_frames: dict[tuple[int, int], TrackedFrame] = {}
 
     def add_result(self, result: DetectionResult) -> None:
         if result.sequence is not None:
-            self._frame_indexes[key := (result.incarnation, result.sequence)] = result.frame_index
+            self._releases[key := (result.incarnation, result.sequence)] = result.frame_index, result.cost
             self._write_match(key)
 
     def add_feed_frame(self, frame: TrackedFrame) -> None:
@@ -92,24 +100,24 @@ class FeedLines:
         self._write_match(key)
 
     def _write_match(self, key: tuple[int, int]) -> None:
-        if key in self._frame_indexes and key in self._feed_frames:
-            frame = self._feed_frames.pop(key)
+        if key in self._releases and key in self._feed_frames:
+            frame, (frame_index, cost) = self._feed_frames.pop(key), self._releases.pop(key)
             self._file.write_line(
                 {
-                    "frame_index": self._frame_indexes.pop(key),
+                    "frame_index": frame_index,
                     "model_version": frame.model_version,
+                    "epsilon": convert_cost_to_epsilon(cost),
                     "boxes": self._convert_boxes([box for box in frame.boxes if box.score >= self._format.min_score]),
                     "tracks": self._convert_boxes(frame.tracks),
                 }
             )
-        for entries in (self._frame_indexes, self._feed_frames):
+        for entries in (self._releases, self._feed_frames):
             if len(entries) > _MAX_UNMATCHED_COUNT:
                 del entries[next(iter(entries))]
 
     def _convert_boxes(self, boxes: Sequence[FeedBox | FeedTrack]) -> list[dict[str, Any]]:
         return [
-            Box(box.class_name, round(box.score, 3), *corners)._asdict()
-            | ({"track_id": box.track_id} if isinstance(box, FeedTrack) else {})
+            _format_box(Box(box.class_name, round(box.score, 3), *corners, getattr(box, "track_id", None)))
             for box in boxes
             if (corners := self._format.map_corners(box.box))
         ]

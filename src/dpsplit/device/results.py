@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 from dpsplit.detector.frames import Boxes, Letterbox
+from dpsplit.detector.fusion import NO_TRACK
 from dpsplit.device.frames import DetectionResult, Reason
 
 
@@ -17,6 +18,7 @@ class Box(NamedTuple):
     y0: float
     x1: float
     y1: float
+    track_id: int | None = None  # of the edge's track, if the result is offloaded and one follows this object
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -52,16 +54,16 @@ class ResultFormat:
         )
 
     def convert_boxes(self, boxes: Boxes, class_names: Sequence[str]) -> tuple[Box, ...]:
-        """Convert rows of (x0, y0, x1, y1, score, class index). Those outside the source image are omitted."""
+        """Convert rows of (x0, y0, x1, y1, score, class index, track identifier). Those outside the image are omitted."""
         return tuple(
-            Box(class_names[int(class_index)], round(score, 3), *corners)
-            for *input_corners, score, class_index in boxes.tolist()
+            Box(class_names[int(class_index)], round(score, 3), *corners, None if track_id == NO_TRACK else int(track_id))
+            for *input_corners, score, class_index, track_id in boxes.tolist()
             if score >= self.min_score
             and class_index < len(class_names)
             and (corners := self.map_corners(input_corners))
         )
 
-    def map_corners(self, corners: Sequence[float]) -> list[float] | None:
+    def map_corners(self, corners: Sequence[float]) -> tuple[float, float, float, float] | None:
         """Return one box in source pixels, or None if it has no area there."""
-        row = [round(10 * value) / 10 for value in self.letterbox.map_box_to_source(corners)]
-        return row if row[0] < row[2] and row[1] < row[3] else None
+        x0, y0, x1, y1 = (round(10 * value) / 10 for value in self.letterbox.map_box_to_source(corners))
+        return (x0, y0, x1, y1) if x0 < x1 and y0 < y1 else None

@@ -1,23 +1,24 @@
 """One camera's frame logic, without I/O: an input and the time go in, and actions come out.
 
-Pixels enter only as `FrameEncoded.clean_values`, which reach the mechanism and nothing else. Whether and when that
+Pixels enter only as `FrameEncoded.clean_cells`, which reach the mechanism and nothing else. Whether and when that
 input arrives changes only the payload and the result's label: every header, size, cost and transmission time is the
 same without it.
 """
 
+import collections
 import math
 
-from dpsplit.detector.replies import get_class_scores
+from dpsplit.detector.replies import get_max_score
 from dpsplit.device import transitions
 from dpsplit.device.budget import Budget
 from dpsplit.device.edge_session import EdgeSession
-from dpsplit.device.events import CostChosen, ScoresObserved
+from dpsplit.device.events import CostChosen, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue, Tick
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.privacy.controller import NoiseController
-from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
-from dpsplit.privacy.spending import TokenBucket
+from dpsplit.privacy.layout import STATUS_INTERVAL
+from dpsplit.privacy.spending import SpendingLimits, TokenBucket
 from dpsplit.protocol.datagrams import (
     REPLY_STRUCT,
     TIMESTAMP_MODULUS,
@@ -29,21 +30,20 @@ from dpsplit.protocol.datagrams import (
 )
 
 NO_VIDEO_REASON = "no_video"
-# The encoder uses a reply's context for this long in source time, and for at least three frames.
-MAX_CONTEXT_AGE_S = 2.0
+_MIN_IDLE_DURATION_S = 2.0  # and at least three frames
 _IDLE_REPORT_INTERVAL_S = 2.0
 
 
 class DeviceStateMachine:
     """After each input, the driver performs the actions in order, and gives `TimerExpired` at `timer_s`."""
 
-    def __init__(self, model: transitions.ModelLoaded, *, fps: float, is_recorded: bool, now_s: float) -> None:
+    def __init__(self, model: transitions.ModelLoaded, limits: SpendingLimits, *, is_recorded: bool, now_s: float) -> None:
         self._actions: list[transitions.Action] = []
-        self.budget = Budget(model.limits, fps=fps, is_recorded=is_recorded)
+        self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
         self._session = EdgeSession(self.budget, self._actions)
         self._queue = OffloadQueue(self._session, self._actions)
-        self._bucket = TokenBucket(model.limits)
-        self._controller = NoiseController(model.limits)
+        self._bucket = TokenBucket(limits)
+        self._controller = NoiseController(limits)
         self._backoff = OverloadBackoff()
         self._model = model
         self._now_s = now_s
@@ -52,15 +52,12 @@ class DeviceStateMachine:
         self._tick_number = self._sequence = 0
         self._frame_index = -1
         self._timestamp_s = 0.0
-        self._charged_timestamp_s = self._min_timestamp_s = -math.inf
         self._announcement = (0, 0)
-        self._max_gap_s = max(MAX_CONTEXT_AGE_S, 3 / fps)
-        self._reply: bytes | None = None
+        self._max_gap_s = max(_MIN_IDLE_DURATION_S, 3 / limits.fps)
         self._reply_sequence = 0
-        self._reply_timestamp_s = 0.0
+        self._status_ticks: collections.deque[Tick] = collections.deque()
         self._training_times_s: list[float] = []  # the earliest time of each remaining training frame
-        self._training_cost = 0
-        self.training_frame_count = 0  # charged since the latest request
+        self.training_frame_count = 0  # since the latest request
         self._ticked_at_s = self._released_at_s = self._idle_reported_at_s = now_s
         self._idle_reason = Reason.STARTING
 
@@ -88,7 +85,7 @@ class DeviceStateMachine:
             case transitions.FrameDue():
                 self._start_tick(event)
             case transitions.FrameEncoded():
-                self._queue.accept_values(event)
+                self._queue.accept_cells(event)
             case transitions.DatagramReceived():
                 self._receive_datagram(event)
             case transitions.SessionOpened():
@@ -108,13 +105,13 @@ class DeviceStateMachine:
                 if is_current and self.budget.accept_grant(event):
                     self._session.send_heartbeat(now_s)
             case transitions.ModelLoaded():
-                self._load_model(event)
+                self._model = event
             case transitions.FrameExpected():
                 self.budget.next_frame_index = event.frame_index
                 if self.budget.needs_frame_limit:
                     self._actions.append(transitions.ReserveBudget())
             case transitions.TrainingFramesRequested():
-                count, self._training_cost = event.frame_count, event.frame_cost
+                count = event.frame_count
                 self._training_times_s = [now_s + event.duration_s * index / count for index in range(count)]
                 self.training_frame_count = 0
         actions = self._actions.copy()
@@ -137,14 +134,6 @@ class DeviceStateMachine:
             return Reason.BUDGET_UNAVAILABLE
         return Reason.EDGE_UNREACHABLE if self._session.number is None else None
 
-    def _load_model(self, model: transitions.ModelLoaded) -> None:
-        """A model may move a fixed camera to the other mechanism. No appearance may meet both, whose bounds add up."""
-        self._model = model
-        if model.limits != self.budget.limits:
-            self.budget.limits = model.limits
-            self._bucket, self._controller = TokenBucket(model.limits), NoiseController(model.limits)
-            self._min_timestamp_s = self._charged_timestamp_s + APPEARANCE_DURATION_S
-
     def _end_incarnation(self) -> None:
         self._is_open = False
         self.budget.forfeit_grant()
@@ -153,8 +142,7 @@ class DeviceStateMachine:
     def _start_tick(self, frame: transitions.FrameDue) -> None:
         self._tick_number += 1
         self._timestamp_s, self._ticked_at_s = max(frame.timestamp_s, self._timestamp_s), self._now_s
-        if abs(frame.timestamp_s - self._reply_timestamp_s) > self._max_gap_s:
-            self._reply = None
+        self._observe_statuses()
         budget = self.budget
         cost, reason = self._choose_cost(frame)
         tick = Tick(self._tick_number, frame.frame_index, frame.captured_at_s, budget.incarnation, self._model, reason)
@@ -167,20 +155,33 @@ class DeviceStateMachine:
             tick.header = RequestHeader(
                 Kind.RELEASE, self._sequence, digest_prefix, cost, cumulative_spend, timestamp_ms
             )
+            if self._sequence % STATUS_INTERVAL == 0:
+                self._status_ticks.append(tick)
         else:
             self._idle_reason = reason
-        if cost:
-            self._charged_timestamp_s = self._timestamp_s
         if budget.needs_reservation:
             self._actions.append(transitions.ReserveBudget())
-        costs = (cost, 0) if reason is None else (0, cost)
+        if is_training_frame := bool(self._training_times_s) and self._training_times_s[0] <= self._now_s:
+            del self._training_times_s[0]
+            self.training_frame_count += 1
         self._actions.append(
-            transitions.EncodeFrame(tick.number, frame.captured_at_s, *costs, self._reply, budget.reserved_indexes)
+            transitions.EncodeFrame(
+                tick.number, frame.captured_at_s, cost, self._sequence, is_training_frame, budget.reserved_indexes
+            )
         )
         self._queue.add_tick(tick)
 
+    def _observe_statuses(self) -> None:
+        """Read each status only once its release has left: the time of its creation depends on the pixel work."""
+        ticks = self._status_ticks
+        while ticks and (ticks[0].transmission_count or ticks[0].timer_s == math.inf):
+            if (tick := ticks.popleft()).transmission_count and tick.release and tick.header:
+                statuses = tick.model.layout.read_status(tick.release.payload)
+                self._controller.observe_status(statuses=statuses)
+                self._actions.append(StatusObserved(statuses, tick.header.sequence))
+
     def _choose_cost(self, frame: transitions.FrameDue) -> tuple[int, Reason | None]:
-        """Return the frame's cost, and the reason why it has no release. Only a training frame has both."""
+        """Return the frame's cost, or 0 and the reason why it has no release."""
         budget, now_s = self.budget, self._now_s
         if frame.frame_index <= self._frame_index or frame.captured_at_s < self._first_capture_s:
             return 0, Reason.REPEATED_FRAME
@@ -188,19 +189,9 @@ class DeviceStateMachine:
         reason = self.find_local_reason(frame.frame_index)
         if (reserved_indexes := budget.reserved_indexes) is not None and frame.frame_index not in reserved_indexes:
             return 0, reason  # An earlier run may have spent this frame's tokens.
-        if self._timestamp_s <= self._min_timestamp_s:
-            return 0, reason or Reason.STARTING
         max_bucket_cost = self._bucket.add_frame(self._timestamp_s)
         remaining_frame_count = budget.remaining_frame_count
         budget.frame_count += 1
-        training_times_s = self._training_times_s
-        if training_times_s and training_times_s[0] <= now_s < budget.lease_ends_at_s:
-            if self._training_cost <= self._bucket.get_max_training_cost():
-                del training_times_s[0]
-                self.training_frame_count += 1
-                self._bucket.spend_training_tokens(self._training_cost)
-                return self._training_cost, Reason.TRAINING
-            max_bucket_cost = min(max_bucket_cost, budget.limits.levels[1])  # save tokens for the training frame
         if reason is not None:
             return 0, reason
         if now_s > frame.captured_at_s + REPLY_TIMEOUT_S:
@@ -231,11 +222,7 @@ class DeviceStateMachine:
         if header.status == Status.OVERLOADED:
             self._backoff.observe_refusal(self._now_s)
         if header.status == Status.OK and self._reply_sequence < header.sequence <= self._sequence:
-            self._reply, self._reply_sequence, self._reply_timestamp_s = body, header.sequence, self._timestamp_s
-            scores, priority_index = get_class_scores(body, self._model.class_count), self._model.priority_class_index
-            object_score = max(scores)
-            priority_score = object_score if priority_index is None else scores[priority_index]
-            arguments = {"priority_score": priority_score, "object_score": object_score}
+            self._reply_sequence, arguments = header.sequence, {"object_score": get_max_score(body)}
             self._controller.observe_scores(**arguments)
             self._actions.append(ScoresObserved(arguments, header.sequence))
         self._queue.receive_reply(header, body, self._now_s)

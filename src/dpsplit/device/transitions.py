@@ -1,14 +1,13 @@
 """The inputs of a device's state machine, and the actions that it returns. Times are on the monotonic clock."""
 
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 from msgspec import Struct
-from numpy.typing import NDArray
 
 from dpsplit.common.events import Event
 from dpsplit.device.frames import Reason
-from dpsplit.privacy.payload import PayloadLayout
-from dpsplit.privacy.spending import SpendingLimits
+from dpsplit.privacy.layout import ReleaseLayout
+from dpsplit.privacy.release import CleanCells
 from dpsplit.protocol.budget_messages import ReserveBudgetRequest, ReserveBudgetResponse
 
 
@@ -27,10 +26,10 @@ class FrameExpected(Struct, frozen=True):
 
 
 class FrameEncoded(Struct, frozen=True):
-    """The answer to `EncodeFrame`, and the only input that derives from pixels. None stands for zeros."""
+    """The answer to `EncodeFrame`, and the only input that derives from pixels. None gives decoys only."""
 
     tick_number: int
-    clean_values: NDArray[Any] | None
+    clean_cells: CleanCells | None
 
 
 class DatagramReceived(Struct, frozen=True):
@@ -69,17 +68,13 @@ class GrantReceived(Struct, frozen=True):
 class ModelLoaded(Struct, frozen=True):
     version: int | None  # None if a later version may exist, so that the model produces no release
     digest: bytes
-    payload: PayloadLayout
-    limits: SpendingLimits
-    class_count: int
-    priority_class_index: int | None
+    layout: ReleaseLayout
 
 
 class TrainingFramesRequested(Struct, frozen=True):
     """Use `frame_count` frames, spaced over at least `duration_s`, for training. It replaces an earlier request."""
 
     frame_count: int
-    frame_cost: int
     duration_s: float
 
 
@@ -100,13 +95,13 @@ Input: TypeAlias = (
 
 
 class EncodeFrame(Struct, frozen=True):
-    """Encode the frame of a tick. At most one of its two costs is positive."""
+    """Encode the frame of a tick. A `release_cost` of 0 means that it has no release."""
 
     tick_number: int
     captured_at_s: float
     release_cost: int
-    training_cost: int
-    previous_reply: bytes | None
+    sequence: int
+    is_training_frame: bool
     reserved_indexes: range | None  # the frames of a recorded source that this run alone may use
 
 
@@ -119,6 +114,7 @@ class DeliverResult(Struct, frozen=True):
     incarnation: int
     sequence: int | None
     model_version: int | None
+    cost: int = 0
 
 
 class SendDatagram(Struct, frozen=True):

@@ -16,10 +16,9 @@ from queue import SimpleQueue
 
 from dpsplit.camera import video
 from dpsplit.camera.calibration import Calibration, build_calibration, load_calibration
-from dpsplit.camera.face_sizes import parse_face_sizes
 from dpsplit.camera.video_schedule import FramePlan, plan_frames
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.detector.frames import Pixels
+from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice, CameraOptions
 from dpsplit.device.frames import Camera, DetectionResult, Frame
@@ -43,20 +42,14 @@ def _retain_freed_memory() -> None:
         ctypes.CDLL(None).mallopt(parameter, 2**25)
 
 
-def open_calibrated_source(
-    source: video.VideoSource, face_size_texts: list[str] | None, calibration_path: Path | None, *, is_fixed: bool
+def open_source(
+    source: video.VideoSource, calibration_path: Path | None
 ) -> tuple[video.VideoSource, video.VideoProperties, Calibration]:
-    """Check a source against its face sizes or its calibration file. No server starts, and no output is opened."""
-    if bool(face_size_texts) == (calibration_path is not None):
-        raise InvalidInputError(
-            "give either --face-size or --calibration: the noise must cover the largest face in this source"
-        )
+    """Check a source against its calibration file, if it has one. No server starts, and no output is opened."""
     if calibration_path is None:
-        face_sizes, properties = parse_face_sizes(face_size_texts or ()), video.probe_source(source)
-        return source, properties, build_calibration(properties.letterbox, face_sizes, is_fixed=is_fixed)
+        properties = video.probe_source(source)
+        return source, properties, build_calibration(properties.letterbox)
     calibration = load_calibration(calibration_path)
-    if is_fixed and calibration.camera_type != "fixed":
-        raise InvalidInputError(f"{calibration_path}: is for a moving camera, and --fixed cannot change that")
     # A V4L2 driver returns to its default size after a reboot or a reconnection.
     source = dataclasses.replace(source, capture_size=(calibration.source_width, calibration.source_height))
     properties = video.probe_source(source)
@@ -98,7 +91,7 @@ class VideoJob:
 class VideoPipeline:
     """`on_result` is called in the event loop, once for each frame, in order."""
 
-    def __init__(self, runtime: Runtime, job: VideoJob, on_result: Callable[[DetectionResult], None]) -> None:
+    def __init__(self, runtime: Runtime, job: VideoJob, on_result: Callable[[DetectionResult], None], *, warp_secret: bytes) -> None:
         source, fleet_fps = job.source, runtime.configuration.fleet.fps
         if source.is_live and (job.max_fps or 0) > fleet_fps:
             raise InvalidInputError(
@@ -106,8 +99,7 @@ class VideoPipeline:
             )
         self._fps = min(job.properties.fps, job.max_fps or (fleet_fps if source.is_live else job.properties.fps))
         camera = Camera(
-            view=job.calibration.build_view(self._fps),
-            letterbox=job.calibration.letterbox,
+            view=job.calibration.build_view(fps=self._fps, warp_secret=warp_secret),
             source_digest=None if source.is_live else video.compute_recording_digest(source),
             file_digest=None if source.is_live else video.compute_file_digest(source),
             label_directory=job.label_directory,
@@ -117,7 +109,7 @@ class VideoPipeline:
         self._device = CameraDevice(runtime, options)
         self._job = job
         self._on_result = on_result
-        self._format = ResultFormat(runtime.name, camera.letterbox, job.min_score)
+        self._format = ResultFormat(runtime.name, camera.view.letterbox, job.min_score)
         self._problems = ProblemLog(_logger)
         self._writer = ThreadPoolExecutor(1, "output")
         self._writes: collections.deque[Future[None]] = collections.deque()
@@ -186,7 +178,7 @@ class VideoPipeline:
             if (frame := next(frames, None)) is None:
                 return None
             job.calibration.check_geometry(frame.letterbox)
-            pixels = job.calibration.resize_image(frame.image)
+            pixels = frame.letterbox.resize_image(frame.image, INPUT_SCALE)
             # Only a live source's annotated video needs the image at its full size.
             return frame if job.video_path and job.source.is_live else frame._replace(image=pixels), pixels
 

@@ -4,13 +4,20 @@ import contextlib
 import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import NamedTuple
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.deployment import Configuration, load_configuration
+from dpsplit.device.warp_secret import derive_warp_secret, load_temporary_warp_secret
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
 EMBEDDED_DEVICE_ID = "camera"
+
+
+class DeviceRuntime(NamedTuple):
+    runtime: Runtime
+    warp_secret: bytes
 
 
 def resolve_name(configuration: Configuration, role: Role, name: str | None) -> str:
@@ -34,7 +41,7 @@ async def open_device_runtime(
     profile: str | None = None,
     model_path: Path | None = None,
     fps: float | None = None,
-) -> AsyncIterator[Runtime]:
+) -> AsyncIterator[DeviceRuntime]:
     """Without a configuration, run a detection-only cluster on loopback, whose ledger is deleted after the block.
 
     Its budget is planned for `fps`, so that a camera below `fleet.fps` spends as much per second as any other.
@@ -45,7 +52,8 @@ async def open_device_runtime(
                 f"{configuration_path} sets the profile and the model; an option cannot change them"
             )
         configuration = load_configuration(configuration_path)
-        yield Runtime(configuration, Role.DEVICE, resolve_name(configuration, Role.DEVICE, device_id))
+        runtime = Runtime(configuration, Role.DEVICE, resolve_name(configuration, Role.DEVICE, device_id))
+        yield DeviceRuntime(runtime, derive_warp_secret(runtime.credentials.key_path))
         return
     # A configured device never imports the servers.
     from dpsplit.accountant.budget_options import BudgetOptions
@@ -59,7 +67,7 @@ async def open_device_runtime(
     from dpsplit.pki.authority import Authority
     from dpsplit.pki.enrollment import enroll_local_devices
 
-    device_id = device_id or EMBEDDED_DEVICE_ID
+    device_id, warp_secret = device_id or EMBEDDED_DEVICE_ID, load_temporary_warp_secret()
     with tempfile.TemporaryDirectory(prefix="dpsplit-") as directory_name:
         directory = Path(directory_name)
         table = build_deployment_table(profile=profile, model_path=model_path, is_detection_only=True, worker_count=1)
@@ -73,4 +81,4 @@ async def open_device_runtime(
                 await enroll_local_devices(operator, authority, {device_id: plan})
             finally:
                 await operator.client.close()
-            yield Runtime(configuration, Role.DEVICE, device_id)
+            yield DeviceRuntime(Runtime(configuration, Role.DEVICE, device_id), warp_secret)

@@ -1,0 +1,40 @@
+"""A frame's result: the device's own boxes, with what the edge's tracks add to them."""
+
+import numpy as np
+
+from dpsplit.detector.boxes import MIN_SCORE, merge_candidates
+from dpsplit.detector.frames import Boxes
+from dpsplit.detector.overlap import compute_iou
+from dpsplit.detector.replies import decode_reply
+
+NO_TRACK = -1
+_MIN_OVERLAP = 0.15  # a reply's box is coarse: it has passed through the jitter and the grid
+_MAX_ODDS_GAIN = 1.0
+
+
+def compute_local_boxes(candidates: Boxes) -> Boxes:
+    """Return rows of (x0, y0, x1, y1, score, class index) by descending score. `candidates` may hold any values."""
+    return merge_candidates(candidates[(candidates[:, 4] >= MIN_SCORE) & np.isfinite(candidates).all(1)])
+
+
+def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
+    """Append a column of track identifiers to `local_boxes`, and raise the odds of each box that a track supports.
+
+    The local boxes come from the clean frame, so no reply can move or remove one, or add one of its own.
+    """
+    boxes = np.full((len(local_boxes), 7), NO_TRACK, np.float32)
+    boxes[:, :6] = local_boxes
+    if not (reply and len(boxes) and len(tracks := decode_reply(reply))):
+        return boxes
+    overlaps = compute_iou(boxes[:, None], tracks) * (boxes[:, 5:6] == tracks[:, 5])
+    supports = overlaps * tracks[:, 4] * (overlaps >= _MIN_OVERLAP)
+    affinities = supports * boxes[:, 4:5]
+    for _ in range(min(affinities.shape)):
+        box_index, track_index = divmod(int(affinities.argmax()), len(tracks))
+        if affinities[box_index, track_index] <= 0:
+            break
+        affinities[box_index] = affinities[:, track_index] = 0
+        score = float(boxes[box_index, 4])
+        increase = _MAX_ODDS_GAIN * float(supports[box_index, track_index]) * score
+        boxes[box_index, 4], boxes[box_index, 6] = (score + increase) / (1 + increase), tracks[track_index, 6]
+    return boxes.take(np.argsort(-boxes[:, 4], kind="stable"), 0)

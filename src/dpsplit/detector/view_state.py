@@ -1,0 +1,122 @@
+"""Whether a camera is covered, and whether a fixed one has been turned. journal/view-states.md has the measurements.
+
+Both are probabilities that are continuous in the pixels, and exactly zero on an ordinary street. They compare the
+positions of edges, tile by tile, so neither exposure nor colour nor the polarity of an edge matters.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.detector.frames import INPUT_SCALE, Pixels
+from dpsplit.detector.view import CameraView
+
+Tiles = NDArray[np.float32]  # one row of edge strengths per tile
+
+_CHECK_INTERVAL_S = 0.25
+_MAX_STEP_S = 2.0  # a gap in the video counts as this long
+_BLOCK_SIZE, _TILE_SIZE = 4 * INPUT_SCALE, 6  # input pixels per thumbnail pixel, and thumbnail pixels per tile
+_DARK_LEVEL = 12  # is added to the brightness, so that a black picture's noise has little contrast
+_HALF_EDGE_CONTRAST = 0.05
+# Each pair is the start and the end of a smooth step.
+_DETAIL_RANGE = (0.03, 0.08)  # the deviation of the edge strengths in a tile
+_CORRELATION_RANGE = (0.45, 0.75)
+_MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match
+_DETAIL_RATIO_RANGE = (0.12, 0.3)  # the fraction of detailed tiles, relative to the usual one
+_MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this long is mounted on a vehicle
+_PERSISTENCE_RANGE_S = (1.5, 4.0)
+_MIN_USUAL_DETAIL = 0.08
+_RECENT_TIME_CONSTANT_S, _REFERENCE_TIME_CONSTANT_S, _MOTION_TIME_CONSTANT_S = 1.0, 20.0, 4 * 3600.0
+# A new view is reported for this long, which gives a slow camera several status cells, and is then the reference.
+_MOVED_DURATION_RANGE_S = (60.0, 70.0)
+
+
+class ViewMonitor:
+    def __init__(self, view: CameraView) -> None:
+        (left, top), (width, height) = view.letterbox.offset, view.letterbox.content_size
+        self._content = np.s_[tuple(map(_select_whole_blocks, (top, left), (height, width)))]
+        hidden_counts = _sum_blocks(~view.find_visible_pixels()[self._content])
+        self._is_tile_visible = _split_into_tiles(sum(_list_neighbors(hidden_counts), start=np.float32(0))).max(1) == 0
+        self._checked_at_s = -math.inf
+        self._reference = self._recent = np.zeros((self._is_tile_visible.sum(), _TILE_SIZE**2), np.float32)
+        self._usual_detail = self._age_s = self._covered_s = self._moved_s = self._motion_s = 0.0
+        self.covered_probability = self.moved_probability = 0.0
+
+    def observe_frame(self, pixels: Pixels, timestamp_s: float) -> None:
+        """Update both probabilities from a frame of `INPUT_SHAPE`. Only the timestamps decide which frames are read."""
+        elapsed_s = abs(timestamp_s - self._checked_at_s)
+        if elapsed_s < _CHECK_INTERVAL_S or not len(self._reference):
+            return
+        self._checked_at_s, step_s = timestamp_s, min(elapsed_s, _MAX_STEP_S if self._age_s else _CHECK_INTERVAL_S)
+        self._age_s += step_s
+        tiles = _measure_edges(pixels[self._content][..., 1])[self._is_tile_visible]
+        detail = float(_measure_detail(tiles).mean())
+        is_open = _step(detail / max(self._usual_detail, _MIN_USUAL_DETAIL), _DETAIL_RATIO_RANGE)
+        is_changing, is_displaced = (is_open * _measure_mismatch(tiles, old) for old in (self._recent, self._reference))
+
+        self._covered_s = (1 - is_open) * min(self._covered_s + step_s, _PERSISTENCE_RANGE_S[1])
+        self._motion_s = self._motion_s * math.exp(-step_s / _MOTION_TIME_CONSTANT_S) + is_changing * step_s
+        self._motion_s = min(self._motion_s, 100 * _MOTION_RANGE_S[1])
+        is_fixed = 1 - _step(self._motion_s, _MOTION_RANGE_S)
+        self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + step_s)
+        is_adopted = _step(self._moved_s, _MOVED_DURATION_RANGE_S)
+        self.covered_probability = _step(self._covered_s, _PERSISTENCE_RANGE_S)
+        self.moved_probability = is_fixed * _step(self._moved_s, _PERSISTENCE_RANGE_S)
+
+        # The reference waits while the view is covered, or displaced and not yet adopted.
+        weight = is_open * max(step_s / min(self._age_s, _REFERENCE_TIME_CONSTANT_S), is_adopted)
+        weight *= 1 - is_fixed * is_displaced * (1 - is_adopted)
+        self._reference = self._reference + weight * (tiles - self._reference)
+        self._usual_detail += weight * (detail - self._usual_detail)
+        self._recent = self._recent + is_open * min(1, step_s / _RECENT_TIME_CONSTANT_S) * (tiles - self._recent)
+
+
+def _select_whole_blocks(start: int, size: int) -> slice:
+    return slice(start * INPUT_SCALE, start * INPUT_SCALE + size * INPUT_SCALE // _BLOCK_SIZE * _BLOCK_SIZE)
+
+
+def _sum_blocks(plane: NDArray[np.uint8] | NDArray[np.bool_]) -> NDArray[np.float32]:
+    height, width = (size // _BLOCK_SIZE for size in plane.shape)
+    row_sums = plane.reshape(height, _BLOCK_SIZE, plane.shape[1]).sum(1, np.uint16).astype(np.float32)
+    return row_sums.reshape(height, width, _BLOCK_SIZE) @ np.ones(_BLOCK_SIZE, np.float32)
+
+
+def _list_neighbors(image: NDArray[np.float32]) -> list[NDArray[np.float32]]:
+    """Return each inner pixel, and those above, below, to the left and to the right of it."""
+    return [image[1:-1, 1:-1], image[:-2, 1:-1], image[2:, 1:-1], image[1:-1, :-2], image[1:-1, 2:]]
+
+
+def _split_into_tiles(image: NDArray[np.float32]) -> Tiles:
+    height, width = (size // _TILE_SIZE for size in image.shape)
+    tiles = image[: height * _TILE_SIZE, : width * _TILE_SIZE].reshape(height, _TILE_SIZE, width, _TILE_SIZE)
+    return tiles.swapaxes(1, 2).reshape(height * width, _TILE_SIZE**2)
+
+
+def _measure_edges(plane: Pixels) -> Tiles:
+    """Return edge strengths between 0 and 1, less each tile's mean. A smooth gradient of light has none."""
+    center, above, below, left, right = _list_neighbors(np.log(_sum_blocks(plane) + _DARK_LEVEL * _BLOCK_SIZE**2))
+    contrasts = np.abs(above + below - 2 * center) + np.abs(left + right - 2 * center)
+    tiles = _split_into_tiles(contrasts / (contrasts + 4 * _HALF_EDGE_CONTRAST))
+    return tiles - tiles.mean(1, keepdims=True)
+
+
+def _measure_detail(tiles: Tiles) -> NDArray[np.float32]:
+    return _step_array(np.sqrt(np.vecdot(tiles, tiles) / _TILE_SIZE**2), _DETAIL_RANGE)
+
+
+def _measure_mismatch(tiles: Tiles, old_tiles: Tiles) -> float:
+    """Return 1 if hardly any tile that has detail in both pictures has it at the same positions. Traffic hides some."""
+    correlations = np.vecdot(tiles, old_tiles) / np.sqrt(np.vecdot(tiles, tiles) * np.vecdot(old_tiles, old_tiles) + 1e-9)
+    weights = _measure_detail(tiles) * _measure_detail(old_tiles)
+    # Half a matching tile is the prior, so that pictures without common detail do not count as different.
+    match = (float(weights @ _step_array(correlations, _CORRELATION_RANGE)) + 0.5) / (float(weights.sum()) + 0.5)
+    return 1 - _step(match, _MATCH_RANGE)
+
+
+def _step_array(values: NDArray[np.float32], limits: tuple[float, float]) -> NDArray[np.float32]:
+    return np.minimum(np.maximum((values - limits[0]) / (limits[1] - limits[0]), 0), 1)
+
+
+def _step(value: float, limits: tuple[float, float]) -> float:
+    return min(max((value - limits[0]) / (limits[1] - limits[0]), 0), 1)

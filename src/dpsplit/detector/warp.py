@@ -1,0 +1,62 @@
+"""A camera's secret, permanent distortion of the network's input. journal/secret-warp.md has the measurements.
+
+Another face moves a box by a fraction of a pixel. An observer who has every other pixel of the video could predict
+that shift, and find it in the releases. Under a distortion that the observer does not know, the prediction is wrong by
+more than the shift. A distortion that changed would average out, so it is a function of the secret alone.
+"""
+
+import hashlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, INPUT_SHAPE, Pixels, get_planes
+from dpsplit.detector.view import CameraView, expand_frame
+
+# Standard deviations, and the lengths of the fields' Gaussian smoothing. Distances are in box coordinates.
+SHIFT_DEVIATION, _SHIFT_LENGTH = 0.5, 4.0
+GAIN_DEVIATION, _GAIN_LENGTH = 0.04, 0.5
+_GAIN_BIT_COUNT = 7
+
+
+class SecretWarp:
+    """Each output pixel is one input pixel times a gain. None is a copy of a hidden pixel."""
+
+    def __init__(self, view: CameraView) -> None:
+        self._view = view
+        if view.warp_secret is None:
+            return
+        is_visible, (height, width, _) = view.find_visible_pixels(), INPUT_SHAPE
+        rows, columns = own_positions = np.indices((height, width))
+        for name, positions in (("rows", rows), ("columns", columns)):
+            field = derive_field(view.warp_secret, name, _SHIFT_LENGTH)
+            positions += np.rint(SHIFT_DEVIATION * INPUT_SCALE * field).astype(np.intp)
+        indexes = np.ravel_multi_index(tuple(own_positions), (height, width), "clip")
+        is_shifted = is_visible & is_visible.take(indexes)
+        self._indexes = np.where(is_shifted.ravel(), indexes.ravel(), np.arange(indexes.size))
+        gains = 1 + GAIN_DEVIATION * derive_field(view.warp_secret, "gains", _GAIN_LENGTH) * is_visible
+        self._gains = np.rint(gains * 2**_GAIN_BIT_COUNT).astype(np.uint16).ravel()
+
+    def transform_frame(self, pixels: Pixels) -> Pixels:
+        """Return the masked and distorted frame, of `INPUT_SHAPE`. The operations do not depend on its values."""
+        pixels = self._view.mask_frame(pixels) if self._view.hidden_areas else expand_frame(pixels)
+        if self._view.warp_secret is None:
+            return pixels
+        planes, products = np.empty((3, len(self._indexes)), np.uint8), np.empty_like(self._gains)
+        for source, plane in zip(get_planes(pixels), planes, strict=True):
+            np.multiply(source.take(self._indexes, None, plane, "wrap"), self._gains, out=products)
+            products += 1 << _GAIN_BIT_COUNT - 1
+            products >>= _GAIN_BIT_COUNT
+            plane[:] = products.clip(np.uint16(0), np.uint16(255), out=products)
+        return planes.reshape(3, *INPUT_SHAPE[:2]).transpose(1, 2, 0)
+
+
+def derive_field(secret: bytes, name: str, length: float) -> NDArray[np.float32]:
+    """Return smooth noise of unit variance at each input pixel. It uses no generator that a library could change."""
+    content = hashlib.shake_256(b"dpsplit/1/warp/%b/%b" % (name.encode(), secret)).digest(FRAME_HEIGHT * FRAME_WIDTH)
+    noise = np.frombuffer(content, np.uint8).reshape(FRAME_HEIGHT, FRAME_WIDTH) - np.float32(127.5)
+    for _ in range(2):
+        offsets = (np.arange(len(noise) * INPUT_SCALE)[:, None] + 0.5) / INPUT_SCALE - 0.5 - np.arange(len(noise))
+        kernels = np.exp(-0.5 * (offsets / length) ** 2) * (np.abs(offsets) < 4 * length)
+        noise = ((kernels / np.linalg.norm(kernels, axis=1, keepdims=True)).astype(np.float32) @ noise).T
+    return np.ascontiguousarray(noise / noise.std())
