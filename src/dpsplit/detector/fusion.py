@@ -24,8 +24,9 @@ def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
     """
     boxes = np.full((len(local_boxes), 7), NO_TRACK, np.float32)
     boxes[:, :6] = local_boxes
-    if not (reply and len(boxes) and len(tracks := decode_reply(reply))):
+    if not (reply and len(boxes)):
         return boxes
+    tracks, track_ids, _ = decode_reply(reply)
     overlaps = compute_iou(boxes[:, None], tracks) * (boxes[:, 5:6] == tracks[:, 5])
     supports = overlaps * tracks[:, 4] * (overlaps >= _MIN_OVERLAP)
     affinities = supports * boxes[:, 4:5]
@@ -36,5 +37,5 @@ def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
         affinities[box_index] = affinities[:, track_index] = 0
         score = float(boxes[box_index, 4])
         increase = _MAX_ODDS_GAIN * float(supports[box_index, track_index]) * score
-        boxes[box_index, 4], boxes[box_index, 6] = (score + increase) / (1 + increase), tracks[track_index, 6]
+        boxes[box_index, 4], boxes[box_index, 6] = (score + increase) / (1 + increase), track_ids[track_index]
     return boxes.take(np.argsort(-boxes[:, 4], kind="stable"), 0)

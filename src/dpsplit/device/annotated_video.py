@@ -21,6 +21,7 @@ from PIL import Image, ImageDraw, ImageFont
 from dpsplit.camera.video import VideoSource, read_frames
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import Letterbox, Pixels
+from dpsplit.detector.fusion import fuse_reply
 from dpsplit.detector.replies import decode_reply
 from dpsplit.device.child_process import ParentConnection, start_child
 from dpsplit.device.frames import DetectionResult
@@ -130,7 +131,7 @@ def draw_result(result: DetectionResult, pixels: Pixels, result_format: ResultFo
         color = compute_class_color(class_names.index(box.class_name))
         draw.rectangle(box[2:6], outline=color, width=line_width)
         draw.text((box.x0, box.y0), f"{box.class_name} {box.score:.2f}", color, font, anchor="ld")
-    for box in result_format.convert_boxes(decode_reply(result.reply or b""), class_names):
+    for box in result_format.convert_boxes(fuse_reply(decode_reply(result.reply or b"").boxes, None), class_names):
         _draw_dashed_box(draw, box, compute_class_color(class_names.index(box.class_name)), line_width)
     label = f"{result.source}: {result.reason}" if result.reason else f"{result.source} (solid: device, dashed: feed)"
     draw.text((4, 2), label, "orange" if result.reason else "white", font, stroke_width=1, stroke_fill="black")

@@ -153,7 +153,8 @@ class CameraDevice:
         if self._options.plan is None:
             min_lead_s = LIVE_LEAD_S - RELEASE_OFFSET_S * self._options.awaits_results
             return Pacing(period_s=1 / fps, lead_s=min(max(min_lead_s, allowance_s), _MAX_QUEUE_DELAY_S / 2))
-        period_s = max(MIN_PERIOD_S, allowance_s + _DECODING_ALLOWANCE_PER_PIXEL_S * image[..., 0].size)
+        min_period_s = MIN_PERIOD_S if self._options.camera.is_recording else max(MIN_PERIOD_S, 1 / fps)
+        period_s = max(min_period_s, allowance_s + _DECODING_ALLOWANCE_PER_PIXEL_S * image[..., 0].size)
         return Pacing(period_s=period_s, lead_s=RECORDED_LEAD_TICK_COUNT * period_s)
 
     def _send_schedule(self, start: link_messages.StartTicks | None) -> None:

@@ -49,7 +49,7 @@ class Device:
         held, detector = load_first_model(runtime, lambda model: create_detector(graphs, model, camera.view))
         profile = runtime.configuration.privacy.build_profile()
         self._runtime = runtime
-        self._processor = FrameProcessor(detector, profile, on_result)
+        self.processor = FrameProcessor(detector, profile, on_result)
         self._update_source = build_update_source(graphs, camera)
         self._run_update = run_update or compute_update_in_child
         self.start_up_s = 0 if run_update else CHILD_START_UP_S
@@ -68,17 +68,17 @@ class Device:
         self.driver.handle_input(FrameDue(frame.index, frame.timestamp_s, frame.captured_at_s))
 
     def encode_frame(self, order: EncodeFrame) -> FrameEncoded:
-        return self._processor.encode_frame(order, self._frame)
+        return self.processor.encode_frame(order, self._frame)
 
     def deliver_result(self, outcome: DeliverResult) -> None:
-        self._processor.accept_outcome(outcome)
+        self.processor.accept_outcome(outcome)
 
     async def load_model(self, model: Model) -> None:
         self.detector.load_model(model)
 
     async def compute_update(self, model: Model, mechanism: UpdateMechanism, timeout_s: float) -> NDArray[np.int64]:
-        frames = self._processor.take_training_frames()
+        frames = self.processor.take_training_frames()
         return await self._run_update(self._update_source, model, frames, mechanism, timeout_s)
 
     def discard_training_frames(self) -> None:
-        self._processor.discard_training_frames()
+        self.processor.discard_training_frames()

@@ -115,6 +115,10 @@ class FrameProcessor:
                 pending.outcome = DeliverResult(pending.tick_number, Reason.TIMEOUT, None, 0, None, self._model_version)
         self._deliver_results()
 
+    def get_candidates(self, frame_index: int) -> Boxes | None:
+        """Return the network's output for a frame that has no result yet."""
+        return next((each.observation.candidates for each in self._pending if each.frame.index == frame_index), None)
+
     def take_training_frames(self) -> list[TrainingFrame]:
         frames, self._training_frames = self._training_frames, []
         if not frames:

@@ -18,6 +18,7 @@ class Camera:
     view: CameraView
     source_digest: bytes | None = None  # of a recording's first images; None for a live source
     file_digest: bytes | None = None  # of the whole file, by which ledgers of format version 1 identify a recording
+    is_recording: bool = False  # a file that is not paced like a camera
     label_directory: Path | None = None
 
 
@@ -35,6 +36,7 @@ class Reason(enum.StrEnum):
 
     STARTING = "starting"
     BUDGET_EXHAUSTED = "budget_exhausted"
+    BUDGET_CLOSED = "budget_closed"
     BUDGET_UNAVAILABLE = "budget_unavailable"
     EDGE_UNREACHABLE = "edge_unreachable"
     EDGE_OVERLOADED = "edge_overloaded"

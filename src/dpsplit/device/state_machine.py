@@ -8,7 +8,7 @@ same without it.
 import collections
 import math
 
-from dpsplit.detector.replies import get_max_score
+from dpsplit.detector.replies import get_class_scores
 from dpsplit.device import transitions
 from dpsplit.device.budget import Budget
 from dpsplit.device.edge_session import EdgeSession
@@ -222,7 +222,7 @@ class DeviceStateMachine:
         if header.status == Status.OVERLOADED:
             self._backoff.observe_refusal(self._now_s)
         if header.status == Status.OK and self._reply_sequence < header.sequence <= self._sequence:
-            self._reply_sequence, arguments = header.sequence, {"object_score": get_max_score(body)}
+            self._reply_sequence, arguments = header.sequence, {"object_score": max(get_class_scores(body, self._model.layout.grid.class_count))}
             self._controller.observe_scores(**arguments)
             self._actions.append(ScoresObserved(arguments, header.sequence))
         self._queue.receive_reply(header, body, self._now_s)

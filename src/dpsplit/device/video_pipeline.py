@@ -63,7 +63,8 @@ class VideoJob:
     properties: video.VideoProperties
     calibration: Calibration
     _: dataclasses.KW_ONLY
-    is_service: bool  # a service appends to its outputs, outlasts their failure, and does not wait until it is online
+    # A service plays a file in real time, appends to its outputs, outlasts their failure, and waits for no server.
+    is_service: bool
     min_score: float
     edge_name: str | None = None
     max_fps: float | None = None
@@ -102,6 +103,7 @@ class VideoPipeline:
             view=job.calibration.build_view(fps=self._fps, warp_secret=warp_secret),
             source_digest=None if source.is_live else video.compute_recording_digest(source),
             file_digest=None if source.is_live else video.compute_file_digest(source),
+            is_recording=not (source.is_live or job.is_service),
             label_directory=job.label_directory,
         )
         on_feed_frame = self._queue_feed_frame if job.feed_path else None

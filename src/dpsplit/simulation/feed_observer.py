@@ -5,6 +5,7 @@ import contextlib
 import functools
 from pathlib import Path
 
+import numpy as np
 from msgspec import Struct
 
 from dpsplit.accountant.client import retry_unavailable
@@ -15,7 +16,9 @@ from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountSeries, CountsRequest
-from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
+from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest, TrackedFrame
+from dpsplit.scenes.sprites import CLASS_NAMES
+from dpsplit.simulation.fleet import DevicePlan
 from dpsplit.transport.feed_client import call_feed_service
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.runtime import Runtime
@@ -25,7 +28,7 @@ LAYOUT = CameraLayout(
     (Line("west", ((0.35, 1), (0.35, 0))), Line("east", ((0.65, 1), (0.65, 0)))),
     (Zone("road", ((0.1, 0.5), (0.9, 0.5), (1, 1), (0, 1))),),
 )
-_SAMPLE_SIZE = 16  # devices per host
+_SAMPLE_SIZE = 32  # devices per host; up to three quarters are full devices, whose tracks are scored
 _MAX_FLEET_SAMPLE_SIZE = 128  # below the number of cameras that the feed service lets operators watch
 _FRAME_POLL_INTERVAL_S = 0.5
 _QUERY_INTERVAL_S = 2
@@ -35,15 +38,28 @@ _MAX_QUERY_COUNT = 100
 class DeviceObservations(Struct):
     frames: list[tuple[int, int]] = []  # (incarnation, sequence) of each frame that the service returned
     queries: list[list[CountSeries]] = []  # in time order, all for the same minutes
+    tracks: list[tuple[int, int, bytes]] = []  # the same keys, and float32 rows of (x0, y0, x1, y1, score, class index)
+
+    def add_frame(self, frame: TrackedFrame) -> None:
+        self.frames.append((frame.incarnation, frame.sequence))
+        tracks = [track for track in frame.tracks if track.class_name in CLASS_NAMES]
+        if rows := [(*track.box, track.score, CLASS_NAMES.index(track.class_name)) for track in tracks]:
+            self.tracks.append((frame.incarnation, frame.sequence, np.array(rows, np.float32).tobytes()))
+
+
+def _select_evenly(devices: list[DevicePlan], count: int) -> list[str]:
+    return [devices[index * len(devices) // count].device_id for index in range(count if devices else 0)]
 
 
 class FeedObserver:
     """Call `set_layouts` after enrolment, run `observe_feed` during the faults, and call `finish` after recovery."""
 
-    def __init__(self, operator: Runtime, device_ids: list[str], duration_s: float, *, host_count: int) -> None:
-        self._operator, self._device_ids, self._duration_s = operator, device_ids, duration_s
+    def __init__(self, operator: Runtime, devices: list[DevicePlan], duration_s: float, *, host_count: int) -> None:
+        self._operator, self._device_ids, self._duration_s = operator, [plan.device_id for plan in devices], duration_s
         sample_size = min(_SAMPLE_SIZE, max(1, _MAX_FLEET_SAMPLE_SIZE // host_count))
-        self._observations = {name: DeviceObservations() for name in device_ids[:: 1 + len(device_ids) // sample_size]}
+        full_ids = _select_evenly([plan for plan in devices if not plan.is_precomputed], sample_size * 3 // 4)
+        device_ids = full_ids + _select_evenly(devices, max(1, sample_size // 4))
+        self._observations = {device_id: DeviceObservations() for device_id in device_ids}
         self._boundaries = [*range(int(duration_s // 60) + 3), 2**31 - 1]  # a scenario's wall clock starts at 0
 
     async def set_layouts(self) -> None:
@@ -65,9 +81,8 @@ class FeedObserver:
         while True:
             with contextlib.suppress(UnavailableError):
                 response = await call_feed_service(self._operator, READ_FRAMES, request, timeout_s=DEFAULT_TIMEOUT_S)
-                self._observations[device_id].frames += [
-                    (frame.incarnation, frame.sequence) for frame in response.frames
-                ]
+                for frame in response.frames:
+                    self._observations[device_id].add_frame(frame)
                 request = ReadFramesRequest(device_id, response.cursor)
             await asyncio.sleep(_FRAME_POLL_INTERVAL_S)
 

@@ -21,7 +21,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.privacy.profiles import Profile
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 RUN_FILE_NAME = "run.json"
 
 

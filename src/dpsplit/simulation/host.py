@@ -66,9 +66,8 @@ class Host:
         self._devices = [device for plan in plans for device in plan.devices]
         self._table = FaultTable.create(layout.table_path, [role for role, _ in assign_rows(configuration, fleet)])
         self._operator = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)
-        device_ids = [device.device_id for device in self._devices]
         self._feed_observer = FeedObserver(
-            self._operator, device_ids, scenario.duration_s, host_count=len(placement.addresses)
+            self._operator, self._devices, scenario.duration_s, host_count=len(placement.addresses)
         )
         self._state = HostState.read_file(layout.state_path)
         self._names_by_process = {

@@ -171,6 +171,9 @@ class Injector:
         elif fault.action is Action.PAUSE_WORKER:
             with controller.pause_worker():
                 yield
+        elif fault.cpu_fraction is not None:
+            async with controller.limit_cpu(fault.cpu_fraction):
+                yield
         elif fault.action is Action.FILL_DISK:
             async with controller.hold_state("disk_full"):
                 yield

@@ -16,6 +16,7 @@ from dpsplit.simulation.full_disk import set_disk_state
 
 _CRASH_RESTART_DELAY_S = 1
 _STOP_TIMEOUT_S = 2
+_CPU_PERIOD_S = 0.2
 
 
 class ProcessController:
@@ -77,6 +78,22 @@ class ProcessController:
         finally:
             self._hold_counts[state] -= 1
         await self.apply_state()
+
+    @contextlib.asynccontextmanager
+    async def limit_cpu(self, cpu_fraction: float) -> AsyncIterator[None]:
+        """Let the process and its descendants run for only `cpu_fraction` of every `_CPU_PERIOD_S`."""
+
+        async def alternate_states() -> None:
+            while not has_ended.is_set():
+                async with self.hold_state("paused"):
+                    await asyncio.sleep((1 - cpu_fraction) * _CPU_PERIOD_S)
+                await asyncio.sleep(cpu_fraction * _CPU_PERIOD_S)
+
+        has_ended = asyncio.Event()
+        async with asyncio.TaskGroup() as task_group:
+            task_group.create_task(alternate_states())
+            yield
+            has_ended.set()
 
     async def restart_after_crash(self) -> None:
         await asyncio.sleep(_CRASH_RESTART_DELAY_S)

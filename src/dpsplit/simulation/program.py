@@ -15,13 +15,16 @@ from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.store import StoreEndpoint
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.frames import Pixels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.device import Device
-from dpsplit.device.events import CostChosen, ScoresObserved
+from dpsplit.device.events import CostChosen, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.launcher import roles
+from dpsplit.privacy.emission import Observation
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.frame_bank import BankCamera, CameraKind, FrameBank, build_frame_bank
 from dpsplit.simulation import device_memory
@@ -30,10 +33,10 @@ from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.peer_relay import relay_peer_traffic
-from dpsplit.simulation.precomputed import EncodedClip, PrecomputedDetector, encode_clip
+from dpsplit.simulation.precomputed import PrecomputedDetector, observe_clip
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
-from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, build_scene_view
+from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
 from dpsplit.simulation.warm_up import warm_frame_path, warm_procedure_calls, warm_update_noise
 from dpsplit.transport.runtime import Runtime
@@ -42,8 +45,8 @@ FAULT_TRIGGERED = "fault_triggered"
 START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
-_CONTROLLER_EVENT_TYPES = (CostChosen, ScoresObserved)  # recorded only for a few full devices
-_INELIGIBLE_REASONS = (Reason.TRAINING, Reason.BUDGET_EXHAUSTED)
+_CONTROLLER_EVENT_TYPES = (CostChosen, ScoresObserved, StatusObserved)  # recorded only for a few full devices
+_INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.BUDGET_CLOSED)
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
     "leadership_acquired": (),
@@ -62,7 +65,7 @@ class SimulationProgram:
         self._configuration = load_configuration(self._layout.deployment_directory)
         fleet = Fleet(self._scenario)
         self._devices_by_process = {process.name: process.devices for process in fleet.processes}
-        self._plans = fleet.devices
+        self._plans = {plan.index: plan for process in fleet.processes for plan in process.devices}
         self._table = FaultTable(self._layout.table_path)
         self._rows = assign_rows(self._configuration, fleet)
         self._server_rows = {name: row for (role, name), row in self._rows.items() if role is not Role.DEVICE}
@@ -78,15 +81,12 @@ class SimulationProgram:
             self._clip_indexes = build_frame_bank(bank_path, cameras, seed=self._scenario.seed, clip_count=clip_count)
             self._frame_bank = FrameBank(bank_path)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
-            for index in {device.is_moving: device.index for device in fleet.devices}.values():
-                warm_frame_path(
-                    self._configuration, self._graphs, self._build_view(index), self._open_scene(index).get_frame(0)
-                )
-            self._encoded_clips = self._encode_clips()
+            warm_frame_path(self._configuration, self._graphs, self._open_scene(0).get_frame(0))
+            self._clip_observations = self._observe_clips()
             warm_update_noise(self._configuration, len(cameras))
             warm_procedure_calls(self._configuration)
             model_directory = self._layout.deployment_directory / "trainer-models"
-            self._trainer_pool = TrainerPool(self._open_scene, model_directory)
+            self._trainer_pool = TrainerPool(self._read_frame, model_directory)
 
     async def run_process(self, role: Role, name: str, notify: Callable[..., None]) -> None:
         if name.startswith(TRAINER_NAME_PREFIX):
@@ -104,24 +104,23 @@ class SimulationProgram:
         online_barrier = asyncio.Barrier(len(plans))
         await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
 
-    def _encode_clips(self) -> dict[int, EncodedClip]:
+    def _observe_clips(self) -> dict[int, list[Observation]]:
         """Return the pixel work of each clip that a precomputed device uses, by clip index."""
 
-        def encode_device_clip(index: int) -> EncodedClip:
-            detector = CameraDetector(self._graphs, model, self._build_view(index))
-            return encode_clip(detector, self._open_scene(index), privacy.build_profile())
+        def observe_device_clip(index: int) -> list[Observation]:
+            view = CameraView(fps=self._scenario.fleet.fps, warp_secret=os.urandom(32))
+            return observe_clip(CameraDetector(self._graphs, model, view), self._open_scene(index))
 
-        privacy = self._configuration.privacy
-        model = load_initial_model(self._configuration.model.path, privacy.profile)
-        device_indexes = {self._clip_indexes[plan.index]: plan.index for plan in self._plans if plan.is_precomputed}
-        return dict(zip(device_indexes, map_in_processes(encode_device_clip, [*device_indexes.values()]), strict=True))
+        model = load_initial_model(self._configuration.model.path)
+        device_indexes = {self._clip_indexes[plan.index]: plan.index for plan in self._plans.values() if plan.is_precomputed}
+        return dict(zip(device_indexes, map_in_processes(observe_device_clip, [*device_indexes.values()]), strict=True))
 
     def _open_scene(self, device_index: int) -> BankCamera:
         return self._frame_bank.open_camera(self._clip_indexes[device_index], device_index)
 
-    def _build_view(self, device_index: int) -> CameraView:
-        is_moving = self._plans[device_index].is_moving
-        return build_scene_view(self._open_scene(device_index), is_moving=is_moving, fps=self._scenario.fleet.fps)
+    def _read_frame(self, device_index: int, frame_index: int) -> Pixels:
+        timestamp_s = self._plans[device_index].phase_s + frame_index / self._scenario.fleet.fps
+        return self._open_scene(device_index).get_frame(get_scene_index(timestamp_s))
 
     def _build_runtime(
         self, role: Role, name: str, row: int, notify: Callable[..., None], *, is_precomputed: bool = False
@@ -179,18 +178,17 @@ class SimulationProgram:
         compute_in_pool = functools.partial(self._trainer_pool.compute_update, plan.index, clip_index)
         device = Device(
             runtime,
-            camera=Camera(view=self._build_view(plan.index)),
+            camera=Camera(view=CameraView(fps=fps, warp_secret=derive_warp_secret(runtime.credentials.key_path))),
             on_result=record_result,
             home_edge=self._configuration.edges[plan.district].name,
             graphs=self._graphs,
             run_update=None if self._scenario.fleet.forks_for_training else compute_in_pool,
             create_detector=CameraDetector
             if clip_index is None
-            else functools.partial(PrecomputedDetector, self._encoded_clips[clip_index], scene),
+            else functools.partial(PrecomputedDetector, self._clip_observations[clip_index], scene),
         )
 
-        if isinstance(detector := device.detector, CameraDetector):
-            recorder.get_mechanism = lambda: detector.network.mechanism
+        recorder.get_candidates = device.processor.get_candidates
 
         def submit_frame(frame: Frame) -> None:
             device.submit_frame(frame if self._scenario.fleet.has_labels else frame._replace(labels=None))

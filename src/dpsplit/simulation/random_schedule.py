@@ -13,6 +13,7 @@ _DURATIONS_S = (0.2, 1, 2, 4, 8, 15)
 _CLOCK_OFFSETS_S = (-86_400, -60, -3, 3, 60, 86_400)
 _DEVICE_FRACTIONS = (0.02, 0.1, 0.3, 1)
 _RATES_KBIT_S = (64, 160, 1000)
+_CPU_FRACTIONS = (0.05, 0.2, 0.5)
 _PEER_ROLE_PROBABILITY = 0.5
 _TRIGGER_PROBABILITY = 0.85
 _LEADER_PROBABILITY = 0.5
@@ -61,6 +62,8 @@ def _draw_fault(scenario: Scenario, action: Action, generator: random.Random) ->
         fault["offset_s"] = generator.choice(_CLOCK_OFFSETS_S)
     if action is Action.SLOW_LINK:
         fault["rate_kbit_s"] = generator.choice(_RATES_KBIT_S)
+    if action is Action.LIMIT_CPU:
+        fault["cpu_fraction"] = generator.choice(_CPU_FRACTIONS)
     if action is Action.PARTITION and generator.random() < _PEER_ROLE_PROBABILITY:
         fault["peer_role"] = generator.choice(_PEER_ROLES[role]).value
     if action in SIGNAL_ACTIONS and role in TRIGGER_EVENTS and generator.random() < _TRIGGER_PROBABILITY:

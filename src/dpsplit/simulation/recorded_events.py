@@ -8,9 +8,7 @@ from numpy.typing import NDArray
 
 from dpsplit.common.events import Event
 from dpsplit.detector.frames import Boxes, Pixels
-from dpsplit.privacy.payload import PayloadLayout
 from dpsplit.protocol.messages import RoundParameters
-from dpsplit.simulation.mechanism_sample import FixedInputs, MovingInputs
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,17 +37,20 @@ class ResultSampled(Event):
     is_uniform: bool  # the frame was drawn at random
     boxes: Boxes
     reply: bytes | None
+    incarnation: int = 0
+    sequence: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class ReleaseSampled(Event):
     frame_index: int
+    sequence: int
     cost: int
     payload: bytes
-    layout: PayloadLayout
-    clean_values: NDArray[np.int32]
+    log_aspects: tuple[float, ...]  # the argument of `get_layout`
+    clean_cells: NDArray[np.int32] | None  # None if the frame missed its tick
     pixels: Pixels | None
-    inputs: FixedInputs | MovingInputs | None
+    candidates: Boxes | None  # the network's output; a precomputed device records none
 
 
 @dataclass(frozen=True, slots=True)

@@ -12,9 +12,8 @@ import numpy as np
 from dpsplit.aggregation.events import VersionCommitted
 from dpsplit.common.events import Event
 from dpsplit.detector.frames import Boxes
-from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, UploadCreated
+from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved, UploadCreated
 from dpsplit.device.frames import DetectionResult, Frame
-from dpsplit.privacy.guarantees import CameraMechanism
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import recorded_events
@@ -22,15 +21,14 @@ from dpsplit.simulation.history import list_process_runs, read_udp_drop_count
 from dpsplit.simulation.history_events import EventWriter
 from dpsplit.simulation.history_frames import FrameWriter, RecordKind
 from dpsplit.simulation.masked_values import compute_checksum, get_high_bytes
-from dpsplit.simulation.mechanism_sample import describe_latest_frame
 from dpsplit.simulation.recorder_network import RecordingNetwork, compute_body_digest
 from dpsplit.transport.network import Network
 
 ACCURACY_SAMPLE_FRACTION = 1 / 8
-RELEASE_SAMPLE_INTERVAL = 256
+RELEASE_SAMPLE_INTERVAL = 61  # a prime, so that the samples have every phase of the status cells
 # The first devices of a host also record pixels and controller inputs, which are large.
 DETAILED_DEVICE_COUNT = 16
-_DETAILED_RELEASE_COUNTS = (2, 4, 8, 64, 128, 192, 256, 512)  # A fixed camera's values are zero for the first 10 s.
+_DETAILED_RELEASE_COUNTS = (2, 4, 8, 64, 128, 192, 256, 512)
 MAX_CONTROLLER_EVENT_COUNT = 4096
 _MAX_PENDING_LABEL_COUNT = 64
 
@@ -61,7 +59,7 @@ class Recorder:
         self._release_count = self._controller_event_count = 0
         self._model_digest = b""
         self._latest_frame: Frame | None = None
-        self.get_mechanism: Callable[[], CameraMechanism] | None = None  # of a device whose pixel work runs here
+        self.get_candidates: Callable[[int], Boxes | None] = lambda frame_index: None
         self._network: RecordingNetwork | None = None
         self._append_event(recorded_events.RunStarted(read_udp_drop_count() if role == Role.EDGE else None))
 
@@ -73,7 +71,7 @@ class Recorder:
     def record_event(self, event: Event) -> None:
         if isinstance(event, ReleaseCreated):
             self._record_release(event)
-        elif isinstance(event, (CostChosen, ScoresObserved)):
+        elif isinstance(event, (CostChosen, ScoresObserved, StatusObserved)):
             if self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT:
                 self._controller_event_count += 1
                 if isinstance(event, ScoresObserved):
@@ -122,7 +120,7 @@ class Recorder:
         )
         if (entry := self._labels_by_frame_index.pop(result.frame_index, None)) is not None:
             fields = (result.frame_index, result.model_version or 0, *entry, result.boxes, result.reply)
-            self._append_event(recorded_events.ResultSampled(*fields))
+            self._append_event(recorded_events.ResultSampled(*fields, result.incarnation, result.sequence))
 
     def close(self) -> None:
         self._append_event(recorded_events.RunClosed())
@@ -149,18 +147,13 @@ class Recorder:
             self._sample_release(event, has_details=self._is_detailed and (is_new_model or is_early_sample))
 
     def _sample_release(self, event: ReleaseCreated, *, has_details: bool) -> None:
-        pixels, inputs, frame, clean_values = None, None, self._latest_frame, event.clean_values
+        pixels, frame, release = None, self._latest_frame, event.release
         if has_details and frame and frame.index == event.frame_index:
             pixels = frame.pixels
-            if self.get_mechanism and clean_values is not None:
-                inputs = describe_latest_frame(self.get_mechanism())
             self._labels_by_frame_index.setdefault(frame.index, (frame.labels, None, False))
-        values = np.zeros(event.layout.value_count, np.int32) if clean_values is None else clean_values.astype(np.int32)
-        self._append_event(
-            recorded_events.ReleaseSampled(
-                event.frame_index, event.release.cost, event.release.payload, event.layout, values, pixels, inputs
-            )
-        )
+        candidates = self.get_candidates(event.frame_index) if self._sample_fraction else None
+        fields = (event.frame_index, event.sequence, release.cost, release.payload, event.layout.log_aspects)
+        self._append_event(recorded_events.ReleaseSampled(*fields, event.clean_cells, pixels, candidates))
 
     def _record_upload(self, event: UploadCreated) -> None:
         step_type = np.min_scalar_type(-1 - max(np.abs(event.clipped_update).max(), np.abs(event.noised_update).max()))

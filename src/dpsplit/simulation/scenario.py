@@ -64,12 +64,14 @@ class Action(enum.StrEnum):
     PAUSE_WORKER = "pause_worker"
     FILL_DISK = "fill_disk"
     CLOCK_SKEW = "clock_skew"
+    LIMIT_CPU = "limit_cpu"
     WIPE_DISK = "wipe_disk"
     ROLLBACK_DISK = "rollback_disk"
 
 
 DISK_ACTIONS = (Action.WIPE_DISK, Action.ROLLBACK_DISK)
 SIGNAL_ACTIONS = (Action.KILL, Action.PAUSE, *DISK_ACTIONS)
+STOPPING_ACTIONS = (Action.PAUSE, Action.LIMIT_CPU)
 _ROLES_BY_ACTION = {Action.PAUSE_WORKER: (Role.EDGE,), Action.DROP_DATAGRAMS: (Role.EDGE, Role.DEVICE)}
 
 
@@ -85,6 +87,7 @@ class Fault(Settings):
     duration_s: Number | None = Field(default=None, ge=0)
     offset_s: Number | None = None
     rate_kbit_s: Number | None = Field(default=None, ge=1)
+    cpu_fraction: Number | None = Field(default=None, gt=0, lt=1)
     peer_role: Annotated[Role, BeforeValidator(_check_role)] | None = None  # limits a partition to this role's links
     on_event: str | None = None
 
@@ -97,6 +100,7 @@ class Fault(Settings):
             ("fraction", is_device, f"role = {self.role.value!r}"),
             ("offset_s", self.action is Action.CLOCK_SKEW, f"action = {self.action.value!r}"),
             ("rate_kbit_s", self.action is Action.SLOW_LINK, f"action = {self.action.value!r}"),
+            ("cpu_fraction", self.action is Action.LIMIT_CPU, f"action = {self.action.value!r}"),
         ):
             value = getattr(self, key)
             if is_required and value is None:

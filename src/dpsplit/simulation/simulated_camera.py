@@ -5,11 +5,9 @@ import random
 import time
 from collections.abc import Callable
 
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ
-from dpsplit.detector.view import CameraView
+from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.device.frames import Frame
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
-from dpsplit.privacy.regions import FACE_REGION
 from dpsplit.protocol.datagrams import DEADLINE_MS
 from dpsplit.scenes.frame_bank import BankCamera
 from dpsplit.simulation.fault_table import FaultTable
@@ -35,16 +33,6 @@ _MIN_LEVEL, _MAX_LEVEL = -0.5, 0.95
 
 def get_scene_index(timestamp_s: float) -> int:
     return round(timestamp_s * FRAME_RATE_HZ)
-
-
-def build_scene_view(scene: BankCamera, *, is_moving: bool, fps: float) -> CameraView:
-    input_scale = len(scene.get_frame(0)) // FRAME_HEIGHT
-    return CameraView(
-        camera_type="moving" if is_moving else "fixed",
-        region_sizes=(FACE_REGION.height * input_scale,),
-        fps=fps,
-        input_scale=input_scale,
-    )
 
 
 class LoadShedder:

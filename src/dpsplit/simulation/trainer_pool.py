@@ -24,13 +24,12 @@ from numpy.typing import NDArray
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.parallel import count_cores
+from dpsplit.detector.frames import Pixels
 from dpsplit.detector.model import Model, load_model
-from dpsplit.device.frames import Frame
-from dpsplit.device.training_data import UpdateSource
+from dpsplit.detector.view import expand_frame
+from dpsplit.device.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.scenes.frame_bank import BankCamera
-from dpsplit.simulation.simulated_camera import get_scene_index
 
 TRAINER_NAME_PREFIX = "trainer-"
 _DEVICES_PER_TRAINER = 40
@@ -42,15 +41,14 @@ _LABEL_COLUMN_COUNT = 5
 
 
 class _Job(msgspec.Struct, frozen=True, array_like=True):
-    """A frame is its timestamp and its labels. The trainer reads its pixels from the frame bank."""
+    """A frame is its index and its labels. The trainer reads its pixels from the frame bank."""
 
     device_index: int
     cached_clip_index: int | None  # precomputed devices of one clip share an update
     pickled_source: bytes
-    frames: list[tuple[float, bytes | None]]
+    frames: list[tuple[int, bytes | None]]
     model_digest: bytes
     mechanism: UpdateMechanism
-    reply: bytes | None
     deadline_s: float
 
 
@@ -62,8 +60,9 @@ def list_trainer_names(device_count: int) -> list[str]:
 class TrainerPool:
     """Construct it before the fork. Jobs wait in one socket, each with the socket on which its device awaits it."""
 
-    def __init__(self, open_scene: Callable[[int], BankCamera], model_directory: Path) -> None:
-        self._open_scene = open_scene
+    def __init__(self, read_frame: Callable[[int, int], Pixels], model_directory: Path) -> None:
+        """`read_frame` takes the indexes of a device and of one of its frames."""
+        self._read_frame = read_frame
         self._model_directory = model_directory
         self._load_model = functools.lru_cache(maxsize=2)(load_model)
         self._submission_socket, self._job_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -77,7 +76,7 @@ class TrainerPool:
         cached_clip_index: int | None,
         source: UpdateSource,
         model: Model,
-        frames: list[Frame],
+        frames: list[TrainingFrame],
         mechanism: UpdateMechanism,
         timeout_s: float,
     ) -> NDArray[np.int64]:
@@ -87,7 +86,7 @@ class TrainerPool:
             own_path = self._model_directory / str(device_index)  # Other devices may be writing the same model.
             await asyncio.to_thread(write_file_atomically, own_path, model.content)
             own_path.replace(model_path)
-        rows = [(frame.timestamp_s, None if frame.labels is None else frame.labels.tobytes()) for frame in frames]
+        rows = [(frame.index, None if frame.labels is None else frame.labels.tobytes()) for frame in frames]
         job = _Job(
             device_index,
             cached_clip_index,
@@ -95,7 +94,6 @@ class TrainerPool:
             rows,
             model.digest,
             mechanism,
-            frames[-1].previous_reply,
             deadline_s,
         )
         device_socket, trainer_socket = socket.socketpair()
@@ -133,13 +131,11 @@ class TrainerPool:
         return np.fromfile(path, np.int64)
 
     def _run_job(self, job: _Job) -> NDArray[np.int64]:
-        scene = self._open_scene(job.device_index)
         source = pickle.loads(job.pickled_source)
         frames = []
-        for index, (timestamp_s, content) in enumerate(job.frames):
+        for index, content in job.frames:
             labels = None if content is None else np.frombuffer(content, np.float32).reshape(-1, _LABEL_COLUMN_COUNT)
-            frames.append(
-                Frame(index, timestamp_s, 0, scene.get_frame(get_scene_index(timestamp_s)), labels, job.reply)
-            )
+            previous_pixels, pixels = (expand_frame(self._read_frame(job.device_index, index - age)) for age in (1, 0))
+            frames.append(TrainingFrame(previous_pixels, pixels, index, labels))
         model = self._load_model(self._model_directory / job.model_digest.hex())
         return source.compute_update(model, frames, job.mechanism)

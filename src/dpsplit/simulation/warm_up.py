@@ -18,7 +18,8 @@ from dpsplit.device.camera_reports import build_camera_description, build_camera
 from dpsplit.device.frames import Camera
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.local_configuration import generate_free_ports
-from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.emission import select_cells
+from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.release import create_release
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechanism
 from dpsplit.protocol.budget_messages import GET_FLEET_POLICY, FleetPolicy
@@ -31,16 +32,15 @@ from dpsplit.transport.runtime import Runtime
 _REPETITION_COUNT = 12
 
 
-def warm_frame_path(configuration: Configuration, graphs: Graphs, view: CameraView, pixels: Pixels) -> None:
-    """Fill the caches of the inference sessions, the packaged model, the certificate and the sampler."""
-    model = load_initial_model(configuration.model.path, configuration.privacy.profile)
-    detector = CameraDetector(graphs, model, view)
-    levels = compute_limits(configuration.privacy.build_profile(), detector.spec.camera_type, fps=view.fps).levels
+def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels) -> None:
+    """Fill the caches of the inference sessions, the packaged model and its layout."""
+    model, view = load_initial_model(configuration.model.path), CameraView(fps=1, warp_secret=b"warm-up")
+    detector, layout = CameraDetector(graphs, model, view), model.spec.layout
     for index in range(_REPETITION_COUNT):
-        cost = levels[index % len(levels)]
-        encoding = detector.encode_frame(pixels, timestamp_s=index, cost=cost, reply=None)
-        find_canary(create_release(encoding.clean_values, cost=cost, layout=detector.spec.payload).payload)
-        detector.decode_result(encoding, None)
+        observation = detector.observe_frame(pixels, timestamp_s=index)
+        cells = select_cells(observation, layout=layout, sequence=index)
+        find_canary(create_release(cells, cost=LEVEL_COSTS[index % len(LEVEL_COSTS)], layout=layout).payload)
+        detector.decode_result(observation, None)
     for build_report in (build_camera_description, build_camera_settings):
         build_report(Camera(view=view), configuration.privacy)
 

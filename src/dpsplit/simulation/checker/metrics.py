@@ -1,6 +1,5 @@
 """One device's part of the metrics that depend on free CPU: rates over time, latency and recovery. And its samples."""
 
-import dataclasses
 import math
 from typing import Any
 
@@ -13,8 +12,10 @@ from dpsplit.protocol.datagrams import DEADLINE_MS, ENVELOPE_STRUCT, REPLY_STRUC
 from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, join_records
 from dpsplit.simulation.checker.fault_impact import EligibleFrames, add_fault_impact, get_fault_key
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
+from dpsplit.simulation.feed_observer import DeviceObservations
 from dpsplit.simulation.history import FaultRecord, RunRecord
 from dpsplit.simulation.recorded_events import ReleaseSampled, ResultSampled
+from dpsplit.simulation.scenario import STOPPING_ACTIONS
 
 LATENCY_BIN_MS = 0.25
 LATENCY_BIN_COUNT = 4000
@@ -27,10 +28,10 @@ SPEND_POINT_COUNT = 120
 _PAUSE_MARGIN_S = 0.5
 # A device with a fault of its own this close to an edge's fault is left out of that failover's metric.
 _OWN_FAULT_MARGIN_S = 10
-_INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.TRAINING)
+_INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.BUDGET_CLOSED)
 
 
-def add_metrics(history: DeviceHistory, summary: Summary) -> None:
+def add_metrics(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
     summary.add_total(f"device_count/{history.device.district}", 1)
     if run_frames := [_add_frames(history, run, summary) for run in history.runs]:
         add_fault_impact(history, EligibleFrames(*map(np.concatenate, zip(*run_frames, strict=True))), summary)
@@ -45,7 +46,7 @@ def add_metrics(history: DeviceHistory, summary: Summary) -> None:
     if not history.own_faults:
         for time_s, activation in history.list_events(ModelActivated):
             summary.add_maximum(f"activated_at_s/{activation.version}", time_s - history.run_record.start_monotonic_s)
-    _add_samples(history, summary)
+    _add_samples(history, observations, summary)
 
 
 def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> EligibleFrames:
@@ -55,7 +56,7 @@ def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> El
     times_s = captures["value"] - run_record.start_monotonic_s
     has_result, is_offloaded = results["kind"] > 0, results["status"] == 1
     latencies_ms = (results["time_s"] - captures["value"]) * 1000
-    pauses = [fault for fault in history.own_faults if fault.action == "pause"]
+    pauses = [fault for fault in history.own_faults if fault.action in STOPPING_ACTIONS]
     is_timed = has_result & ~history.is_during(captures["value"], pauses, margin_s=_PAUSE_MARGIN_S)
     is_eligible = ~run.has_reason(results, *_INELIGIBLE_REASONS)
 
@@ -140,12 +141,17 @@ def _add_failover(history: DeviceHistory, fault_index: int, fault: FaultRecord, 
             summary.add_total(f"failover/{get_fault_key(history.run_record.faults, fault_index)}", counts)
 
 
-def _add_samples(history: DeviceHistory, summary: Summary) -> None:
+def _add_samples(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
     generator, run_record = history.create_generator("samples"), history.run_record
     results = {result.frame_index: result for _, result in history.list_events(ResultSampled)}
+    tracks = {(incarnation, sequence): rows for incarnation, sequence, rows in observations.tracks} if observations else {}
     for result in results.values():
         if result.is_uniform and result.labels is not None:
             summary.add_sample("accuracy", generator.random(), result.get_values())
+            if observations is not None:
+                rows = np.frombuffer(tracks.get((result.incarnation, result.sequence or 0), b""), np.float32)
+                sample = result.get_values() | {"boxes": rows.reshape(-1, 6), "reply": None}
+                summary.add_sample("track_accuracy", generator.random(), sample)
     scenes: list[dict[str, Any]] = []
     for _, sample in history.list_events(ReleaseSampled):
         if (
@@ -153,8 +159,8 @@ def _add_samples(history: DeviceHistory, summary: Summary) -> None:
             and sample.frame_index in results
             and results[sample.frame_index].reply is not None
         ):
-            layout = dataclasses.asdict(sample.layout)
-            scene = {"pixels": sample.pixels, "payload": sample.payload, "cost": sample.cost, "layout": layout}
+            scene = {"pixels": sample.pixels, "payload": sample.payload, "log_aspects": sample.log_aspects}
+            scene["cost"] = sample.cost
             camera = {"condition": history.device.condition, "is_fixed_camera": history.device.is_fixed_camera}
             scenes.append(scene | camera | results[sample.frame_index].get_values())
     # The picture is the latest one with an object in view. It is not chosen by how well the edge did.

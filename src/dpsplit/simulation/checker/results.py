@@ -12,7 +12,7 @@ from dpsplit.simulation.checker.device_history import (
     join_records,
 )
 from dpsplit.simulation.checker.summary import Summary
-from dpsplit.simulation.scenario import DISK_ACTIONS, Action
+from dpsplit.simulation.scenario import DISK_ACTIONS, STOPPING_ACTIONS, Action
 
 # A release counts as ignored if the same session answers one that was sent at least this much later.
 _REORDERING_MARGIN_S = 2.0
@@ -30,7 +30,7 @@ def check_results(history: DeviceHistory, summary: Summary) -> None:
 def _check_completeness(history: DeviceHistory, run: ProcessRun, summary: Summary) -> None:
     captured, delivered = run.captures["frame_index"], run.results["frame_index"]
     was_killed = not run.is_closed and any(
-        fault.action in (Action.KILL, *DISK_ACTIONS) or (fault.action == "pause" and fault.end_s is None)
+        fault.action in (Action.KILL, *DISK_ACTIONS) or (fault.action in STOPPING_ACTIONS and fault.end_s is None)
         for fault in history.own_faults
     )
     due = captured[: len(delivered)] if was_killed else captured

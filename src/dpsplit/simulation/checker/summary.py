@@ -13,6 +13,7 @@ SAMPLE_LIMITS = {
     "decoys": 2048,
     "share_signs": 1024,
     "accuracy": 4000,
+    "track_accuracy": 4000,
     "scenes": 3,
     "spend_curves": 16,
     "exhausted_curves": 6,

@@ -8,8 +8,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter
 
-from dpsplit.detector.spec import CAMERA_TYPES
-from dpsplit.privacy.accounting import COST_PER_RHO
+from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol.datagrams import DEADLINE_MS
 from dpsplit.simulation.checker import CheckedRun
@@ -82,16 +81,16 @@ def draw_latency(checked_run: CheckedRun) -> bytes:
 
 
 def draw_spend(report: dict[str, Any], checked_run: CheckedRun) -> bytes:
-    axes, summary = _create_axes("seconds", "rho spent by one device"), checked_run.summary
+    axes, summary = _create_axes("seconds", "epsilon spent by one device"), checked_run.summary
     times_s = np.linspace(0, report["duration_s"], SPEND_POINT_COUNT)
     for name, color, label in (("spend_curves", _BLUE, "with budget"), ("exhausted_curves", _ORANGE, "exhausted")):
         for index, spends in enumerate(summary.get_samples(name)):
             axes.plot(
-                times_s, spends / COST_PER_RHO, color=color, alpha=0.5, linewidth=1, label=None if index else label
+                times_s, spends / COST_PER_EPSILON, color=color, alpha=0.5, linewidth=1, label=None if index else label
             )
     profile = checked_run.run_record.profile
-    limits = times_s * max(compute_limits(profile, name, fps=report["fps"]).rate_per_s for name in CAMERA_TYPES)
-    axes.plot(times_s, limits / COST_PER_RHO, color=_GRAY, linestyle="--", linewidth=1, label="rate limit")
+    limits = times_s * compute_limits(profile, fps=report["fps"]).rate_per_s
+    axes.plot(times_s, limits / COST_PER_EPSILON, color=_GRAY, linestyle="--", linewidth=1, label="rate limit")
     axes.set(xlim=(0, report["duration_s"]), ylim=(0, None))
     return _render_svg(axes)
 

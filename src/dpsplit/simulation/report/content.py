@@ -6,13 +6,10 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.guarantees import compute_camera_guarantees, list_uniform_views
 from dpsplit.detector.metrics import compute_accuracy
-from dpsplit.detector.model import load_model
 from dpsplit.detector.replies import decode_reply
-from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_rho
-from dpsplit.privacy.guarantees import Guarantee
+from dpsplit.privacy.accounting import convert_cost_to_epsilon, convert_cost_to_rho
+from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.checker import CheckedRun
 from dpsplit.simulation.checker.metrics import (
@@ -25,7 +22,6 @@ from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.report.availability import Timeline, build_metrics, find_percentile_bin
 from dpsplit.simulation.report.conditions import CONDITION_TITLES
 
-_NO_BOXES = np.zeros((0, 6), np.float32)
 _NO_REGIONS = np.zeros((0, 5), np.float32)
 
 
@@ -41,7 +37,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         for district in range(run_record.district_count)
     ]
     device_count = sum(district["device_count"] or 0 for district in districts)
-    samples = summary.get_samples("accuracy")
+    samples, track_samples = summary.get_samples("accuracy"), summary.get_samples("track_accuracy")
     report: dict[str, Any] = {
         "violations": checked_run.violations,
         "conditions_checked": [],
@@ -81,7 +77,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "releases": totals.get("release_retransmission_count", 0),
             "uploads": totals.get("upload_retransmission_count", 0),
         },
-        "accuracy": _measure_accuracy(samples),
+        "accuracy": _measure_accuracy(samples) | {"track_frame_count": len(track_samples), "tracks": _score_samples(track_samples)},
         "accuracy_by_version": [
             {"version": version, **_measure_accuracy([sample for sample in samples if sample["version"] == version])}
             for version in sorted({sample["version"] for sample in samples} - {0})
@@ -175,39 +171,30 @@ def _describe_versions(checked_run: CheckedRun) -> list[dict[str, Any]]:
 
 def _measure_accuracy(samples: list[dict[str, Any]]) -> dict[str, Any]:
     """The edge's result is empty for a frame that was not offloaded."""
-    labels = [sample["labels"] for sample in samples]
+    replies = [sample | {"boxes": decode_reply(sample["reply"] or b"").boxes} for sample in samples]
+    return {"frame_count": len(samples), "edge": _score_samples(replies), "delivered": _score_samples(samples)}
+
+
+def _score_samples(samples: list[dict[str, Any]]) -> dict[str, Any]:
+    detections, labels = [sample["boxes"][:, :6] for sample in samples], [sample["labels"] for sample in samples]
     regions = [_NO_REGIONS if sample["ignore_regions"] is None else sample["ignore_regions"] for sample in samples]
-    detections_by_name = {
-        "edge": [decode_reply(sample["reply"]) if sample["reply"] else _NO_BOXES for sample in samples],
-        "delivered": [sample["boxes"] for sample in samples],
-    }
-    return {"frame_count": len(samples)} | {
-        name: dataclasses.asdict(compute_accuracy(detections, labels, regions, CLASS_NAMES))
-        for name, detections in detections_by_name.items()
-    }
+    return dataclasses.asdict(compute_accuracy(detections, labels, regions, CLASS_NAMES))
 
 
 def _describe_privacy(checked_run: CheckedRun) -> dict[str, Any]:
-    """Each guarantee is the weaker of the two camera types', for the last version."""
-    summary, run_record, path = checked_run.summary, checked_run.run_record, checked_run.final_model_path
-    guarantees: dict[str, Guarantee] = {}
-    if path.exists() and "feature_budget" in summary.maxima:
-        guarantees = compute_camera_guarantees(
-            load_graphs(),
-            load_model(path),
-            run_record.profile,
-            list_uniform_views(fps=run_record.fps),
-            feature_budget=int(summary.maxima["feature_budget"]),
-            training_budget=int(summary.maxima["training_budget"]),
-        )
+    """The lifetime guarantees are those of the largest budgets."""
+    summary, run_record = checked_run.summary, checked_run.run_record
+    guarantees = compute_guarantees(
+        compute_limits(run_record.profile, fps=run_record.fps),
+        feature_budget=int(summary.maxima.get("feature_budget", 0)),
+        training_budget=int(summary.maxima.get("training_budget", 0)),
+    )
     return {
-        "delta": DEFAULT_DELTA,
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},
         "release_counts_by_cost": _select_by_prefix(summary.totals, "cost"),
-        "max_required_to_charged_cost": summary.maxima.get("cost_ratio"),
         "unsent_upload_count": summary.totals.get("unsent_upload_count", 0),
-        "recorded_feature_rho": convert_cost_to_rho(summary.totals.get("recorded_feature_spend", 0)),
-        "recomputed_feature_rho": convert_cost_to_rho(summary.totals.get("recomputed_feature_spend", 0)),
-        "max_device_feature_rho": convert_cost_to_rho(summary.maxima.get("feature_spend", 0)),
+        "recorded_feature_epsilon": convert_cost_to_epsilon(summary.totals.get("recorded_feature_spend", 0)),
+        "recomputed_feature_epsilon": convert_cost_to_epsilon(summary.totals.get("recomputed_feature_spend", 0)),
+        "max_device_feature_epsilon": convert_cost_to_epsilon(summary.maxima.get("feature_spend", 0)),
         "max_device_training_rho": convert_cost_to_rho(summary.maxima.get("training_spend", 0)),
     }
