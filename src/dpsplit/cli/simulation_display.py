@@ -10,7 +10,7 @@ import typer
 
 from dpsplit.cli.output import print_json, stderr_console, stdout_console
 from dpsplit.simulation.monitor import Progress
-from dpsplit.simulation.report import build_promise_table
+from dpsplit.simulation.report import build_promise_table, describe_verdict
 from dpsplit.simulation.runner import has_failed
 from dpsplit.simulation.scenario import Scenario
 
@@ -73,6 +73,7 @@ def print_report(report: dict[str, Any], output_directory: Path, *, as_json: boo
         print_json(report)
     else:
         stdout_console.print(build_promise_table(report))
+        stdout_console.print("\n".join(describe_verdict(report)), markup=False, highlight=False)
         stdout_console.print(f"Report: {output_directory / 'report.html'}", soft_wrap=True)
     for index in report["uninjected_fault_indexes"]:
         stderr_console.print(f"warning: faults.{index} was not injected: the run ended before its event or its turn")

@@ -62,7 +62,9 @@ class CameraView:
 def expand_frame(pixels: Pixels) -> Pixels:
     """Return a frame of `INPUT_SHAPE`. Each pixel of a frame of 256 x 192, such as a synthetic one, is repeated."""
     if pixels.dtype != np.uint8 or pixels.shape not in (INPUT_SHAPE, (FRAME_HEIGHT, FRAME_WIDTH, 3)):
-        raise ValueError(f"a frame must be uint8 of shape {INPUT_SHAPE} or half that, got {pixels.dtype} {pixels.shape}")
+        raise ValueError(
+            f"a frame must be uint8 of shape {INPUT_SHAPE} or half that, got {pixels.dtype} {pixels.shape}"
+        )
     if pixels.shape == INPUT_SHAPE:
         return pixels
     pixel_pairs = get_planes(pixels) * np.uint16(0x0101)

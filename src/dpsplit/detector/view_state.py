@@ -107,7 +107,9 @@ def _measure_detail(tiles: Tiles) -> NDArray[np.float32]:
 
 def _measure_mismatch(tiles: Tiles, old_tiles: Tiles) -> float:
     """Return 1 if hardly any tile that has detail in both pictures has it at the same positions. Traffic hides some."""
-    correlations = np.vecdot(tiles, old_tiles) / np.sqrt(np.vecdot(tiles, tiles) * np.vecdot(old_tiles, old_tiles) + 1e-9)
+    correlations = np.vecdot(tiles, old_tiles) / np.sqrt(
+        np.vecdot(tiles, tiles) * np.vecdot(old_tiles, old_tiles) + 1e-9
+    )
     weights = _measure_detail(tiles) * _measure_detail(old_tiles)
     # Half a matching tile is the prior, so that pictures without common detail do not count as different.
     match = (float(weights @ _step_array(correlations, _CORRELATION_RANGE)) + 0.5) / (float(weights.sum()) + 0.5)

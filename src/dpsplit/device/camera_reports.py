@@ -22,7 +22,7 @@ def build_camera_description(camera: Camera, privacy: PrivacySettings) -> Camera
         min(camera.view.fps, _MAX_REPORTED_FPS),
         privacy.profile,
         get_software_version(),
-        is_recording=camera.is_recording,
+        is_recorded=camera.is_recording,
     )
 
 

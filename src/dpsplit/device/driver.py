@@ -184,10 +184,7 @@ class Driver:
             if self._logged_reasons:
                 self._logged_reasons.clear()
                 _logger.info("frames are offloaded again")
-        elif (
-            reason not in self._logged_reasons
-            and time.monotonic() > self._offloaded_at_s + _LOCAL_MESSAGE_DELAY_S
-        ):
+        elif reason not in self._logged_reasons and time.monotonic() > self._offloaded_at_s + _LOCAL_MESSAGE_DELAY_S:
             self._logged_reasons.add(reason)
             _logger.warning("frames are not offloaded: %s", reason)
 

@@ -26,7 +26,9 @@ from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
 # Computes an update outside the calling process, within a timeout in seconds.
-UpdateRunner = Callable[[UpdateSource, Model, list[TrainingFrame], UpdateMechanism, float], Awaitable[NDArray[np.int64]]]
+UpdateRunner = Callable[
+    [UpdateSource, Model, list[TrainingFrame], UpdateMechanism, float], Awaitable[NDArray[np.int64]]
+]
 
 
 class FrameDetector(Protocol):

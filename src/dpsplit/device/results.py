@@ -56,7 +56,12 @@ class ResultFormat:
     def convert_boxes(self, boxes: Boxes, class_names: Sequence[str]) -> tuple[Box, ...]:
         """Convert rows of (x0, y0, x1, y1, score, class index, track identifier). Those outside the image are omitted."""
         return tuple(
-            Box(class_names[int(class_index)], round(score, 3), *corners, None if track_id == NO_TRACK else int(track_id))
+            Box(
+                class_names[int(class_index)],
+                round(score, 3),
+                *corners,
+                None if track_id == NO_TRACK else int(track_id),
+            )
             for *input_corners, score, class_index, track_id in boxes.tolist()
             if score >= self.min_score
             and class_index < len(class_names)

@@ -37,7 +37,9 @@ _IDLE_REPORT_INTERVAL_S = 2.0
 class DeviceStateMachine:
     """After each input, the driver performs the actions in order, and gives `TimerExpired` at `timer_s`."""
 
-    def __init__(self, model: transitions.ModelLoaded, limits: SpendingLimits, *, is_recorded: bool, now_s: float) -> None:
+    def __init__(
+        self, model: transitions.ModelLoaded, limits: SpendingLimits, *, is_recorded: bool, now_s: float
+    ) -> None:
         self._actions: list[transitions.Action] = []
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
         self._session = EdgeSession(self.budget, self._actions)
@@ -222,7 +224,10 @@ class DeviceStateMachine:
         if header.status == Status.OVERLOADED:
             self._backoff.observe_refusal(self._now_s)
         if header.status == Status.OK and self._reply_sequence < header.sequence <= self._sequence:
-            self._reply_sequence, arguments = header.sequence, {"object_score": max(get_class_scores(body, self._model.layout.grid.class_count))}
+            self._reply_sequence, arguments = (
+                header.sequence,
+                {"object_score": max(get_class_scores(body, self._model.layout.grid.class_count))},
+            )
             self._controller.observe_scores(**arguments)
             self._actions.append(ScoresObserved(arguments, header.sequence))
         self._queue.receive_reply(header, body, self._now_s)

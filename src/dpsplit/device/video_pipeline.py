@@ -92,7 +92,9 @@ class VideoJob:
 class VideoPipeline:
     """`on_result` is called in the event loop, once for each frame, in order."""
 
-    def __init__(self, runtime: Runtime, job: VideoJob, on_result: Callable[[DetectionResult], None], *, warp_secret: bytes) -> None:
+    def __init__(
+        self, runtime: Runtime, job: VideoJob, on_result: Callable[[DetectionResult], None], *, warp_secret: bytes
+    ) -> None:
         source, fleet_fps = job.source, runtime.configuration.fleet.fps
         if source.is_live and (job.max_fps or 0) > fleet_fps:
             raise InvalidInputError(

@@ -56,7 +56,7 @@ class CameraDescription(Struct, frozen=True):
     fps: Annotated[float, Meta(ge=0.001, le=1000)]
     profile: Name
     software_version: Annotated[str, Meta(pattern=r"^[A-Za-z0-9.+!_-]{1,64}\Z")]
-    is_recording: bool = False  # a file that runs faster or slower than real time, so its crossings have no time
+    is_recorded: bool = False  # a file that runs faster or slower than real time, so its crossings have no time
 
 
 class OpenSessionRequest(Struct, frozen=True):

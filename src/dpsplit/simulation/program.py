@@ -112,7 +112,9 @@ class SimulationProgram:
             return observe_clip(CameraDetector(self._graphs, model, view), self._open_scene(index))
 
         model = load_initial_model(self._configuration.model.path)
-        device_indexes = {self._clip_indexes[plan.index]: plan.index for plan in self._plans.values() if plan.is_precomputed}
+        device_indexes = {
+            self._clip_indexes[plan.index]: plan.index for plan in self._plans.values() if plan.is_precomputed
+        }
         return dict(zip(device_indexes, map_in_processes(observe_device_clip, [*device_indexes.values()]), strict=True))
 
     def _open_scene(self, device_index: int) -> BankCamera:

@@ -144,7 +144,9 @@ def _add_failover(history: DeviceHistory, fault_index: int, fault: FaultRecord, 
 def _add_samples(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
     generator, run_record = history.create_generator("samples"), history.run_record
     results = {result.frame_index: result for _, result in history.list_events(ResultSampled)}
-    tracks = {(incarnation, sequence): rows for incarnation, sequence, rows in observations.tracks} if observations else {}
+    tracks = (
+        {(incarnation, sequence): rows for incarnation, sequence, rows in observations.tracks} if observations else {}
+    )
     for result in results.values():
         if result.is_uniform and result.labels is not None:
             summary.add_sample("accuracy", generator.random(), result.get_values())

@@ -6,10 +6,10 @@ from typing import Any
 
 from dpsplit.simulation.checker import check_history
 from dpsplit.simulation.layout import HISTORY_DIRECTORY_NAME
-from dpsplit.simulation.report.conditions import build_promise_table
+from dpsplit.simulation.report.conditions import build_promise_table, describe_verdict
 from dpsplit.simulation.report.content import build_report
 
-__all__ = ["build_promise_table", "write_report"]
+__all__ = ["build_promise_table", "describe_verdict", "write_report"]
 
 
 def write_report(output_directory: Path) -> dict[str, Any]:

@@ -12,6 +12,7 @@ CONDITION_TITLES = {
     "P4": "Noise is independent",
     "P5": "Sending does not depend on the frame",
     "P6": "Faces and plates cannot be recovered",
+    "P7": "Only approved weights feed a release",
     "B1": "Acknowledged charges are durable",
     "B2": "Spend stays within every limit",
     "B3": "A release is charged before it leaves",
@@ -30,7 +31,7 @@ CONDITION_TITLES = {
     "M6": "One sum per round is unmasked",
     "M7": "The sum carries the declared noise",
     "M8": "A repeated aggregation is identical",
-    "M9": "Features meet their version's head",
+    "M9": "A release is decoded with its own version",
     "M10": "Every summed upload has a bounded norm",
     "D1": "Every frame has one result",
     "D2": "No late reply is delivered as offloaded",
@@ -44,6 +45,7 @@ CONDITION_TITLES = {
     "L3": "Other districts keep 95% of their rate",
     "L4": "Retries, queues and storage are bounded",
     "L5": "One working edge is enough",
+    "L6": "Offloading outlasts the control plane",
 }
 
 Status = Literal["held", "violated", "met", "missed", "n/a"]
@@ -79,6 +81,29 @@ def list_outcomes(report: dict[str, Any]) -> list[Outcome]:
                 evidence = f"{report['frames']['late']:,} late results"
         outcomes.append(Outcome(condition, title, status, evidence))
     return outcomes
+
+
+def describe_verdict(report: dict[str, Any]) -> list[str]:
+    """Return the run's result in sentences: one about safety, then one for each condition that did not hold."""
+    outcomes = list_outcomes(report)
+    held_count, violated_count = ([each.status for each in outcomes].count(name) for name in ("held", "violated"))
+    if violated_count:
+        sentences = [
+            f"The run failed: it violated {violated_count} of {held_count + violated_count} safety conditions."
+        ]
+    elif crashes := report.get("crashes"):
+        sentences = [f"The run failed: {len(crashes)} of its processes crashed. No safety condition was violated."]
+    else:
+        sentences = [f"The run passed: all {held_count} safety conditions that it checked held."]
+    for status, label in (("violated", "Violated"), ("missed", "Missed goal")):
+        failures = [outcome for outcome in outcomes if outcome.status == status]
+        sentences += [f'{label} {each.condition}, "{each.title}": {each.evidence}.' for each in failures]
+    if not any(outcome.status == "missed" for outcome in outcomes):
+        return [*sentences, "It met every goal of availability that it measured."]
+    skipped_count, local_reasons = report["frames"]["skipped"], report["local_reasons"]
+    causes = [f"{count:,} {reason.replace('_', ' ')}" for reason, count in local_reasons.items() if count]
+    causes += [f"{skipped_count:,} skipped because this machine had no free core"] * bool(skipped_count)
+    return [*sentences, f"Goals depend on free CPU. Frames not offloaded, by cause: {', '.join(causes) or 'none'}."]
 
 
 def build_promise_table(report: dict[str, Any]) -> Table:

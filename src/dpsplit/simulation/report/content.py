@@ -77,7 +77,8 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "releases": totals.get("release_retransmission_count", 0),
             "uploads": totals.get("upload_retransmission_count", 0),
         },
-        "accuracy": _measure_accuracy(samples) | {"track_frame_count": len(track_samples), "tracks": _score_samples(track_samples)},
+        "accuracy": _measure_accuracy(samples)
+        | {"track_frame_count": len(track_samples), "tracks": _score_samples(track_samples)},
         "accuracy_by_version": [
             {"version": version, **_measure_accuracy([sample for sample in samples if sample["version"] == version])}
             for version in sorted({sample["version"] for sample in samples} - {0})

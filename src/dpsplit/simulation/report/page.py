@@ -5,18 +5,17 @@ from importlib import resources
 from typing import Any
 
 import jinja2
-import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, encode_png
 from dpsplit.detector.replies import decode_reply
-from dpsplit.privacy.accounting import format_epsilon
-from dpsplit.privacy.payload import PayloadLayout
+from dpsplit.privacy.accounting import convert_cost_to_epsilon, format_epsilon
+from dpsplit.privacy.cell_grid import compute_sizes
+from dpsplit.privacy.layout import get_layout
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.checker import CheckedRun
 from dpsplit.simulation.report import charts
-from dpsplit.simulation.report.conditions import list_outcomes
+from dpsplit.simulation.report.conditions import describe_verdict, list_outcomes
 
 MIN_DRAWN_SCORE = 0.3
 MIN_CHARTED_FRAME_COUNT = 50
@@ -38,6 +37,7 @@ def render_page(report: dict[str, Any], checked_run: CheckedRun) -> str:
     return template.render(
         report=report,
         outcomes=list_outcomes(report),
+        verdict=describe_verdict(report),
         scenes=[_describe_scene(scene) for scene in checked_run.summary.get_samples("scenes")],
         charts={name: _build_data_url("image/svg+xml", content) for name, content in svg_documents.items()},
         class_names=CLASS_NAMES,
@@ -52,22 +52,18 @@ def _build_data_url(media_type: str, content: bytes) -> str:
     return f"data:{media_type};base64,{base64.b64encode(content).decode()}"
 
 
-def _encode_image(pixels: NDArray[np.uint8]) -> str:
-    return _build_data_url("image/png", encode_png(pixels))
-
-
 def _describe_scene(scene: dict[str, Any]) -> dict[str, Any]:
-    """The payload is drawn on the output grid, with its first three channels as red, green and blue."""
-    layout = msgspec.convert(scene["layout"], PayloadLayout)
-    values = layout.decode_payloads(np.frombuffer(scene["payload"], np.uint8)[None], np.array([scene["cost"]]))
-    values = values.reshape(*layout.shape[:2], -1)
-    channels = values.take(range(3), axis=2, mode="wrap")
-    payload_pixels = np.clip(128 + 48 * (channels - channels.mean()) / max(channels.std(), 1e-9), 0, 255)
+    """The payload is drawn as the box of each of its cells."""
+    layout = get_layout(tuple(scene["log_aspects"]))
+    states, anchors = layout.grid.decode_cells(layout.decode_payload(scene["payload"]), scene["sequence"])
+    centers, half_sizes = states[:, :2], compute_sizes(states[:, 2:]) / 2
+    cells = np.column_stack([centers - half_sizes, centers + half_sizes, layout.grid.class_indexes[anchors]])
     return {
-        "frame": _encode_image(scene["pixels"]),
-        "payload": _encode_image(payload_pixels.astype(np.uint8)),
+        "frame": _build_data_url("image/png", encode_png(scene["pixels"])),
+        "cells": cells.tolist(),
         "payload_size": len(scene["payload"]),
+        "epsilon": convert_cost_to_epsilon(scene["cost"]),
         "camera": f"{'Fixed' if scene['is_fixed_camera'] else 'Moving'} camera, {scene['condition']}",
-        "edge_boxes": decode_reply(scene["reply"]).tolist(),
-        "device_boxes": scene["boxes"].tolist(),
+        "edge_boxes": decode_reply(scene["reply"]).boxes.tolist(),
+        "device_boxes": scene["boxes"][:, :6].tolist(),
     }
