@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from dpsplit.detector.fixed.background import BackgroundModel, compute_median, stack_blocks
+from dpsplit.detector.background import BackgroundModel, compute_median, stack_blocks
 
 STREET = np.random.default_rng(0).integers(90, 200, (48, 64, 3), np.uint8).repeat(8, 0).repeat(8, 1)
 FRAME_INTERVAL_S = 0.25

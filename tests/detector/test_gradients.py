@@ -1,90 +1,72 @@
-"""The packaged gradient graphs, the preconditioner and the teacher."""
+"""The packaged gradient graph, the basis and the teacher."""
 
 import numpy as np
 import pytest
 
-from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.gradients import compute_loss_and_gradient
-from dpsplit.detector.graphs import Graph, load_graphs
+from dpsplit.detector.basis import attach_basis
+from dpsplit.detector.gradients import GradientFunction, build_examples
+from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.detector.preconditioner import apply_preconditioner, attach_preconditioner
-from dpsplit.detector.spec import CAMERA_TYPES
-from dpsplit.detector.teacher import label_frames
-from dpsplit.detector.training_sample import FrameLabels, TrainingSample
-from dpsplit.evaluation.footage import build_footage_view
-from dpsplit.scenes.clips import SceneSettings, render_clip
+from dpsplit.detector.network import Network
+from dpsplit.detector.teacher import label_frames, load_teacher
+from dpsplit.scenes.training_samples import render_training_sample
 
-GRAPHS, MODEL = load_graphs(), load_packaged_model("balanced")
-VALUE_COUNT = len(MODEL.get_trainable_vector())
+GRAPHS, MODEL = load_graphs(), load_packaged_model()
+SAMPLES = [render_training_sample(seed, is_moving=False) for seed in range(8)]
+EXAMPLES = [example for sample in SAMPLES for example in build_examples(Network(GRAPHS, MODEL), sample)]
 
 
-def render_sample(seed, camera_type, *, frame_count=4, condition="day"):
-    stride = 40 if camera_type == "fixed" else 4
-    clip = render_clip(SceneSettings(seed, (frame_count - 1) * stride + 1, condition, camera_type == "moving"))
-    camera = CameraDetector(GRAPHS, MODEL, build_footage_view(camera_type))
-    frames = np.stack([camera.build_input(frame) for frame in clip.frames[::stride]])
-    labels = list(map(FrameLabels, clip.labels, clip.ignore_regions))[::stride]
-    return TrainingSample(camera.view, frames, labels, bytes([96, *range(96)]), 3_000_000, seed)
-
-
-@pytest.mark.parametrize("camera_type", CAMERA_TYPES)
-def test_packaged_graph_equals_the_pytorch_gradient(camera_type, monkeypatch):
+def test_packaged_graph_equals_the_pytorch_gradient():
     torch = pytest.importorskip("torch")
-    from dpsplit.pretraining.fixed.network import FixedCameraNetwork
-    from dpsplit.pretraining.gradients.fixed_camera import compute_fixed_loss
-    from dpsplit.pretraining.gradients.moving_camera import compute_moving_loss
-    from dpsplit.pretraining.moving.network import Architecture, MovingNetwork
+    from dpsplit.pretraining.export import load_network
 
-    sample, inputs, compute_outputs = render_sample(1, camera_type, frame_count=4), [], Graph.compute_outputs
-    monkeypatch.setattr(
-        Graph, "compute_outputs", lambda graph, arrays: inputs.append(arrays) or compute_outputs(graph, arrays)
-    )
-    loss, gradient = compute_loss_and_gradient(GRAPHS, MODEL, sample)
-    network, compute_loss = {
-        "fixed": (FixedCameraNetwork(), compute_fixed_loss),
-        "moving": (MovingNetwork(Architecture(), class_count=3), compute_moving_loss),
-    }[camera_type]
-
-    def convert_arrays(arrays):
-        return {name: torch.tensor(array) for name, array in arrays.items()}
-
-    network.load_state_dict(convert_arrays(MODEL.get_camera_weights(camera_type)), strict=False)
-    with torch.enable_grad():
-        expected_loss = sum(compute_loss(network, convert_arrays(arrays)) for arrays in inputs) / len(inputs)
-        expected_loss.backward()
-    expected, names = np.zeros(VALUE_COUNT), MODEL.spec.networks[camera_type].trainable_names
-    expected[MODEL.get_trainable_slice(camera_type)] = np.concatenate(
-        [network.get_parameter(name).grad.ravel() for name in names]
-    )
+    network, arrays = load_network(MODEL), {name: torch.tensor(array) for name, array in EXAMPLES[0].items()}
+    expected_loss = network.compute_loss(arrays | {"negative_weights": torch.ones(GRAPHS.class_slot_count)})
+    expected_loss.backward()
+    loss, gradients = GradientFunction(GRAPHS, MODEL).compute_layer_gradients(EXAMPLES[0])
     assert loss == pytest.approx(expected_loss.item(), rel=1e-3)
-    assert np.linalg.norm(gradient - expected) < 0.01 * np.linalg.norm(expected)
+    for layer, gradient in zip(map(network.get_submodule, MODEL.spec.trainable_layers), gradients, strict=True):
+        expected = np.column_stack([layer.weight.grad.flatten(1), layer.bias.grad])
+        assert np.linalg.norm(gradient - expected) < 0.01 * np.linalg.norm(expected)
 
 
-def test_preconditioner_is_symmetric_and_evens_out_the_variances():
-    generator, own_slice = np.random.default_rng(0), MODEL.get_trainable_slice("moving")
-    gradients = np.zeros((32, VALUE_COUNT), np.float32)
-    gradients[:, own_slice] = 50 * generator.standard_normal(gradients[:, own_slice].shape)
-    row_size = MODEL.weights[MODEL.trainable_names[-1]].shape[-1]
-    gradients[:, -row_size:] *= 5
-    model = attach_preconditioner(MODEL, gradients)
-    GRAPHS.check_model(model)
-    whitened = np.array([apply_preconditioner(model, gradient) for gradient in gradients])
-    assert whitened[:, -row_size:].std() < 1.5 * whitened[:, -2 * row_size : -row_size].std()
-    assert np.median(np.linalg.norm(whitened, axis=1)) == pytest.approx(1, rel=0.01)
-    first, second = generator.standard_normal((2, VALUE_COUNT))
-    assert first @ apply_preconditioner(model, second) == pytest.approx(
-        second @ apply_preconditioner(model, first), rel=0.01
+def test_step_against_the_gradient_lowers_the_loss():
+    loss, gradient = GradientFunction(GRAPHS, MODEL).compute_gradient(EXAMPLES[:8])
+    step = -0.05 * loss * gradient / (gradient @ gradient)
+    losses = [
+        GradientFunction(GRAPHS, MODEL.replace_trainable_vector(sign * step)).compute_gradient(EXAMPLES[:8])[0]
+        for sign in (1, -1)
+    ]
+    assert losses[0] < loss < losses[1]
+
+
+def test_protected_class_adds_no_loss_where_the_labels_lack_it():
+    function, class_index = GradientFunction(GRAPHS, MODEL), MODEL.spec.priority_class_index
+    sample = SAMPLES[0]._replace(
+        labels=[labels._replace(boxes=labels.boxes[labels.boxes[:, 0] != class_index]) for labels in SAMPLES[0].labels]
     )
-    assert not apply_preconditioner(model, first)[MODEL.get_trainable_slice("fixed")].any()
+    examples = build_examples(Network(GRAPHS, MODEL), sample)
+    assert function.compute_gradient(examples, protects_priority_class=True)[0] < function.compute_gradient(examples)[0]
 
 
-@pytest.mark.parametrize("camera_type", CAMERA_TYPES)
-def test_teacher_labels_objects_in_fog(camera_type):
-    detections, expected_labels = [], []
-    for seed in range(12):
-        sample = render_sample(seed, camera_type, condition="fog")
-        expected_labels += sample.labels
-        for boxes, _ in label_frames(CameraDetector(GRAPHS, MODEL, sample.view), sample.frames):
-            detections.append(np.column_stack([boxes[:, 1:], np.ones(len(boxes)), boxes[:, 0]]))
-    assert compute_accuracy(detections, *zip(*expected_labels, strict=True), MODEL.class_names).map50 > 0.3
+def test_basis_gives_the_median_frame_a_gradient_of_norm_one_and_keeps_the_weights():
+    trained = MODEL.replace_trainable_vector(MODEL.get_trainable_vector() + 0.1)
+    model = attach_basis(GRAPHS, trained, SAMPLES, rank=4)
+    function, expected_weights = GradientFunction(GRAPHS, model), trained.compute_network_weights()
+    norms = [np.linalg.norm(function.compute_gradient([example])[1]) for example in EXAMPLES]
+    assert np.median(norms) == pytest.approx(1, rel=0.3)
+    assert not model.get_trainable_vector().any()
+    for name, weight in model.compute_network_weights().items():
+        np.testing.assert_allclose(weight, expected_weights[name], rtol=1e-3, atol=1e-6)
+
+
+def test_teacher_is_frozen_and_labels_the_objects():
+    teacher = load_teacher(GRAPHS, MODEL.replace_trainable_vector(MODEL.get_trainable_vector() + 100))
+    detections = [
+        np.column_stack([boxes[:, 1:], np.ones(len(boxes)), boxes[:, 0]])
+        for sample in SAMPLES
+        for boxes, _ in label_frames(teacher, sample.pairs)
+    ]
+    expected = [labels for sample in SAMPLES for labels in sample.labels]
+    assert compute_accuracy(detections, *zip(*expected, strict=True), MODEL.class_names).map50 > 0.5

@@ -6,7 +6,7 @@ import torch
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.detector.model import load_model, load_packaged_model
 from dpsplit.pretraining import teacher, video_labels
-from tests.pretraining.test_training import run_training
+from tests.pretraining.test_network import run_training
 
 
 def write_video(path, frame_count, color=255):
@@ -33,28 +33,17 @@ def box_teacher(monkeypatch):
 
 
 def test_long_footage_is_labelled_in_evenly_spaced_windows(tmp_path, box_teacher, monkeypatch):
-    monkeypatch.setitem(video_labels.SAMPLINGS, "moving", video_labels.Sampling(48, 24, 200))
-    dataset = video_labels.label_videos(
-        video_labels.probe_videos([write_video(tmp_path / "a.mp4", 200)]), "moving", tmp_path
-    )
+    monkeypatch.setattr(video_labels, "SAMPLING", video_labels.Sampling(48, 24, 200))
+    dataset = video_labels.label_videos(video_labels.probe_videos([write_video(tmp_path / "a.mp4", 200)]), tmp_path)
     clips = [sequence.load_clip() for sequence in dataset.sequences]
     assert [(len(clip.frames), clip.frame_rate_hz) for clip in clips] == [(24, 15), (24, 15)]
     np.testing.assert_allclose(clips[1].labels[3], [(2, 108, 74, 128, 124)], atol=1.5)
 
 
-def test_command_trains_on_several_videos(tmp_path, box_teacher):
-    paths = [write_video(tmp_path / name, 6) for name in ("a.mp4", "b.mp4")]
-    run_training("--video", *paths, "--output", tmp_path / "model", "--steps", 1, "--face-size", 40)
-    model = load_model(tmp_path / "model")
-    assert (model.is_trained_on_dataset, model.metadata["face_size"]) == (True, 21)
-
-
-def test_face_sizes_by_row_train_the_fixed_network_alone(tmp_path, box_teacher):
-    options = ("--face-size", "10@50", "--face-size", "20@250", "--minutes", 0.03, "--output", tmp_path / "model")
-    run_training("--video", write_video(tmp_path / "a.mp4", 250), *options)
-    weights, initial_weights = load_model(tmp_path / "model").weights, load_packaged_model("balanced").weights
-    changed_names = [name for name, value in initial_weights.items() if not np.array_equal(value, weights[name])]
-    assert {name.partition(".")[0] for name in changed_names} == {"fixed"}
+def test_command_trains_on_a_video(tmp_path, box_teacher):
+    run_training("--video", write_video(tmp_path / "a.mp4", 250), "--minutes", 0.03, "--output", tmp_path / "model")
+    weights = load_model(tmp_path / "model").get_base_weights()
+    assert not any(np.array_equal(weight, load_packaged_model().weights[name]) for name, weight in weights.items())
 
 
 def test_footage_without_objects_is_refused(tmp_path, box_teacher):

@@ -89,7 +89,6 @@ app.command("epsilon")(epsilon.print_epsilon)
 app.command("evaluate")(evaluate.evaluate_model)
 app.command("audit")(audit.audit_model)
 app.command("train")(train.train_model)
-app.command("convert-model")(train.convert_model_file)
 app.command("export-graphs")(train.export_model_graphs)
 
 

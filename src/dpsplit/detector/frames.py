@@ -11,9 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
 
-# The coordinate system of all boxes. A network's input has a whole number of pixels per unit.
-FRAME_HEIGHT = 192
-FRAME_WIDTH = 256
+from dpsplit.privacy.cell_grid import FRAME_HEIGHT as FRAME_HEIGHT
+from dpsplit.privacy.cell_grid import FRAME_WIDTH as FRAME_WIDTH
+
+# FRAME_WIDTH x FRAME_HEIGHT is the coordinate system of all boxes. The network's input has this many pixels per unit.
+INPUT_SCALE = 2
+INPUT_SHAPE = (FRAME_HEIGHT * INPUT_SCALE, FRAME_WIDTH * INPUT_SCALE, 3)
 FRAME_RATE_HZ = 15
 PADDING_VALUE = 114
 

@@ -1,9 +1,10 @@
-"""A model file: safetensors with a ModelSpec and the weights of its networks."""
+"""A model file: safetensors with a ModelSpec and the weights of the device's network."""
 
 import functools
 import hashlib
 import json
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
@@ -15,25 +16,35 @@ from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file
-from dpsplit.detector.spec import CAMERA_TYPES, CameraType, ModelSpec, find_default_priority_class
-from dpsplit.privacy.profiles import PROFILE_EPSILONS
+from dpsplit.detector.spec import ModelSpec, check_class_names, find_default_priority_class
 
 Weights: TypeAlias = Mapping[str, NDArray[np.floating]]
 
-FORMAT_VERSION = 2
-NOISE_FREE_COST = 10**12
+FORMAT_VERSION = 3
 PACKAGED_DIRECTORY = Path(__file__).parent / "packaged"
-PACKAGED_MODEL_NAMES = tuple(PROFILE_EPSILONS)
-PRECONDITIONER_NAME = "preconditioner"  # an optional entry beside the weights; see `detector.preconditioner`
+PACKAGED_MODEL_PATH = PACKAGED_DIRECTORY / "model.safetensors"
+BASIS_PREFIX = "basis."  # of the entries that `detector.basis` adds to the network's weights
+COEFFICIENTS_NAME = f"{BASIS_PREFIX}coefficients"
 _METADATA_KEY = "dpsplit"
 _HEADER_LENGTH_SIZE = 8
 
 
+class LayerBasis(NamedTuple):
+    """Rounds add `left @ coefficients @ right.T` to a layer's matrix (outputs, inputs + 1), which ends with the bias."""
+
+    left: NDArray[np.float32]
+    right: NDArray[np.float32]
+
+    @property
+    def coefficient_shape(self) -> tuple[int, int]:
+        return self.left.shape[1], self.right.shape[1]
+
+
 @dataclass(frozen=True)
 class Model:
-    """Weight names start with the camera type, as in `moving.encoder.output.bias`. The arrays are read-only.
+    """`weights` holds the base network, and the basis and the coefficients that rounds train. It is read-only.
 
-    The spec of a format 1 model has no network: such a model can be listed and exported, and does not run.
+    A model of format 1 or 2 can be listed and exported, and does not run.
     """
 
     digest: bytes
@@ -54,44 +65,45 @@ class Model:
     def is_trained_on_dataset(self) -> bool:
         return bool(self.metadata.get("is_trained_on_dataset", False))
 
-    def get_camera_weights(self, camera_type: CameraType) -> Weights:
-        """Return one network's weights, without the prefix."""
-        prefix = f"{camera_type}."
-        return {name.removeprefix(prefix): value for name, value in self.weights.items() if name.startswith(prefix)}
+    def get_history_digest(self) -> bytes:
+        """Return a digest of what the edge's head reads. Where it is equal, a session's history serves both models."""
+        return hashlib.sha256(msgspec.json.encode([self.spec.head, self.class_names, self.spec.log_aspects])).digest()
 
-    @functools.cached_property
-    def trainable_names(self) -> tuple[str, ...]:
-        """The weights in the trainable vector, in its order: those of fixed cameras come first."""
-        networks = sorted(self.spec.networks.items())
-        return tuple(f"{camera_type}.{name}" for camera_type, spec in networks for name in spec.trainable_names)
+    def get_base_weights(self) -> Weights:
+        """Return the network's weights without the change of the rounds."""
+        return {name: weight for name, weight in self.weights.items() if not name.startswith(BASIS_PREFIX)}
 
-    def get_history_digest(self, camera_type: CameraType) -> bytes:
-        """Return a digest of what rounds do not change. Where it is equal, a session's history serves both models."""
-        spec = self.spec.get_network(camera_type)
-        digest = hashlib.sha256(msgspec.json.encode([spec, self.class_names]))
-        for name, weight in sorted(self.get_camera_weights(spec.camera_type).items()):
-            if name not in spec.trainable_names:
-                digest.update(weight.data)
-        return digest.digest()
+    def get_bases(self) -> dict[str, LayerBasis]:
+        """Return each trainable layer's basis, in the order of the trainable vector."""
+        return {
+            layer: LayerBasis(*(self.weights[name].astype(np.float32) for name in list_basis_names(layer)))
+            for layer in self.spec.trainable_layers
+        }
+
+    def compute_network_weights(self) -> dict[str, NDArray[np.float32]]:
+        """Return the weights that the network runs with."""
+        weights = {name: weight.astype(np.float32) for name, weight in self.get_base_weights().items()}
+        vector = self.get_trainable_vector()
+        for layer, basis in self.get_bases().items():
+            coefficients, vector = np.split(vector, [math.prod(basis.coefficient_shape)])
+            change = basis.left @ coefficients.reshape(basis.coefficient_shape) @ basis.right.T
+            weights[f"{layer}.weight"] += change[:, :-1].reshape(weights[f"{layer}.weight"].shape)
+            weights[f"{layer}.bias"] += change[:, -1]
+        return weights
 
     def get_trainable_vector(self) -> NDArray[np.float32]:
-        return np.concatenate([self.weights[name].ravel() for name in self.trainable_names], dtype=np.float32)
-
-    def get_trainable_slice(self, camera_type: CameraType) -> slice:
-        """Return the part of the trainable vector that belongs to `camera_type`."""
-        sizes = [(name.partition(".")[0], self.weights[name].size) for name in self.trainable_names]
-        start = sum(size for network_type, size in sizes if network_type < camera_type)
-        return slice(start, sum(size for network_type, size in sizes if network_type <= camera_type))
+        """Return the coefficients of the basis. They are zero in a model that no round has trained."""
+        return self.weights.get(COEFFICIENTS_NAME, np.empty(0)).astype(np.float32)
 
     def replace_trainable_vector(self, vector: NDArray[np.floating]) -> "Model":
-        """Return a model whose bytes depend on this one's and on `vector` alone."""
-        ends = np.cumsum([self.weights[name].size for name in self.trainable_names])
-        if vector.shape != (ends[-1],):
-            raise ValueError(f"vector must have shape ({ends[-1]},), got {vector.shape}")
-        weights = dict(self.weights)
-        for name, values in zip(self.trainable_names, np.split(vector.astype(np.float32), ends[:-1]), strict=True):
-            weights[name] = values.reshape(weights[name].shape)
-        return build_model(weights, self.spec, self.metadata)
+        """Return a model whose bytes depend on `vector` and on this one's other entries alone."""
+        if vector.shape != (expected_shape := self.weights[COEFFICIENTS_NAME].shape):
+            raise ValueError(f"vector must have shape {expected_shape}, got {vector.shape}")
+        return build_model({**self.weights, COEFFICIENTS_NAME: vector.astype(np.float16)}, self.spec, self.metadata)
+
+
+def list_basis_names(layer: str) -> tuple[str, str]:
+    return f"{BASIS_PREFIX}{layer}.left", f"{BASIS_PREFIX}{layer}.right"
 
 
 def build_model(weights: Weights, spec: ModelSpec, metadata: Mapping[str, Any]) -> Model:
@@ -99,6 +111,14 @@ def build_model(weights: Weights, spec: ModelSpec, metadata: Mapping[str, Any]) 
     fields = {**metadata, "format_version": FORMAT_VERSION, "spec": msgspec.to_builtins(spec)}
     arrays = {name: np.ascontiguousarray(value) for name, value in weights.items()}
     return parse_model(safetensors.numpy.save(arrays, {_METADATA_KEY: json.dumps(fields, sort_keys=True)}))
+
+
+def check_model_format(model: Model) -> None:
+    if model.format_version != FORMAT_VERSION:
+        raise InvalidInputError(
+            f"the model has format_version = {model.format_version}, whose encoders this release no longer runs; "
+            f"use the packaged model, or train one for its classes with `dpsplit train --data`"
+        )
 
 
 class TensorEntry(NamedTuple):
@@ -135,6 +155,8 @@ def parse_model(content: bytes) -> Model:
         weights[name] = np.frombuffer(memoryview(content)[entry.span], dtype).reshape(entry.shape)
         if not np.isfinite(weights[name]).all():
             raise InvalidInputError(f"the model's weight {name} is not finite")
+    if format_version == FORMAT_VERSION:
+        _check_basis(weights, spec)
     return Model(hashlib.sha256(content).digest(), format_version, spec, content, weights, metadata)
 
 
@@ -144,32 +166,34 @@ def _parse_metadata(entries: Mapping[str, str]) -> tuple[int, ModelSpec, dict[st
         format_version = metadata["format_version"]
     except (KeyError, TypeError, ValueError, RecursionError) as error:
         raise InvalidInputError("the model's metadata has no format_version: it is not a dpsplit model") from error
-    if format_version not in (1, FORMAT_VERSION):
-        raise InvalidInputError(f"the model has format_version = {format_version!r}, expected 1 or {FORMAT_VERSION}")
+    if format_version not in (1, 2, FORMAT_VERSION):
+        raise InvalidInputError(f"the model has format_version = {format_version!r}, expected 1 to {FORMAT_VERSION}")
     try:
-        if format_version == 1:
-            names = msgspec.convert(metadata.pop("class_names", None), tuple[str, ...])
-            spec = ModelSpec(class_names=names, priority_class=find_default_priority_class(names), networks={})
-        else:
+        if format_version == FORMAT_VERSION:
             spec = msgspec.convert(metadata.pop("spec", None), ModelSpec)
+            check_class_names(spec.class_names)
+        else:
+            fields = msgspec.convert(metadata.pop("spec", metadata), dict[str, Any])
+            names = msgspec.convert(fields.get("class_names"), tuple[str, ...])
+            spec = ModelSpec(
+                class_names=names, priority_class=find_default_priority_class(names), log_aspects=(0.0,) * len(names)
+            )
     except (msgspec.ValidationError, ValueError) as error:
         raise InvalidInputError(f"the model's class_names or spec are invalid: {error}") from error
     return format_version, spec, metadata
 
 
-def merge_models(models: Sequence[Model]) -> Model:
-    """Return one model with the networks of `models`. A later model's network and metadata replace an earlier one's."""
-    if len(class_names := {model.class_names for model in models}) > 1:
-        raise InvalidInputError(f"the networks of one model must have the same class_names, got {sorted(class_names)}")
-    sources = {camera_type: model for model in models for camera_type in model.spec.networks}
-    weights = {
-        f"{camera_type}.{name}": weight
-        for camera_type, model in sources.items()
-        for name, weight in model.get_camera_weights(camera_type).items()
-    }
-    networks = {camera_type: model.spec.networks[camera_type] for camera_type, model in sources.items()}
-    metadata = {key: value for model in models for key, value in model.metadata.items()}
-    return build_model(weights, msgspec.structs.replace(models[-1].spec, networks=networks), metadata)
+def _check_basis(weights: Weights, spec: ModelSpec) -> None:
+    value_count = 0
+    for layer in spec.trainable_layers:
+        names = [f"{layer}.weight", f"{layer}.bias", *list_basis_names(layer)]
+        weight, bias, left, right = shapes = [weights[name].shape if name in weights else () for name in names]
+        input_count = math.prod(weight[1:]) + 1
+        if not (len(left) == len(right) == 2 and weight[:1] == bias == left[:1] and right[0] == input_count):
+            raise InvalidInputError(f"the model's {', '.join(names)} have the shapes {shapes}, which do not match")
+        value_count += left[1] * right[1]
+    if (shape := weights.get(COEFFICIENTS_NAME, np.empty(0)).shape) != (value_count,):
+        raise InvalidInputError(f"the model's {COEFFICIENTS_NAME} has shape {shape}, expected ({value_count},)")
 
 
 def load_model(path: Path) -> Model:
@@ -182,14 +206,10 @@ def load_model(path: Path) -> Model:
 
 
 @functools.cache
-def load_packaged_model(name: str) -> Model:
-    if name not in PACKAGED_MODEL_NAMES:
-        raise InvalidInputError(f"a packaged model is one of {', '.join(PACKAGED_MODEL_NAMES)}, got {name!r}")
-    paths = [PACKAGED_DIRECTORY / camera_type / f"{name}.safetensors" for camera_type in CAMERA_TYPES]
-    paths = [path if path.exists() else path.with_stem("default") for path in paths]
-    return merge_models([load_model(path) for path in paths])
+def load_packaged_model() -> Model:
+    return load_model(PACKAGED_MODEL_PATH)
 
 
-def load_initial_model(path: Path | None, profile_name: str) -> Model:
-    """Return the model at `path`, or the packaged model of the profile if `path` is None."""
-    return load_model(path) if path else load_packaged_model(profile_name)
+def load_initial_model(path: Path | None) -> Model:
+    """Return the model at `path`, or the packaged model if `path` is None."""
+    return load_model(path) if path else load_packaged_model()

@@ -6,13 +6,12 @@ import numpy as np
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import MAX_MODEL_BYTES
-from dpsplit.detector.model import Model, parse_header
-from dpsplit.detector.preconditioner import count_preconditioner_values
+from dpsplit.detector.model import COEFFICIENTS_NAME, Model, parse_header
 
 
 def estimate_delta_size(model: Model) -> int:
-    """Return the bytes that a round changes: the float32 trainable vector and the float16 preconditioner."""
-    return model.get_trainable_vector().nbytes + np.dtype(np.float16).itemsize * count_preconditioner_values(model)
+    """Return the bytes that a round changes."""
+    return model.weights.get(COEFFICIENTS_NAME, np.empty(0)).nbytes
 
 
 def encode_delta(base_content: bytes, content: bytes) -> bytes:

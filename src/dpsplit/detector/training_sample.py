@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from dpsplit.detector.frames import Boxes, Pixels
-from dpsplit.detector.view import CameraView
 
 
 class FrameLabels(NamedTuple):
@@ -14,15 +13,15 @@ class FrameLabels(NamedTuple):
     ignore_regions: Boxes
 
 
+class FramePair(NamedTuple):
+    """Two consecutive frames of `INPUT_SHAPE`. The first one shows the network what moves in the second."""
+
+    previous_pixels: Pixels
+    pixels: Pixels
+
+
 class TrainingSample(NamedTuple):
-    """Frames of one camera, some seconds apart, as `CameraDetector.build_input` returns them.
+    """Pairs of one camera, some seconds apart, and the labels of each pair's second frame."""
 
-    The loss is that of simulated releases of `cost`, whose noise `noise_seed` fixes. `reply` supplies the context.
-    """
-
-    view: CameraView
-    frames: Pixels
+    pairs: Sequence[FramePair]
     labels: Sequence[FrameLabels]
-    reply: bytes | None
-    cost: int
-    noise_seed: int

@@ -1,14 +1,13 @@
-"""The operations of the edge head. Each has a fixed output range, so its int8 form needs no calibration."""
+"""The operations of the network. Each has a fixed output range, so its int8 form needs no calibration."""
 
 from typing import Any, NamedTuple, TypeAlias
 
-import torch
 import torch.nn.functional as F
 from torch import nn
 
-from dpsplit.detector.moving.geometry import MAX_CONTEXT, MAX_LOGIT
+from dpsplit.detector.geometry import MAX_LOGIT
 
-# A float tensor of shape (releases, channels, rows, columns) in training, and a quantised one during export.
+# A float tensor of shape (frames, channels, rows, columns) in training, and a quantised one during export.
 Map: TypeAlias = Any
 
 
@@ -27,7 +26,6 @@ def build_signed_range(limit: float) -> Range:
 HIDDEN_RANGE = Range(0, 6)
 RESIDUAL_RANGE = build_signed_range(6)
 LOGIT_RANGE = build_signed_range(MAX_LOGIT)
-STATE_RANGE = build_signed_range(MAX_CONTEXT)
 
 
 class Arithmetic:
@@ -44,18 +42,7 @@ class Arithmetic:
     def add(self, first: Map, second: Map, output_range: Range = HIDDEN_RANGE) -> Map:
         return F.hardtanh(first + second, *output_range)
 
-    def concatenate(self, *parts: Map) -> Map:
-        """Join maps of one range along the channels."""
-        return torch.cat(parts, 1)
-
     def upsample(self, maps: Map, block_width: int = 2) -> Map:
         """Turn equal parts of the channels into the positions of a block of 2 rows and `block_width` columns."""
         blocks = maps.permute(0, 2, 3, 1).unflatten(3, (2, -1)).transpose(2, 3)
         return blocks.reshape(len(maps), 2 * maps.shape[2], block_width * maps.shape[3], -1).permute(0, 3, 1, 2)
-
-    def average_rows(self, maps: Map) -> Map:
-        return maps.mean(3, keepdim=True)
-
-    def blend(self, state: Map, candidates: Map, gate_logits: Map) -> Map:
-        """Move `state` towards `candidates` by the sigmoid of `gate_logits`."""
-        return state + gate_logits.sigmoid() * (candidates - state)

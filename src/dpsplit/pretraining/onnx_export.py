@@ -2,7 +2,7 @@
 
 import logging
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import Any
 
 import onnx
@@ -31,23 +31,17 @@ def export_function(
     function: Callable[[dict[str, Tensor]], Sequence[Tensor]],
     inputs: Mapping[str, Tensor],
     output_names: Sequence[str],
-    *,
-    batched_names: Sequence[str] = (),
 ) -> onnx.ModelProto:
     """Return the graph of `function`, without the inputs that it does not read and without source locations."""
     for logger_name in ("torch.onnx", "onnxscript"):
         logging.getLogger(logger_name).setLevel(logging.ERROR)
     module = FunctionModule(lambda *arguments: function(dict(zip(inputs, arguments, strict=True)))).eval()
-    batch_axis = {0: torch.export.Dim("batch")}
     with warnings.catch_warnings(action="ignore"):
         program = torch.onnx.export(
             module,
             tuple(value.detach() for value in inputs.values()),
             input_names=list(inputs),
             output_names=output_names,
-            dynamic_shapes=(tuple(batch_axis if name in batched_names else None for name in inputs),)
-            if batched_names
-            else None,
             opset_version=OPSET_VERSION,
             verbose=False,
         )
@@ -70,7 +64,6 @@ def export_with_weights(
     function: Callable[[Mapping[str, Tensor]], Sequence[Tensor]],
     inputs: Mapping[str, Tensor],
     output_names: Sequence[str],
-    batched_names: Sequence[str] = (),
 ) -> onnx.ModelProto:
     """Return the graph of `function`, with an input for each weight of `network` that it reads."""
     weights = network.state_dict()
@@ -78,13 +71,13 @@ def export_with_weights(
     def call_function(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
         return call_with_weights(network, {name: arrays[name] for name in weights}, lambda: function(arrays))
 
-    return export_function(call_function, {**inputs, **weights}, output_names, batched_names=batched_names)
+    return export_function(call_function, {**inputs, **weights}, output_names)
 
 
-def declare_constants(model: onnx.ModelProto, prefix: str) -> onnx.ModelProto:
-    """Turn the inputs whose names begin with `prefix` into external initializers, which `create_session` fills."""
+def declare_constants(model: onnx.ModelProto, names: Container[str]) -> onnx.ModelProto:
+    """Turn the inputs with `names` into external initializers, which `create_session` fills."""
     graph = model.graph
-    for value in [value for value in graph.input if value.name.startswith(prefix)]:
+    for value in [value for value in graph.input if value.name in names]:
         graph.input.remove(value)
         shape = [axis.dim_value for axis in value.type.tensor_type.shape.dim]
         initializer = graph.initializer.add(name=value.name, dims=shape, data_type=onnx.TensorProto.FLOAT)

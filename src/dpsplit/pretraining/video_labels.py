@@ -15,7 +15,6 @@ from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.datasets.dataset import Dataset, ImageSequence
 from dpsplit.datasets.labelled_images import LabelledImage, read_image
 from dpsplit.detector.frames import FRAME_RATE_HZ
-from dpsplit.detector.spec import CameraType
 from dpsplit.pretraining import teacher
 
 
@@ -25,9 +24,8 @@ class Sampling(NamedTuple):
     max_height: float
 
 
-# The teacher labels about 5 frames a second on one core. A fixed camera needs 30 s for its background, and its face
-# sizes refer to the rows of the source.
-SAMPLINGS: dict[CameraType, Sampling] = {"moving": Sampling(12_000, 24, 480), "fixed": Sampling(4500, 450, math.inf)}
+# The teacher labels about 5 frames a second on one core. The network needs 30 s for its background.
+SAMPLING = Sampling(4500, 450, 480)
 
 
 def probe_videos(paths: Sequence[Path]) -> dict[VideoSource, VideoProperties]:
@@ -39,7 +37,6 @@ def probe_videos(paths: Sequence[Path]) -> dict[VideoSource, VideoProperties]:
 
 def label_videos(
     videos: dict[VideoSource, VideoProperties],
-    camera_type: CameraType,
     image_directory: Path,
     on_progress: ProgressCallback | None = None,
 ) -> Dataset:
@@ -47,7 +44,7 @@ def label_videos(
     teacher.load_teacher()
     rates_hz = {source: min(properties.fps, FRAME_RATE_HZ) for source, properties in videos.items()}
     frame_count = sum((properties.duration_s or 0) * rates_hz[source] for source, properties in videos.items())
-    sampling = SAMPLINGS[camera_type]
+    sampling = SAMPLING
     period = math.ceil(sampling.window_frame_count * max(1, frame_count / sampling.max_frame_count))
     jobs = [(source, sampling, period, image_directory / str(index)) for index, source in enumerate(videos)]
     video_windows = list(map_in_processes(lambda job: _extract_windows(*job), jobs))

@@ -1,1 +1,0 @@
-"""Inference for fixed cameras: the per-pixel encoder, the device's own detector and the edge's head."""

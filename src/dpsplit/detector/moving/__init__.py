@@ -1,1 +1,0 @@
-"""The network of moving cameras: a cell encoder and a recurrent head."""

@@ -1,0 +1,64 @@
+"""The device's network: pixels and a timestamp in, candidates before any suppression out."""
+
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.detector.background import BackgroundModel, stack_blocks
+from dpsplit.detector.candidates import decode_candidates
+from dpsplit.detector.frames import FRAME_WIDTH, INPUT_SHAPE, Boxes, Pixels
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import Model
+from dpsplit.detector.subnormals import flush_subnormals
+from dpsplit.detector.targets import assign_targets
+from dpsplit.detector.training_sample import FrameLabels
+
+Arrays: TypeAlias = dict[str, NDArray[Any]]
+
+MIN_CANDIDATE_SCORE = 0.08
+MAX_CANDIDATE_COUNT = 192  # bounds the work that any weights can cause
+
+
+class Network:
+    """One camera's detector. Its motion state does not depend on the weights, and outlasts `load_model`."""
+
+    def __init__(self, graphs: Graphs, model: Model) -> None:
+        self._graphs, self._background = graphs, BackgroundModel()
+        self.load_model(model)
+
+    def prepare_model(self, model: Model) -> None:
+        """Do the slow part of `load_model`, or raise InvalidInputError. Any thread may call this."""
+        self._prepared_session = self._graphs.load_network_session(model)
+
+    def load_model(self, model: Model) -> None:
+        """Use `model` from now on, or raise InvalidInputError and change nothing."""
+        self._session, self.model = self._graphs.load_network_session(model), model
+
+    def compute_candidates(self, pixels: Pixels, timestamp_s: float) -> Boxes:
+        """Return rows of (x0, y0, x1, y1, score, class index), in the coordinates of 256 x 192."""
+        return self.detect_objects(self.observe_frame(pixels, timestamp_s))
+
+    def observe_frame(self, pixels: Pixels, timestamp_s: float) -> Arrays:
+        """Add a frame to the motion state, and return the graphs' inputs for it."""
+        if pixels.shape != INPUT_SHAPE or pixels.dtype != np.uint8:
+            raise ValueError(f"a frame must be uint8 {INPUT_SHAPE}, got {pixels.dtype} {pixels.shape}")
+        return {"features": stack_blocks(self._background.compute_features(pixels, timestamp_s))[None]}
+
+    @flush_subnormals()
+    def detect_objects(self, inputs: Arrays) -> Boxes:
+        """Return the candidates of the frame and of its mirror image, whose errors are partly independent."""
+        mirrored_features = inputs["features"].view(np.uint32)[:, :, ::-1].astype(">u4").view(np.uint8)
+        candidates, mirrored = map(self._run_graph, (inputs["features"], mirrored_features))
+        mirrored[:, 0:3:2] = FRAME_WIDTH - mirrored[:, 2::-2]
+        candidates = np.concatenate([candidates, mirrored])
+        return candidates[candidates[:, 4].argsort()[::-1][:MAX_CANDIDATE_COUNT]]
+
+    def _run_graph(self, features: Pixels) -> Boxes:
+        (codes,) = self._session.run(None, {"features": features})
+        return decode_candidates(codes, class_count=len(self.model.class_names), min_score=MIN_CANDIDATE_SCORE)
+
+
+def build_targets(labels: FrameLabels) -> Arrays:
+    """Return the gradient graph's inputs that describe one frame's labels."""
+    return {"targets": np.ascontiguousarray(assign_targets(*labels)[None])}

@@ -1,1 +1,0 @@
-"""The fixed-camera networks in PyTorch, their training on procedural clips, and their export."""

@@ -1,1 +1,0 @@
-"""The graphs with which devices and coordinators compute the gradients of a round, without PyTorch."""

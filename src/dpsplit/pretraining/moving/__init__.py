@@ -1,1 +1,0 @@
-"""The PyTorch network of moving cameras, its training and its export."""

@@ -1,0 +1,36 @@
+import numpy as np
+import pytest
+
+from dpsplit.detector.boxes import merge_candidates
+from dpsplit.detector.frames import INPUT_SCALE, INPUT_SHAPE, Letterbox
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.metrics import compute_accuracy
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.network import MAX_CANDIDATE_COUNT, Network
+from dpsplit.scenes.clips import FIRST_UNSEEN_SEED, SceneSettings, render_clip
+
+GRAPHS, MODEL = load_graphs(), load_packaged_model()
+
+
+def test_packaged_model_finds_unseen_objects_also_after_a_change_of_model():
+    clip, network, detections = render_clip(SceneSettings(FIRST_UNSEEN_SEED, 300)), Network(GRAPHS, MODEL), []
+    for index, frame in enumerate(clip.frames):
+        if index == 200:
+            network.load_model(MODEL.replace_trainable_vector(MODEL.get_trainable_vector() + 1e-3))
+        candidates = network.compute_candidates(Letterbox(256, 192).resize_image(frame, INPUT_SCALE), index / 15)
+        detections.append(merge_candidates(candidates))
+    assert (
+        compute_accuracy(detections[200:], clip.labels[200:], clip.ignore_regions[200:], MODEL.class_names).map50 > 0.6
+    )
+
+
+def test_any_weights_give_a_bounded_number_of_finite_candidates():
+    generator = np.random.default_rng(0)
+    model = MODEL.replace_trainable_vector(1000 * generator.standard_normal(len(MODEL.get_trainable_vector())))
+    candidates = Network(GRAPHS, model).compute_candidates(generator.integers(256, size=INPUT_SHAPE, dtype=np.uint8), 0)
+    assert len(candidates) <= MAX_CANDIDATE_COUNT and np.isfinite(candidates).all()
+
+
+def test_frame_of_another_size_is_refused():
+    with pytest.raises(ValueError, match="a frame must be uint8"):
+        Network(GRAPHS, MODEL).compute_candidates(np.zeros((19, 25, 3), np.uint8), 0)
