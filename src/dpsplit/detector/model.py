@@ -30,7 +30,7 @@ _HEADER_LENGTH_SIZE = 8
 
 
 class LayerBasis(NamedTuple):
-    """Rounds add `left @ coefficients @ right.T` to a layer's matrix (outputs, inputs + 1), which ends with the bias."""
+    """Rounds add `left @ coefficients @ right.T` to a layer's matrix (outputs, inputs + 1); the bias is last."""
 
     left: NDArray[np.float32]
     right: NDArray[np.float32]

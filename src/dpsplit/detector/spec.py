@@ -3,11 +3,11 @@
 import msgspec
 
 from dpsplit.detector.head_settings import HeadSettings
+from dpsplit.privacy.cell_grid import MAX_LOG_ASPECT
 from dpsplit.privacy.layout import ReleaseLayout, get_layout
 
 MAX_CLASS_COUNT = 128
 MAX_CLASS_NAME_LENGTH = 64
-MAX_LOG_ASPECT = 3.0
 DEFAULT_PRIORITY_CLASS = "cyclist"
 DEFAULT_LOG_ASPECTS = (-0.7, -0.5, 0.2)  # of pedestrians, cyclists and vehicles
 
