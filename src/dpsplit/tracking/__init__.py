@@ -1,1 +1,1 @@
-"""Tracks, line crossings and zone occupancy from detections, for many cameras at once and without I/O."""
+"""The edge's head, which turns releases into tracks, and the lines and zones that count them (no I/O)."""

@@ -5,112 +5,86 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Letterbox
-from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, MAX_ZONE_POINT_COUNT, Line, Point, Zone
-from dpsplit.tracking.matching import Indexes, expand_counts
-from dpsplit.tracking.tracker import MAX_TRACK_COUNT, Tracks
+from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, MAX_ZONE_POINT_COUNT, CameraLayout, Point
+from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
+from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames, build_dtype
+from dpsplit.tracking.scene_states import COVERED, MOVED
+from dpsplit.tracking.tracks import find_lowest_bit
 
-# A crossing counts once the object is this far past the line, in units of the root of its box's area.
-_HYSTERESIS_DISTANCE = 0.05
-# Boxes are clipped to the frame, so a position can lie exactly on its border. Points on the border move outwards.
+# In units of a box's extent. A crossing counts once the object is `_MARGIN` past the line, or its track has ended,
+# and it has come `_MIN_TRAVEL` across the line. A box that jitters on a line does neither.
+_MARGIN, _MIN_TRAVEL = 0.2, 0.6
+_MIN_COUNTED_SCORE = 0.25
+_MAX_ABSENT_FRAME_COUNT = 30
+# Boxes are clipped to the picture, so a position can lie exactly on its border. Points on the border move outwards.
 _OUTSIDE_FRACTIONS = {0.0: -0.002, 1.0: 1.002}
-# The bits of a track's state at a line. It is beyond the line while it is on the other side, but not yet clearly.
-_WAS_RIGHT, _IS_BEYOND = 1, 2
+
+_LAYOUT_DTYPE = build_dtype(
+    line_count=np.int64,
+    side_count=np.int64,
+    slot_bits=np.int64,  # the slots that hold a path
+    lines=(np.float32, (MAX_LINE_COUNT, 5)),  # the first point, the unit direction and the length
+    # Each side of a zone that is not horizontal: x0, y0, y1, dx/dy and the zone's index.
+    sides=(np.float32, (MAX_ZONE_COUNT * MAX_ZONE_POINT_COUNT, 5)),
+)
+_PATH_DTYPE = build_dtype(
+    track_id=np.int64,
+    first_sequence=np.int64,
+    x=np.float32,
+    y=np.float32,
+    extent=np.float32,
+    absent_count=np.int16,
+    passed_bits=np.uint16,  # by line: its latest change of side was between the line's ends
+    class_index=np.uint8,
+    is_confirmed=np.bool_,
+    # By line, its largest distance on the side that it last clearly was on. It is positive to the right of the line.
+    distances=(np.float32, MAX_LINE_COUNT),
+)
+_CROSSING_FIELDS = "session_id", "sequence", "timestamp_ms", "frame_index", "first_sequence", "track_id", "class_index"
+CROSSING_DTYPE = build_dtype(**dict.fromkeys((*_CROSSING_FIELDS, "line_index", "direction_index"), np.int64))
+OCCUPANT_DTYPE = build_dtype(frame_index=np.int64, zone_index=np.int64, class_index=np.int64)
 
 
-class Crossings(NamedTuple):
-    track_indexes: Indexes
-    line_indexes: Indexes
-    direction_indexes: Indexes  # into camera_layout.DIRECTIONS
+class Counts(NamedTuple):
+    """`frame_index` is a row of the counted frames, and `direction_index` one of camera_layout.DIRECTIONS."""
+
+    crossings: Array
+    occupants: Array
 
 
-class LineCounter:
-    """Keeps, per track and line, the side on which the track last was clearly, and whether it has passed since."""
+class TrackCounter:
+    """Counts confirmed tracks, except in frames in which the camera is covered or moved."""
 
-    def __init__(self, camera_count: int) -> None:
-        self._line_counts = np.zeros(camera_count, np.intp)
-        self._lines = np.zeros((camera_count * MAX_LINE_COUNT, 5), np.float32)  # start, unit direction, length
-        self._is_layout_new = np.zeros(camera_count, np.bool_)
-        self._x, self._y = np.zeros((2, camera_count * MAX_TRACK_COUNT), np.float32)
-        self._sides = np.zeros(camera_count * MAX_TRACK_COUNT * MAX_LINE_COUNT, np.uint8)
-        self._has_passed = np.zeros(len(self._sides), np.bool_)
+    def __init__(self, session_count: int) -> None:
+        self._layouts = np.zeros(session_count, _LAYOUT_DTYPE)
+        self._paths = np.zeros((session_count, MAX_TRACK_COUNT), _PATH_DTYPE)
+        self._output = Counts(np.empty(4096, CROSSING_DTYPE), np.empty(4096, OCCUPANT_DTYPE))
 
-    def set_lines(self, camera_index: int, lines: Sequence[Line], letterbox: Letterbox) -> None:
-        self._line_counts[camera_index], self._is_layout_new[camera_index] = len(lines), True
-        for index, line in enumerate(lines, camera_index * MAX_LINE_COUNT):
+    def set_layout(self, session_id: int, layout: CameraLayout, letterbox: Letterbox) -> None:
+        """Replace the session's lines and zones, and forget the sides on which its tracks were."""
+        record, sides = self._layouts[session_id], []
+        for index, line in enumerate(layout.lines):
             (x0, y0), (x1, y1) = _map_points(line.points, letterbox)
             length = math.hypot(x1 - x0, y1 - y0) + 1e-9
-            self._lines[index] = x0, y0, (x1 - x0) / length, (y1 - y0) / length, length
-
-    def find_crossings(self, camera_indexes: Indexes, tracks: Tracks) -> Crossings:
-        cameras, (x, y) = camera_indexes.take(tracks.frame_indexes), _get_positions(tracks)
-        is_new = tracks.is_new | self._is_layout_new.take(cameras)
-        self._is_layout_new[camera_indexes] = False
-        indexes, line_indexes = expand_counts(self._line_counts.take(cameras))
-        rows = (cameras * MAX_LINE_COUNT).take(indexes) + line_indexes
-        keys = (tracks.slots * MAX_LINE_COUNT).take(indexes) + line_indexes
-        start_x, start_y, unit_x, unit_y, _ = self._lines.take(rows, 0).T
-        # Distances are positive to the right of the line, because y points down.
-        distances = unit_x * (y.take(indexes) - start_y) - unit_y * (x.take(indexes) - start_x)
-        new = is_new.take(indexes).nonzero()[0]
-        self._sides[keys[new]] = distances[new] > 0
-        changed = (self._sides.take(keys) != (distances > 0)).nonzero()[0]
-        indexes, rows, keys, distances = (values.take(changed) for values in (indexes, rows, keys, distances))
-
-        # Where a track has just changed sides, record whether it did so between the line's ends.
-        (start_x, start_y, unit_x, unit_y, lengths), slots = self._lines.take(rows, 0).T, tracks.slots[indexes]
-        step_x, step_y = x[indexes] - self._x[slots], y[indexes] - self._y[slots]
-        self._x[tracks.slots], self._y[tracks.slots] = x, y
-        fractions = np.minimum(np.abs(distances) / np.maximum(np.abs(unit_x * step_y - unit_y * step_x), 1e-6), 1)
-        offsets = unit_x * (x[indexes] - start_x - fractions * step_x)
-        offsets += unit_y * (y[indexes] - start_y - fractions * step_y)
-        sides, is_right = self._sides[keys], distances > 0
-        has_passed = np.where(sides & _IS_BEYOND, self._has_passed[keys], (offsets >= 0) & (offsets <= lengths))
-        x0, y0, x1, y1 = tracks.boxes[indexes, :4].T
-        is_beyond = is_right != sides & _WAS_RIGHT
-        is_settled = is_beyond & (np.abs(distances) > _HYSTERESIS_DISTANCE * np.sqrt((x1 - x0) * (y1 - y0)))
-        is_settled &= tracks.is_reported[indexes] & tracks.is_countable[indexes]
-        self._sides[keys] = np.where(is_beyond & ~is_settled, sides | _IS_BEYOND, is_right)
-        self._has_passed[keys], counted = has_passed, (is_settled & has_passed).nonzero()[0]
-        return Crossings(indexes[counted], rows[counted] % MAX_LINE_COUNT, (~is_right[counted]).astype(np.intp))
-
-
-class ZoneCounter:
-    def __init__(self, camera_count: int) -> None:
-        self._side_counts = np.zeros(camera_count, np.intp)
-        # Each side of a polygon that is not horizontal: x0, y0, y1, dx/dy and the zone's index.
-        self._sides = np.zeros((camera_count, MAX_ZONE_COUNT * MAX_ZONE_POINT_COUNT, 5), np.float32)
-
-    def set_zones(self, camera_index: int, zones: Sequence[Zone], letterbox: Letterbox) -> None:
-        sides = []
-        for zone_index, zone in enumerate(zones):
+            record["lines"][index] = x0, y0, (x1 - x0) / length, (y1 - y0) / length, length
+        for index, zone in enumerate(layout.zones):
             points = _map_points(zone.points, letterbox)
             for (x0, y0), (x1, y1) in zip(points, points[1:] + points[:1], strict=True):
                 if y0 != y1:
-                    sides.append((x0, y0, y1, (x1 - x0) / (y1 - y0), zone_index))
-        self._side_counts[camera_index] = len(sides)
-        if sides:
-            self._sides[camera_index, : len(sides)] = sides
+                    sides.append((x0, y0, y1, (x1 - x0) / (y1 - y0), index))
+        record["sides"][: len(sides)] = np.reshape(sides, (-1, 5))
+        record["line_count"], record["side_count"], record["slot_bits"] = len(layout.lines), len(sides), 0
 
-    def find_occupants(self, camera_indexes: Indexes, tracks: Tracks) -> tuple[Indexes, Indexes]:
-        """Return the pairs (track index, zone index) of reported tracks inside zones, by the even-odd rule."""
-        cameras = camera_indexes.take(tracks.frame_indexes)
-        side_counts = self._side_counts.take(cameras) * tracks.is_reported
-        indexes, side_indexes = expand_counts(side_counts)
-        rows = (cameras * self._sides.shape[1]).take(indexes) + side_indexes
-        x0, y0, y1, slopes, zone_indexes = self._sides.reshape(-1, 5).take(rows, 0).T
-        x, y = (values.take(indexes) for values in _get_positions(tracks))
-        crossed = np.flatnonzero(((y0 > y) != (y1 > y)) & (x < x0 + (y - y0) * slopes))
-        keys = zone_indexes[crossed].astype(np.intp) * len(cameras) + indexes[crossed]
-        keys = np.flatnonzero(np.bincount(keys) & 1 > 0)
-        occupied_zones = keys // len(cameras)
-        return keys - occupied_zones * len(cameras), occupied_zones
-
-
-def _get_positions(tracks: Tracks) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-    return (tracks.boxes[:, 0] + tracks.boxes[:, 2]) / 2, tracks.boxes[:, 3]
+    def count_frames(self, tracked: TrackedFrames) -> Counts:
+        """Take every frame that the head outputs, in order."""
+        parts: list[Counts] = []
+        start = 0
+        while start < len(tracked.frames) or not parts:
+            start, *counts = _count_frames(self._layouts, self._paths, tracked, start, self._output)
+            parts.append(Counts(*(rows[:count].copy() for rows, count in zip(self._output, counts, strict=True))))
+        return parts[0] if len(parts) == 1 else Counts(*map(np.concatenate, zip(*parts, strict=True)))
 
 
 def _map_points(points: Sequence[Point], letterbox: Letterbox) -> list[tuple[float, float]]:
@@ -118,3 +92,110 @@ def _map_points(points: Sequence[Point], letterbox: Letterbox) -> list[tuple[flo
     return [
         (left + width * _OUTSIDE_FRACTIONS.get(x, x), top + height * _OUTSIDE_FRACTIONS.get(y, y)) for x, y in points
     ]
+
+
+@compile_inline
+def _compute_distance(line: Array, x: float, y: float) -> float:
+    """Distances are positive to the right of the line, because y points down."""
+    return float(line[2] * (y - line[1]) - line[3] * (x - line[0]))
+
+
+@compile_inline
+def _move_path(path: Record, layout: Record, track: Record, is_new: bool) -> None:
+    box = track.box
+    x, y = (box[0] + box[2]) / 2, box[3]
+    for index in range(layout.line_count):
+        line = layout.lines[index]
+        distance, previous_distance = _compute_distance(line, x, y), _compute_distance(line, path.x, path.y)
+        if is_new or distance * path.distances[index] >= path.distances[index] ** 2:
+            path.distances[index] = distance
+        if not is_new and (distance > 0) != (previous_distance > 0):
+            fraction = distance / (distance - previous_distance)
+            offset = line[2] * (x + fraction * (path.x - x) - line[0]) + line[3] * (
+                y + fraction * (path.y - y) - line[1]
+            )
+            path.passed_bits = path.passed_bits & ~(1 << index) | (0 <= offset <= line[4]) << index
+    path.x, path.y, path.extent = x, y, math.sqrt((box[2] - box[0]) * (box[3] - box[1]))
+    path.track_id, path.first_sequence, path.class_index = track.track_id, track.first_sequence, track.class_index
+    path.is_confirmed, path.absent_count = track.is_confirmed, 0
+    path.passed_bits *= not is_new
+
+
+@compile_inline
+def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array, frame_index: int, rows: Array) -> int:
+    """Write the crossings of the lines that the path is clearly beyond, and return their count."""
+    count, frame = 0, frames[frame_index]
+    for index in range(layout.line_count * path.is_confirmed):
+        distance, origin = _compute_distance(layout.lines[index], path.x, path.y), path.distances[index]
+        is_beyond = distance * origin < 0 and abs(distance) > margin * path.extent
+        if is_beyond and abs(distance - origin) > _MIN_TRAVEL * path.extent:
+            path.distances[index], row = distance, rows[count]
+            row.session_id, row.sequence, row.timestamp_ms = frame.session_id, frame.sequence, frame.timestamp_ms
+            row.frame_index, row.first_sequence, row.track_id = frame_index, path.first_sequence, path.track_id
+            row.class_index, row.line_index, row.direction_index = path.class_index, index, distance < 0
+            count += path.passed_bits >> index & 1
+    return count
+
+
+@compile_inline
+def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_index: int, rows: Array) -> int:
+    frame, count, absent_bits = tracked.frames[frame_index], 0, layout.slot_bits
+    for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
+        if track.score >= _MIN_COUNTED_SCORE:
+            path, bit = paths[track.slot], 1 << track.slot
+            is_new = not layout.slot_bits & bit or path.track_id != track.track_id
+            if is_new and layout.slot_bits & bit:
+                count += _settle_crossings(path, layout, 0.0, tracked.frames, frame_index, rows[count:])
+            _move_path(path, layout, track, is_new)
+            count += _settle_crossings(path, layout, _MARGIN, tracked.frames, frame_index, rows[count:])
+            layout.slot_bits, absent_bits = layout.slot_bits | bit, absent_bits & ~bit
+    while absent_bits:
+        path = paths[find_lowest_bit(absent_bits)]
+        absent_bits &= absent_bits - 1
+        path.absent_count = min(path.absent_count + 1, _MAX_ABSENT_FRAME_COUNT)
+        if path.absent_count == 3:
+            count += _settle_crossings(path, layout, 0.0, tracked.frames, frame_index, rows[count:])
+    return count
+
+
+@compile_inline
+def _find_zones(layout: Record, box: Array) -> int:
+    """Return a bit for each zone that contains the box's position, by the even-odd rule."""
+    x, y, zone_bits = (box[0] + box[2]) / 2, box[3], 0
+    for index in range(layout.side_count):
+        side = layout.sides[index]
+        if (side[1] > y) != (side[2] > y) and x < side[0] + (y - side[1]) * side[3]:
+            zone_bits ^= 1 << int(side[4])
+    return zone_bits
+
+
+@compile_cached
+def _count_frames(
+    layouts: Array, paths: Array, tracked: TrackedFrames, start: int, output: Counts
+) -> tuple[int, int, int]:
+    """Count frames from `start` on while `output` has room. Return the next frame's index and the output's counts."""
+    crossing_count = occupant_count = 0
+    for frame_index in range(start, len(tracked.frames)):
+        if max(crossing_count, occupant_count) + 2 * MAX_TRACK_COUNT * MAX_LINE_COUNT >= len(output.crossings):
+            return frame_index, crossing_count, occupant_count
+        frame = tracked.frames[frame_index]
+        layout = layouts[frame.session_id]
+        if frame.state in (MOVED, COVERED):
+            layout.slot_bits = 0
+            continue
+        if layout.line_count:
+            rows = output.crossings[crossing_count:]
+            crossing_count += _find_crossings(layout, paths[frame.session_id], tracked, frame_index, rows)
+        for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
+            zone_bits = (
+                _find_zones(layout, track.box) if track.is_confirmed and track.score >= _MIN_COUNTED_SCORE else 0
+            )
+            while zone_bits:
+                row = output.occupants[occupant_count]
+                row.frame_index, row.zone_index, row.class_index = (
+                    frame_index,
+                    find_lowest_bit(zone_bits),
+                    track.class_index,
+                )
+                zone_bits, occupant_count = zone_bits & zone_bits - 1, occupant_count + 1
+    return len(tracked.frames), crossing_count, occupant_count

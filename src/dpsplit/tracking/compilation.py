@@ -1,0 +1,41 @@
+"""Numba's options for this package. Compiled functions allocate nothing, so they need no reference counts.
+
+They use no assignment expression, whose value Numba can fail to type.
+"""
+
+import hashlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeAlias, TypeVar
+
+import numba
+
+# An element of a structured array, whose fields compiled code reads as attributes.
+Record: TypeAlias = Any
+Array: TypeAlias = Any
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+_OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy", "fastmath": {"contract", "arcp", "nsz"}}
+_PACKAGE_DIRECTORY = Path(__file__).parents[1]
+_SOURCE_PATTERNS = ("tracking/*.py", "detector/replies.py", "privacy/layout.py", "privacy/cell_grid.py")
+_SOURCE_DIGEST = hashlib.sha256(
+    b"".join(path.read_bytes() for pattern in _SOURCE_PATTERNS for path in sorted(_PACKAGE_DIRECTORY.glob(pattern)))
+).hexdigest()[:12]
+
+
+def compile_inline(function: _Function) -> _Function:
+    """Compile a function that only compiled code calls."""
+    compiled: _Function = numba.njit(forceinline=True, no_cpython_wrapper=True, no_cfunc_wrapper=True, **_OPTIONS)(
+        function
+    )
+    return compiled
+
+
+def compile_cached(function: _Function) -> _Function:
+    """Compile a function that Python calls, and keep its machine code on disk.
+
+    Numba's cache notices changes only in the function's own file, so its name includes a digest of its callees' files.
+    """
+    function.__qualname__ += f"_{_SOURCE_DIGEST}"
+    compiled: _Function = numba.njit(cache=True, **_OPTIONS)(function)
+    return compiled

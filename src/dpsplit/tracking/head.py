@@ -1,0 +1,136 @@
+"""The edge's head: a Bayesian filter that turns releases into a reply at once, and into smoothed tracks later."""
+
+import functools
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from dpsplit.detector.frames import Letterbox
+from dpsplit.detector.head_settings import HeadSettings
+from dpsplit.detector.replies import MAX_REPLY_SIZE_BYTES
+from dpsplit.detector.spec import ModelSpec
+from dpsplit.privacy.cell_grid import compute_dither
+from dpsplit.privacy.layout import ReleaseLayout
+from dpsplit.tracking import cells, kernel, records
+from dpsplit.tracking.compilation import Array, Record
+from dpsplit.tracking.records import TrackedFrames
+from dpsplit.tracking.status import INITIAL_PROBABILITIES
+
+LAG_S = 0.55
+# A slower camera's tracks wait for this many releases, but for no longer than a second.
+_MIN_LAG_FRAME_COUNT = 8
+
+
+class HeadOutput(NamedTuple):
+    """Row i of `replies` starts with the `reply_sizes[i]` bytes of the reply to release i, and ends with zeros."""
+
+    replies: NDArray[np.uint8]
+    reply_sizes: NDArray[np.int64]
+    tracked: TrackedFrames
+
+
+class Head:
+    """The state of sessions 0 to `session_count` - 1. It holds no setting, so it outlasts a change of the model."""
+
+    def __init__(self, session_count: int) -> None:
+        self.states = np.zeros(session_count, np.uint8)  # the latest index into SCENE_STATES
+        self._arrays = records.SessionArrays(
+            np.zeros(session_count, records.SESSION_DTYPE),
+            np.zeros((session_count, records.HISTORY_LENGTH), records.PENDING_DTYPE),
+            np.zeros((session_count, records.MAX_TRACK_COUNT), records.TRACK_DTYPE),
+            np.zeros((session_count, records.MAX_TRACK_COUNT, records.HISTORY_LENGTH), records.HISTORY_DTYPE),
+            np.zeros((session_count, records.MAX_CANDIDATE_COUNT), records.CANDIDATE_DTYPE),
+        )
+        self._scratch = records.Scratch(
+            np.zeros(cells.MAX_CELL_COUNT, cells.CELL_DTYPE),
+            np.zeros(cells.MASK_SHAPE, np.int64),
+            np.zeros(records.MAX_PAIR_COUNT, records.PAIR_DTYPE),
+        )
+        self._settings = _build_settings_record(HeadSettings())
+
+    def reset_session(self, session_id: int, *, fps: float, letterbox: Letterbox, first_track_id: int = 0) -> None:
+        """Discard the session's tracks, and the frames that wait for the smoother."""
+        self._arrays.sessions[session_id] = self.states[session_id] = 0
+        session = self._arrays.sessions[session_id]
+        lag_frame_count = max(round(LAG_S * fps), min(_MIN_LAG_FRAME_COUNT, int(fps)))
+        session["lag_frame_count"] = min(lag_frame_count, records.MAX_LAG_FRAME_COUNT)
+        session["picture"] = (*letterbox.offset, *np.add(letterbox.offset, letterbox.content_size))
+        session["next_track_id"], session["mean_interval_s"] = first_track_id, 1 / fps
+        session["status_probabilities"], session["object_count"] = INITIAL_PROBABILITIES, 1
+
+    def process_releases(
+        self,
+        session_ids: ArrayLike,
+        sequences: ArrayLike,
+        timestamps_ms: ArrayLike,
+        costs: ArrayLike,
+        payloads: NDArray[np.uint8],
+        *,
+        spec: ModelSpec,
+    ) -> HeadOutput:
+        """Process one release per row, in order. A row of `payloads` starts with the payload, which may be any bytes.
+
+        A session's sequence numbers must rise. Each release leaves in `tracked` once, in this call or a later one.
+        """
+        session_ids, levels = self._check_session_ids(session_ids), _build_levels(spec.layout)
+        levels = levels[levels["cost"].searchsorted(costs).clip(max=len(levels) - 1)]
+        sizes_bytes = levels["slot_count"] * spec.layout.index_dtype.itemsize
+        if (levels["cost"] != costs).any() or (sizes_bytes > payloads.shape[1]).any():
+            raise ValueError(
+                f"costs must be levels whose payloads fit {payloads.shape[1]} bytes, got {np.unique(costs)}"
+            )
+        sequences = np.array(sequences, np.uint64)
+        batch = kernel.ReleaseBatch(
+            session_ids,
+            sequences.view(np.int64),
+            np.array(timestamps_ms, np.int64),
+            levels,
+            compute_dither(sequences).astype(np.float32),
+            payloads[:, : sizes_bytes.max(initial=0)].copy(),
+        )
+        if any(len(column) != len(session_ids) for column in batch):
+            raise ValueError(f"every argument must have one row per release, got {[len(column) for column in batch]}")
+        grid, self._settings = cells.build_grid_tables(spec.layout, spec.head), _build_settings_record(spec.head)
+        replies = np.zeros((len(session_ids), MAX_REPLY_SIZE_BYTES), np.uint8)
+        sizes, (output, counts) = np.empty(len(session_ids), np.int64), _allocate_output(len(session_ids))
+        kernel.process_batch(self._arrays, batch, self._scratch, grid, self._settings, replies, sizes, output, counts)
+        self.states[session_ids] = self._arrays.sessions["state"][session_ids]
+        return HeadOutput(replies, sizes, TrackedFrames(output.frames[: counts[0]], output.tracks[: counts[1]]))
+
+    def flush_sessions(self, session_ids: ArrayLike) -> TrackedFrames:
+        """Return every frame of these sessions that waits for the smoother. A session may continue afterwards."""
+        session_ids = self._check_session_ids(session_ids)
+        sessions = self._arrays.sessions[session_ids]
+        output, counts = _allocate_output((sessions["frame_count"] - sessions["output_count"]).sum())
+        kernel.flush_batch(self._arrays, session_ids, self._settings, output, counts)
+        return TrackedFrames(output.frames[: counts[0]], output.tracks[: counts[1]])
+
+    def _check_session_ids(self, session_ids: ArrayLike) -> NDArray[np.int64]:
+        """Compiled code checks no bounds."""
+        session_ids = np.array(session_ids, np.int64)
+        if (session_ids.view(np.uint64) >= len(self.states)).any():
+            raise ValueError(f"session_ids must be between 0 and {len(self.states) - 1}, got {session_ids}")
+        return session_ids
+
+
+def _allocate_output(frame_count: int) -> tuple[TrackedFrames, Array]:
+    tracks = np.empty(frame_count * records.MAX_TRACK_COUNT, records.TRACK_ROW_DTYPE)
+    return TrackedFrames(np.empty(frame_count, records.FRAME_DTYPE), tracks), np.zeros(2, np.int64)
+
+
+@functools.lru_cache(maxsize=16)
+def _build_levels(layout: ReleaseLayout) -> Array:
+    names = records.LEVEL_DTYPE.names or ()
+    return np.array(
+        [tuple(getattr(level, name) for name in names) for level in layout.levels.values()], records.LEVEL_DTYPE
+    )
+
+
+@functools.lru_cache(maxsize=16)
+def _build_settings_record(settings: HeadSettings) -> Record:
+    values = msgspec.structs.asdict(settings)
+    values["model_priors"] = np.divide(settings.model_priors, sum(settings.model_priors))
+    dtype = records.build_dtype(**{name: (np.float32, np.shape(value)) for name, value in values.items()})
+    return np.array([tuple(values.values())], dtype)[0]

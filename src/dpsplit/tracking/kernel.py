@@ -1,0 +1,255 @@
+"""The compiled pass over a batch of releases."""
+
+import math
+from typing import NamedTuple
+
+from dpsplit.detector import replies
+from dpsplit.privacy.layout import STATUS_INTERVAL
+from dpsplit.tracking import births, smoothing, status
+from dpsplit.tracking import tracks as steps
+from dpsplit.tracking.cells import GridTables, decode_payload, index_cells
+from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
+from dpsplit.tracking.motion import compute_size
+from dpsplit.tracking.records import HISTORY_LENGTH, NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
+from dpsplit.tracking.tracks import find_lowest_bit
+from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector, sum_lanes
+
+MIN_REPLY_SCORE, MIN_TRACK_SCORE = 0.05, 0.03
+_MAX_GAP_S = 3.0  # a longer gap, or a step back in time, ends every track
+_MIN_INTERVAL_S = 0.005
+_TIMESTAMP_MASK = 2**32 - 1
+_MIN_SENIOR_PROBABILITY = 0.5
+
+
+class ReleaseBatch(NamedTuple):
+    """One row per release."""
+
+    session_ids: Array
+    sequences: Array
+    timestamps_ms: Array
+    levels: Array
+    dithers: Array
+    payloads: Array
+
+
+@compile_inline
+def _select_session(arrays: SessionArrays, index: int) -> SessionArrays:
+    return SessionArrays(
+        arrays.sessions[index : index + 1],
+        arrays.pending[index],
+        arrays.tracks[index],
+        arrays.histories[index],
+        arrays.candidates[index],
+    )
+
+
+@compile_inline
+def _predict_tracks(camera: SessionArrays, is_continuous: bool, settings: Record) -> int:
+    """Advance the tracks that go on to the session's current frame, and return their slots as bits."""
+    session, tracks = camera.sessions[0], camera.tracks
+    frame, live_bits, senior_bits = camera.pending[session.frame_count % HISTORY_LENGTH], 0, 0
+    bits = session.slot_bits
+    while bits:
+        slot = find_lowest_bit(bits)
+        bits &= bits - 1
+        track = tracks[slot]
+        visible_probability = track.visibility[2] + track.visibility[3]
+        existence = visible_probability + track.visibility[1] * track.is_confirmed
+        if is_continuous and track.last_frame == session.frame_count - 1 and existence > settings.min_existence:
+            live_bits |= 1 << slot
+            senior_bits |= (visible_probability > _MIN_SENIOR_PROBABILITY) << slot
+        elif track.last_frame < session.output_count or track.peak_score < 2 * MIN_REPLY_SCORE:
+            session.slot_bits ^= 1 << slot
+    bits = live_bits
+    while bits:
+        slot = find_lowest_bit(bits)
+        bits &= bits - 1
+        track = tracks[slot]
+        rate_hz = steps.compute_death_rate(track, tracks, senior_bits, session.picture, settings)
+        track.survival = 1 / (1 + rate_hz * frame.interval_s)
+        steps.predict_track(track, session.picture, frame, settings)
+        smoothing.record_step(track, camera.histories[slot, track.last_frame % HISTORY_LENGTH], frame.interval_s)
+    return live_bits
+
+
+@compile_inline
+def _update_tracks(
+    camera: SessionArrays, live_bits: int, scratch: Scratch, send_probability: float, grid: GridTables, settings: Record
+) -> int:
+    """Apply the release's cells to the tracks of `live_bits`, start new tracks, and return the bits of both."""
+    session, tracks, cells, pairs = camera.sessions[0], camera.tracks, scratch.cells, scratch.pairs
+    bits, pair_count = live_bits, 0
+    while bits:
+        track = tracks[find_lowest_bit(bits)]
+        bits &= bits - 1
+        track.pair_start = pair_count
+        steps.gate_track(track, cells, scratch.masks, pairs, send_probability, grid, settings)
+        pair_count = track.pair_end
+    steps.propagate_beliefs(tracks, live_bits, cells, pairs)
+    bits = live_bits
+    while bits:
+        track = tracks[find_lowest_bit(bits)]
+        bits &= bits - 1
+        steps.correct_track(track, cells, pairs[track.pair_start : track.pair_end], send_probability, grid, settings)
+    for index in range(len(cells)):
+        weight = births.compute_birth_weight(cells[index])
+        slot = births.find_slot(session, tracks, weight) if weight > settings.min_birth_weight else births.NO_SLOT
+        if slot != births.NO_SLOT:
+            births.start_track(tracks[slot], index, cells, camera.candidates, pairs[:1], grid, settings)
+            tracks[slot].first_frame = session.frame_count
+            tracks[slot].first_sequence = camera.pending[session.frame_count % HISTORY_LENGTH].sequence
+            cells[index].birth_density = 0
+            session.slot_bits |= 1 << slot
+            live_bits |= 1 << slot
+    births.store_candidates(session, camera.candidates, cells, settings)
+    return live_bits
+
+
+@compile_inline
+def _has_area(box: Vector) -> bool:
+    return box[2] - box[0] >= 1 and box[3] - box[1] >= 1
+
+
+@compile_inline
+def _write_record(record: Array, track: Record, box: Vector, score: float) -> None:
+    width, height = box[2] - box[0], box[3] - box[1]
+    values = (
+        score,
+        track.class_indexes[0] * 1.0,
+        box[0] + width / 2,
+        box[1] + height / 2,
+        math.log(width * 1.0),
+        math.log(height * 1.0),
+    )
+    for index in range(len(values)):
+        record[index] = min(values[index] / replies.FIELD_STEPS[index] + 0.5, 255)
+    record[len(values)], record[len(values) + 1] = track.track_id & 255, track.track_id >> 8 & 255
+
+
+@compile_inline
+def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings: Record) -> int:
+    """Enter the current frame into the tracks' histories, write its reply, and return the reply's size in bytes."""
+    session, size_bytes = camera.sessions[0], 1
+    while live_bits:
+        slot = find_lowest_bit(live_bits)
+        live_bits &= live_bits - 1
+        track, entry = camera.tracks[slot], camera.histories[slot, session.frame_count % HISTORY_LENGTH]
+        smoothing.record_frame(track, entry)
+        mean, size = load_vector(entry.mean), load_vector(track.size)
+        score = smoothing.compute_score(load_vector(entry.visibility), entry.relative_variance, settings)
+        track.last_frame, track.peak_score = session.frame_count, max(track.peak_score, score)
+        track.is_confirmed |= track.log_odds > settings.confirmation_log_odds
+        travel = (mean - load_vector(track.origin)) / size * create_vector(1, 1, 0, 0)
+        track.has_moved |= track.is_confirmed and sum_lanes(travel * travel) > 1
+        if track.track_id == NO_TRACK_ID and score > MIN_TRACK_SCORE:
+            track.track_id = session.next_track_id
+            session.next_track_id += 1
+        box = smoothing.compute_box(mean, size, session.picture)
+        if score > MIN_REPLY_SCORE and size_bytes < len(reply) and _has_area(box):
+            _write_record(reply[size_bytes:], track, box, score)
+            size_bytes += replies.RECORD_SIZE_BYTES
+    reply[0] = min(session.object_count / replies.OBJECT_COUNT_STEP + 0.5, 255)
+    while size_bytes and not reply[size_bytes - 1]:
+        size_bytes -= 1
+    session.frame_count += 1
+    return size_bytes
+
+
+@compile_inline
+def _process_release(
+    camera: SessionArrays,
+    batch: ReleaseBatch,
+    row: int,
+    reply: Array,
+    scratch: Scratch,
+    grid: GridTables,
+    settings: Record,
+) -> int:
+    session, level = camera.sessions[0], batch.levels[row]
+    frame, interval_s = camera.pending[session.frame_count % HISTORY_LENGTH], session.mean_interval_s
+    if session.frame_count:
+        previous = camera.pending[(session.frame_count - 1) % HISTORY_LENGTH]
+        interval_s = max((batch.timestamps_ms[row] - previous.timestamp_ms & _TIMESTAMP_MASK) / 1000, _MIN_INTERVAL_S)
+    is_continuous = interval_s <= _MAX_GAP_S
+    frame.sequence, frame.timestamp_ms, frame.cost = batch.sequences[row], batch.timestamps_ms[row], level.cost
+    frame.interval_s = min(interval_s, _MAX_GAP_S)
+    steps.compute_transitions(frame.transitions, frame.interval_s, settings)
+    dither = load_vector(batch.dithers[row])
+    cell_count, status_bits = decode_payload(batch.payloads[row], level.slot_count, dither, grid, scratch.cells)
+    cells, has_status = scratch.cells[:cell_count], frame.sequence % STATUS_INTERVAL == 0
+    if has_status:
+        status.update_status(session, status_bits, level)
+    frame.state = session.state = status.judge_scene(session, level, frame.interval_s)
+    send_probability = status.compute_send_probability(session, level.max_cell_count - has_status, level)
+    index_cells(cells, scratch.masks)
+    births.start_densities(session, cells, level, frame, send_probability, grid, settings)
+    session.candidate_count *= is_continuous and session.anchor_count == len(grid.anchors)
+    session.anchor_count = len(grid.anchors)
+    candidates = camera.candidates[: session.candidate_count]
+    births.advance_candidates(candidates, cells, scratch.masks, frame.interval_s, send_probability, grid, settings)
+    live_bits = _predict_tracks(camera, is_continuous, settings)
+    live_bits = _update_tracks(
+        camera, live_bits, Scratch(cells, scratch.masks, scratch.pairs), send_probability, grid, settings
+    )
+    return _finish_frame(camera, live_bits, reply, settings)
+
+
+@compile_inline
+def _output_frame(
+    camera: SessionArrays, session_id: int, output: TrackedFrames, counts: Array, settings: Record
+) -> None:
+    """Append the session's oldest waiting frame to `output`, whose numbers of frames and tracks are `counts`."""
+    session, frame = camera.sessions[0], output.frames[counts[0]]
+    pending, bits = camera.pending[session.output_count % HISTORY_LENGTH], session.slot_bits
+    frame.session_id, frame.sequence, frame.timestamp_ms = session_id, pending.sequence, pending.timestamp_ms
+    frame.cost, frame.state, frame.track_start = pending.cost, pending.state, counts[1]
+    while bits:
+        slot = find_lowest_bit(bits)
+        bits &= bits - 1
+        track = camera.tracks[slot]
+        if track.track_id == NO_TRACK_ID or track.last_frame < session.output_count:
+            continue
+        mean, score = smoothing.smooth_track(
+            track, camera.histories[slot], camera.pending, session.output_count, settings
+        )
+        box = smoothing.compute_box(mean, compute_size(mean), session.picture)
+        if score > MIN_TRACK_SCORE and _has_area(box):
+            row = output.tracks[counts[1]]
+            track.first_sequence = min(track.first_sequence, pending.sequence)
+            row.frame_index, row.track_id, row.first_sequence = counts[0], track.track_id, track.first_sequence
+            row.score, row.class_index, row.slot = score, track.class_indexes[0], slot
+            row.is_confirmed, row.has_moved = track.is_confirmed, track.has_moved
+            store_vector(row.box, box)
+            counts[1] += 1
+    frame.track_count = counts[1] - frame.track_start
+    counts[0] += 1
+    session.output_count += 1
+
+
+@compile_cached
+def process_batch(
+    arrays: SessionArrays,
+    batch: ReleaseBatch,
+    scratch: Scratch,
+    grid: GridTables,
+    settings: Record,
+    reply_rows: Array,
+    reply_sizes: Array,
+    output: TrackedFrames,
+    counts: Array,
+) -> None:
+    for row in range(len(batch.session_ids)):
+        camera = _select_session(arrays, batch.session_ids[row])
+        reply_sizes[row] = _process_release(camera, batch, row, reply_rows[row], scratch, grid, settings)
+        if camera.sessions[0].frame_count - camera.sessions[0].output_count > camera.sessions[0].lag_frame_count:
+            _output_frame(camera, batch.session_ids[row], output, counts, settings)
+
+
+@compile_cached
+def flush_batch(
+    arrays: SessionArrays, session_ids: Array, settings: Record, output: TrackedFrames, counts: Array
+) -> None:
+    for session_id in session_ids:
+        camera = _select_session(arrays, session_id)
+        while camera.sessions[0].output_count < camera.sessions[0].frame_count:
+            _output_frame(camera, session_id, output, counts, settings)

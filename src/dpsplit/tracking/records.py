@@ -1,0 +1,141 @@
+"""The head's state, scratch space and output, as rows of structured arrays."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from dpsplit.privacy.layout import STATUS_COUNT
+from dpsplit.tracking.cells import VECTOR_DTYPE
+from dpsplit.tracking.compilation import Array
+from dpsplit.tracking.motion import GAUSSIAN_DTYPE, MODEL_COUNT
+
+MAX_TRACK_COUNT = 40  # per session, and at most the bits of `slot_bits`
+MAX_CANDIDATE_COUNT = 192
+MAX_PAIR_COUNT = 1024
+MAX_LAG_FRAME_COUNT = 12
+HISTORY_LENGTH = MAX_LAG_FRAME_COUNT + 1
+CLASS_SLOT_COUNT = 3
+NO_TRACK_ID = -1
+
+
+def build_dtype(**fields: object) -> np.dtype[np.void]:
+    return np.dtype(list(fields.items()), align=True)
+
+
+SESSION_DTYPE = build_dtype(
+    frame_count=np.int64,  # a frame's number is the count before it
+    output_count=np.int64,
+    lag_frame_count=np.int64,
+    next_track_id=np.int64,
+    slot_bits=np.int64,  # the slots that hold a track
+    candidate_count=np.int64,
+    picture=VECTOR_DTYPE,  # x0, y0, x1, y1
+    status_probabilities=(np.float32, STATUS_COUNT),
+    object_count=np.float32,
+    covered_share=np.float32,
+    moved_share=np.float32,
+    mean_load=np.float32,
+    mean_interval_s=np.float32,
+    state=np.uint8,
+    anchor_count=np.int32,  # of the grid that the candidates index
+)
+# The frames that wait for the smoother. `transitions` has one row of probabilities per visibility.
+PENDING_DTYPE = build_dtype(
+    sequence=np.int64,
+    timestamp_ms=np.int64,
+    cost=np.int64,
+    state=np.uint8,
+    interval_s=np.float32,  # since the previous frame
+    transitions=(np.float32, (4, 4)),
+)
+TRACK_DTYPE = build_dtype(
+    models=(GAUSSIAN_DTYPE.base, (MODEL_COUNT, *GAUSSIAN_DTYPE.shape)),
+    combined=GAUSSIAN_DTYPE,
+    drift=VECTOR_DTYPE,
+    noise=VECTOR_DTYPE,
+    visibility=VECTOR_DTYPE,  # the probabilities of absent, hidden, weak and strong
+    size=VECTOR_DTYPE,
+    origin=VECTOR_DTYPE,
+    model_weights=(np.float32, MODEL_COUNT),
+    class_votes=(np.float32, CLASS_SLOT_COUNT),  # in descending order
+    class_indexes=(np.int16, CLASS_SLOT_COUNT),
+    is_confirmed=np.bool_,
+    has_moved=np.bool_,
+    log_odds=np.float32,  # against decoys alone
+    peak_score=np.float32,
+    survival=np.float32,
+    parent_age_s=np.float32,  # the time from its first cell to its first frame
+    miss_weight=np.float32,
+    pair_start=np.int32,
+    pair_end=np.int32,
+    first_frame=np.int64,
+    last_frame=np.int64,  # a track that has ended keeps its slot until this frame is output
+    first_sequence=np.int64,
+    track_id=np.int64,
+)
+# One frame of a track. `gains` and `survival` belong to the step to the next frame.
+HISTORY_DTYPE = build_dtype(
+    mean=VECTOR_DTYPE,
+    velocity=VECTOR_DTYPE,
+    visibility=VECTOR_DTYPE,
+    gains=(np.float32, (4, 4)),
+    survival=np.float32,
+    relative_variance=np.float32,
+    padding=(np.float32, 2),
+)
+# A recent cell that no track explains. `weight` is the probability that it is an object that has had no cell since.
+CANDIDATE_DTYPE = build_dtype(mean=VECTOR_DTYPE, weight=np.float32, age_s=np.float32, anchor_index=np.int32)
+# A cell in a track's gate. `message` is the track's part of the cell's density.
+PAIR_DTYPE = build_dtype(
+    model_likelihoods=(np.float32, MODEL_COUNT),
+    likelihood=np.float32,
+    message=np.float32,
+    weight=np.float32,
+    cell_index=np.int32,
+)
+LEVEL_DTYPE = build_dtype(
+    cost=np.int64, slot_count=np.int64, max_cell_count=np.int64, dropout_probability=float, decoy_probability=float
+)
+FRAME_DTYPE = build_dtype(
+    session_id=np.int64,
+    sequence=np.int64,
+    timestamp_ms=np.int64,
+    cost=np.int64,
+    state=np.uint8,  # an index into SCENE_STATES
+    track_start=np.int64,
+    track_count=np.int64,
+)
+TRACK_ROW_DTYPE = build_dtype(
+    frame_index=np.int64,
+    track_id=np.int64,
+    first_sequence=np.int64,
+    box=VECTOR_DTYPE,  # x0, y0, x1, y1, clipped to the picture
+    score=np.float32,
+    class_index=np.uint8,
+    slot=np.uint8,
+    is_confirmed=np.bool_,
+    has_moved=np.bool_,
+)
+
+
+class SessionArrays(NamedTuple):
+    """The state of all sessions, or of one: `sessions` then has one row, and the other arrays lack their first axis."""
+
+    sessions: Array
+    pending: Array
+    tracks: Array
+    histories: Array
+    candidates: Array
+
+
+class Scratch(NamedTuple):
+    cells: Array
+    masks: Array
+    pairs: Array
+
+
+class TrackedFrames(NamedTuple):
+    """Arrays of FRAME_DTYPE and TRACK_ROW_DTYPE. A session's frames are in order, and a frame's tracks are adjacent."""
+
+    frames: Array
+    tracks: Array

@@ -1,0 +1,71 @@
+"""Tests a session's status cells over time, and judges whether its releases can carry its scene."""
+
+import math
+
+import numpy as np
+
+from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS, STATUS_COUNT
+from dpsplit.tracking.compilation import Record, compile_inline
+from dpsplit.tracking.scene_states import CLEAR, COVERED, CROWDED, LOW_FRAME_RATE, LOW_LEVEL, MOVED
+
+# The typical object count of each status. A covered or moved camera may have any.
+_STATUS_OBJECT_COUNTS = np.append(
+    np.sqrt(np.multiply(MIN_OBJECT_COUNTS, (*np.subtract(MIN_OBJECT_COUNTS[1:], 1), 60))), (1, 3)
+)
+INITIAL_PROBABILITIES = np.array([0.4, 0.2, 0.15, 0.1, 0.07, 0.04, 0.02, 0.0198, 0.0001, 0.0001])
+_NEIGHBOR_PROBABILITY, _JUMP_PROBABILITY = 0.12, 0.02  # from one status release to the next
+_VIEW_MEMORY, _MIN_VIEW_SHARE = 0.6, 0.7  # three statuses in a row set a view state, and one ends it
+_LOAD_TIME_CONSTANT_S = 3.0
+# Tracks break once an object gets less than this share of the releases, or fewer cells than this per second.
+_MIN_SEND_PROBABILITY, _MIN_FRAME_RATE_HZ = 0.42, 3.5
+_MIN_CARRYING_CAPACITY = 3  # cells; the lower levels are for empty streets
+
+
+@compile_inline
+def update_status(session: Record, status_bits: int, level: Record) -> None:
+    """Advance the hidden Markov model of the device's status by one release that has a status cell."""
+    probabilities, previous, total = session.status_probabilities, 0.0, 0.0
+    for index in range(STATUS_COUNT):
+        current = prior = probabilities[index]
+        if index < COVERED_STATUS:
+            below = previous if index else current
+            above = probabilities[index + 1] if index + 1 < COVERED_STATUS else current
+            prior += _NEIGHBOR_PROBABILITY * (below + above - 2 * current)
+        prior += _JUMP_PROBABILITY * (INITIAL_PROBABILITIES[index] - prior)
+        is_present = status_bits >> index & 1
+        prior *= level.dropout_probability + is_present * (1 - level.dropout_probability) / level.decoy_probability
+        probabilities[index], previous, total = prior, current, total + prior
+    session.object_count = 0
+    for index in range(STATUS_COUNT):
+        probabilities[index] /= total
+        session.object_count += probabilities[index] * _STATUS_OBJECT_COUNTS[index]
+    session.covered_share += (1 - _VIEW_MEMORY) * (probabilities[COVERED_STATUS] - session.covered_share)
+    session.moved_share += (1 - _VIEW_MEMORY) * (probabilities[MOVED_STATUS] - session.moved_share)
+
+
+@compile_inline
+def compute_send_probability(session: Record, capacity: int, level: Record) -> float:
+    """Return the probability that an emitted object's cell survives a clip to `capacity` cells, and the dropout."""
+    probability = 0.0
+    for index in range(STATUS_COUNT):
+        probability += session.status_probabilities[index] * min(1, capacity / max(1, _STATUS_OBJECT_COUNTS[index]))
+    send_probability: float = probability * (1 - level.dropout_probability)
+    return send_probability
+
+
+@compile_inline
+def judge_scene(session: Record, level: Record, interval_s: float) -> int:
+    """Return an index into SCENE_STATES. The averages over time keep a short peak from flagging the counts."""
+    weight = 1 - math.exp(-interval_s / _LOAD_TIME_CONSTANT_S)
+    load = 1 / compute_send_probability(session, level.max_cell_count, level)
+    session.mean_load += weight * (load - session.mean_load)
+    session.mean_interval_s += weight * (interval_s - session.mean_interval_s)
+    if session.covered_share > _MIN_VIEW_SHARE:
+        return COVERED
+    if session.moved_share > _MIN_VIEW_SHARE:
+        return MOVED
+    if session.mean_interval_s * _MIN_FRAME_RATE_HZ > 1:
+        return LOW_FRAME_RATE
+    if session.mean_load * _MIN_SEND_PROBABILITY > 1:
+        return CROWDED if level.max_cell_count >= _MIN_CARRYING_CAPACITY else LOW_LEVEL
+    return CLEAR

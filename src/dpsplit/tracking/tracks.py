@@ -1,0 +1,218 @@
+"""One step of a session's tracks: a multi-Bernoulli filter whose cells are associated by belief propagation.
+
+A track has hypotheses on its motion model, its visibility and its cell. Each step merges those of one motion model.
+"""
+
+import math
+
+import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
+
+from dpsplit.tracking import motion
+from dpsplit.tracking.cells import (
+    WORD_BITS,
+    GridTables,
+    compute_cell_probability,
+    compute_radii,
+    count_words,
+    select_cells,
+)
+from dpsplit.tracking.compilation import Array, Record, compile_inline
+from dpsplit.tracking.motion import MODEL_COUNT, load_gaussian, store_gaussian
+from dpsplit.tracking.records import CLASS_SLOT_COUNT
+from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector, sum_lanes
+
+_GATE_DEVIATION_COUNT = 3.2
+_CELL_VARIANCES = (0.05, 0.05, 0.04, 0.1)  # typical of a cell, relative to the size; they only widen the gate
+_ITERATION_COUNT = 3
+_MIN_PAIR_RATIO = 0.01  # of a pair's likelihood to the density of clutter
+_OUTSIDE_DEATH_RATE_HZ = 12.0
+_TINY = 1e-12
+
+
+@compile_inline
+def find_lowest_bit(bits: int) -> int:
+    index: int = trailing_zeros(np.int64(bits))
+    return index
+
+
+@compile_inline
+def compute_transitions(rows: Array, interval_s: float, settings: Record) -> None:
+    """Write the probabilities of moving from each visibility to each other one within `interval_s`."""
+    death, fading, rising = settings.death_rates_hz, settings.fading_rates_hz, settings.rising_rates_hz
+    store_vector(rows[0], create_vector(1, 0, 0, 0))
+    store_vector(rows[1], create_vector(death[0], 0, rising[0], rising[2]))
+    store_vector(rows[2], create_vector(death[1], fading[1], 0, rising[1]))
+    store_vector(rows[3], create_vector(death[2], fading[0], fading[2], 0))
+    for index in range(1, 4):
+        rates = load_vector(rows[index])
+        staying = math.exp(-sum_lanes(rates) * interval_s)
+        store_vector(rows[index], rates * ((1 - staying) / sum_lanes(rates)))
+        rows[index, index] = staying
+
+
+@compile_inline
+def predict_visibility(visibility: Vector, transitions: Array, survival: float) -> Vector:
+    predicted = create_vector(1 - survival, 0, 0, 0)
+    for index in range(4):
+        predicted += load_vector(transitions[index]) * (survival * visibility[index])
+    return predicted
+
+
+@compile_inline
+def get_hit_rates(settings: Record) -> Vector:
+    return create_vector(0, settings.hit_rates[0], settings.hit_rates[1], settings.hit_rates[2])
+
+
+@compile_inline
+def compute_death_rate(track: Record, tracks: Array, senior_bits: int, picture: Array, settings: Record) -> float:
+    """Return the extra rate at which a track ends outside the picture, or as a duplicate of an older track."""
+    mean, size = load_vector(track.combined[0]), load_vector(track.size)
+    is_inside = picture[0] < mean[0] < picture[2] and picture[1] < mean[1] < picture[3]
+    rate = 0.0 if is_inside else _OUTSIDE_DEATH_RATE_HZ
+    precisions = create_vector(1, 1, 0.7, 0) / (size * settings.duplicate_distance)
+    while senior_bits:
+        other = tracks[find_lowest_bit(senior_bits)]
+        senior_bits &= senior_bits - 1
+        offsets = (load_vector(other.combined[0]) - mean) * precisions
+        distance = sum_lanes(offsets * offsets)
+        if distance < 4 and other.log_odds > track.log_odds:
+            rate += settings.duplicate_rate_hz * (1 - distance / 4) ** 2
+    return rate
+
+
+@compile_inline
+def predict_track(track: Record, picture: Array, frame: Record, settings: Record) -> None:
+    mean, size = load_vector(track.combined[0]), load_vector(track.size)
+    low, high = mean - 0.6 * size, mean + 0.6 * size
+    is_cut = low[0] < picture[0] or low[1] < picture[1] or high[0] > picture[2] or high[1] > picture[3]
+    motion.predict_models(track, size, is_cut, frame.interval_s, settings)
+    store_vector(track.visibility, predict_visibility(load_vector(track.visibility), frame.transitions, track.survival))
+
+
+@compile_inline
+def compute_class_probability(track: Record, class_index: int, class_count: int, settings: Record) -> float:
+    """Return the probability that the track's next cell has this class, from the votes of its earlier cells."""
+    votes = total_votes = 0.0
+    for index in range(CLASS_SLOT_COUNT):
+        total_votes += track.class_votes[index]
+        votes += track.class_votes[index] * (track.class_indexes[index] == class_index)
+    probability: float = (votes + settings.class_confusion / class_count) / (total_votes + settings.class_confusion)
+    return 0.97 * probability + 0.03 / class_count
+
+
+@compile_inline
+def add_class_vote(track: Record, class_index: int, weight: float, settings: Record) -> None:
+    votes, class_indexes, rank = track.class_votes, track.class_indexes, CLASS_SLOT_COUNT - 1
+    for index in range(CLASS_SLOT_COUNT - 1, -1, -1):
+        votes[index] *= 1 - weight * (1 - settings.class_memory)
+        if class_indexes[index] == class_index:
+            rank = index
+    total = weight + votes[rank] * (class_indexes[rank] == class_index)
+    while rank and votes[rank - 1] < total:
+        votes[rank], class_indexes[rank] = votes[rank - 1], class_indexes[rank - 1]
+        rank -= 1
+    votes[rank], class_indexes[rank] = total, class_index
+
+
+@compile_inline
+def evaluate_pair(pair: Record, track: Record, cell: Record, grid: GridTables, settings: Record) -> float:
+    """Write each model's part of the probability that the track's object has this cell, and return their sum."""
+    anchor, total = grid.anchors[cell.anchor_index], 0.0
+    class_probability = compute_class_probability(track, anchor.class_index, grid.class_count, settings)
+    for index in range(MODEL_COUNT):
+        model = load_gaussian(track.models[index])
+        residual, variance = load_vector(cell.mean) - model.mean, model.variance + load_vector(anchor.variance)
+        probability = compute_cell_probability(residual, variance, anchor)
+        pair.model_likelihoods[index] = class_probability * track.model_weights[index] * probability
+        total += pair.model_likelihoods[index]
+    return total
+
+
+@compile_inline
+def gate_track(
+    track: Record, cells: Array, masks: Array, pairs: Array, send_probability: float, grid: GridTables, settings: Record
+) -> None:
+    """Append a pair for each cell that the track may explain, from `track.pair_start` on."""
+    hit_probability = send_probability * sum_lanes(load_vector(track.visibility) * get_hit_rates(settings))
+    track.miss_weight, track.pair_end = 1 - hit_probability, track.pair_start
+    predicted, size = motion.combine_models(track), load_vector(track.size)
+    radii = compute_radii(predicted.variance + size * size * create_vector(*_CELL_VARIANCES), _GATE_DEVIATION_COUNT)
+    for word in range(count_words(len(cells))):
+        bits = select_cells(masks, word, predicted.mean, radii)
+        while bits and track.pair_end < len(pairs):
+            pair = pairs[track.pair_end]
+            pair.cell_index, pair.message = WORD_BITS * word + find_lowest_bit(bits), 0
+            bits &= bits - 1
+            cell = cells[pair.cell_index]
+            probability = evaluate_pair(pair, track, cell, grid, settings)
+            pair.likelihood = hit_probability * probability
+            track.pair_end += probability > _MIN_PAIR_RATIO * cell.clutter_density
+
+
+@compile_inline
+def propagate_beliefs(tracks: Array, slot_bits: int, cells: Array, pairs: Array) -> None:
+    """Set each pair's weight: its likelihood, relative to every other explanation of its cell."""
+    for _ in range(_ITERATION_COUNT):
+        bits = slot_bits
+        while bits:
+            track = tracks[find_lowest_bit(bits)]
+            bits &= bits - 1
+            total_weight = track.miss_weight
+            for index in range(track.pair_start, track.pair_end):
+                pair = pairs[index]
+                cell = cells[pair.cell_index]
+                other_density = cell.clutter_density + cell.birth_density + max(cell.track_density - pair.message, 0)
+                pair.weight = pair.likelihood / other_density
+                total_weight += pair.weight
+            for index in range(track.pair_start, track.pair_end):
+                pair = pairs[index]
+                message = pair.likelihood / max(total_weight - pair.weight, track.miss_weight)
+                cells[pair.cell_index].track_density += message - pair.message
+                pair.message = message
+
+
+@compile_inline
+def correct_models(track: Record, miss_weight: float, cells: Array, pairs: Array, grid: GridTables) -> None:
+    """Update each model with the weighted `pairs` and a miss, and merge these hypotheses."""
+    total_weight = 0.0
+    for index in range(MODEL_COUNT):
+        model, weight = load_gaussian(track.models[index]), miss_weight * track.model_weights[index] + _TINY
+        gradient = curvature = create_vector(0, 0, 0, 0)
+        for pair in pairs:
+            cell, likelihoods = cells[pair.cell_index], pair.model_likelihoods
+            share = pair.weight * likelihoods[index] / (likelihoods[0] + likelihoods[1] + likelihoods[2] + _TINY)
+            precision = 1 / (model.variance + load_vector(grid.anchors[cell.anchor_index].variance))
+            slope = (load_vector(cell.mean) - model.mean) * precision
+            weight, gradient, curvature = (
+                weight + share,
+                gradient + share * slope,
+                curvature + share * (precision - slope * slope),
+            )
+        gradient = gradient / weight
+        store_gaussian(
+            track.models[index], motion.correct_gaussian(model, gradient, curvature / weight + gradient * gradient)
+        )
+        track.model_weights[index] = weight
+        total_weight += weight
+    for index in range(MODEL_COUNT):
+        track.model_weights[index] /= total_weight
+
+
+@compile_inline
+def correct_track(
+    track: Record, cells: Array, pairs: Array, send_probability: float, grid: GridTables, settings: Record
+) -> None:
+    visibility, hit_weight = load_vector(track.visibility), 0.0
+    hits = visibility * get_hit_rates(settings) * send_probability
+    misses = visibility - hits
+    for pair in pairs:
+        hit_weight += pair.weight
+    miss_weight = misses[1] + misses[2] + misses[3] + _TINY
+    for pair in pairs:
+        class_index = grid.anchors[cells[pair.cell_index].anchor_index].class_index
+        add_class_vote(track, class_index, pair.weight / (miss_weight + hit_weight), settings)
+    correct_models(track, miss_weight, cells, pairs, grid)
+    visibility = misses + hits * (hit_weight / (sum_lanes(hits) + _TINY))
+    track.log_odds += math.log((miss_weight + hit_weight) / (miss_weight + sum_lanes(hits)))
+    store_vector(track.visibility, visibility / sum_lanes(visibility))
