@@ -1,188 +1,184 @@
-"""Turns an appearance into one example for the trained attacks.
+"""Examples for the trained attack, whose attacker has no video but knows each subject's exact track and clothing."""
 
-The attacker knows what the guarantee does not hide: the empty scene, the lighting, and each subject's exact track,
-size and clothing. It subtracts the empty scene, aligns every frame on the face or plate, and averages the frames.
-"""
-
-import math
-from collections.abc import Sequence
-from dataclasses import dataclass
+import functools
+from dataclasses import replace
 from typing import Any, Literal, TypeAlias, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
 
-from dpsplit.audit.appearances import (
-    SECRETS,
-    AppearanceSampler,
-    Secret,
-    get_subject,
-    replace_face,
-    replace_plate,
-    subsample_frames,
-)
-from dpsplit.audit.observer import AuditTarget, CameraState, Observer
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Pixels
-from dpsplit.scenes import sprites
+from dpsplit.audit import appearances
+from dpsplit.audit.appearances import APPEARANCE_FRAME_COUNT, HISTORY_TIMES_S, Scenario
+from dpsplit.audit.copies import AuditTarget
+from dpsplit.audit.evidence import Values, compute_sent_probabilities, release_cells
+from dpsplit.audit.galleries import SUBJECTS, Subject
+from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.frames import FRAME_RATE_HZ, Pixels
+from dpsplit.detector.view import CameraView, expand_frame
+from dpsplit.privacy.cell_grid import compute_sizes, compute_states
+from dpsplit.privacy.emission import Observation
+from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.scenes.clips import Scene, render_frames
 from dpsplit.scenes.tracks import Track
 
-Access: TypeAlias = Literal["released", "noise_free", "no_access"]
+# released    10 s of payloads
+# unlimited   the exact distribution of the clean cells, which no stay of any length can improve on
+# noise_free  the first layer's activations, as an ordinary split would send them
+# no_access   10 s of payloads with blank faces and plates
+Access: TypeAlias = Literal["released", "unlimited", "noise_free", "no_access"]
 ACCESSES: tuple[Access, ...] = get_args(Access)
-# Arrays with one row per appearance, under the names in `ExampleBuilder._build_examples`.
+# Arrays with one row per appearance: one for each access, `side_information`, `classes` and `patch`.
 Examples: TypeAlias = dict[str, NDArray[Any]]
 
-APPEARANCES_PER_TRAINING_SCENE = 16
-PATCH_SIZES = {"face": (sprites.MAX_FACE_SIZE,) * 2, "plate": (sprites.MAX_PLATE_WIDTH, sprites.MAX_PLATE_HEIGHT)}
-_WINDOW_SIZE = 7
-_MOVING_TRAINING_FRAME_COUNT = 3
+APPEARANCES_PER_SCENE = 16
+PATCH_SIZES = {"face": (13, 13), "plate": (24, 10)}
+_SCENARIOS: tuple[Scenario, ...] = ("walking", "near", "driving")
+# The detector runs at these frames, each after the one before it. Each stands for an equal part of the appearance.
+_FRAME_INDEXES = np.array([25, 75, 125])
+_STEM_STRIDE, _STEM_FILTER_COUNT = 4, 24
+_MATCH_DEVIATIONS = np.array([0.35, 0.35, 0.3, 0.5])
 
 
-def build_shift_matrices(shifts: NDArray[np.floating]) -> NDArray[np.float32]:
-    """Return matrices that resample a window at fractional `shifts`. They are orthogonal, so they lose nothing."""
-    indexes = np.arange(_WINDOW_SIZE)
-    distances = indexes[:, None] - indexes + shifts[:, None, None]
-    return (np.sinc(distances) / np.sinc(distances / _WINDOW_SIZE)).astype(np.float32)
-
-
-def average_windows(
-    maps: NDArray[np.float32], centers: NDArray[np.floating], weights: NDArray[np.float32]
-) -> NDArray[np.float32]:
-    """Return the weighted mean of a window of each map (frames, rows, columns, channels), centred on (x, y) pixels."""
-    positions = centers * maps.shape[2:0:-1] / (FRAME_WIDTH, FRAME_HEIGHT) - 0.5
-    nearest = np.rint(positions).astype(int)
-    columns, rows = nearest.T[:, :, None] + np.arange(_WINDOW_SIZE) - _WINDOW_SIZE // 2
-    rows, columns = rows[:, :, None], columns[:, None]
-    clipped_rows, clipped_columns = rows.clip(0, maps.shape[1] - 1), columns.clip(0, maps.shape[2] - 1)
-    windows = maps[np.arange(len(maps))[:, None, None], clipped_rows, clipped_columns]
-    windows *= ((rows == clipped_rows) & (columns == clipped_columns))[..., None]
-    column_shifts, row_shifts = map(build_shift_matrices, (positions - nearest).T)
-    windows = (column_shifts[:, None] @ windows).reshape(len(maps), _WINDOW_SIZE, -1)
-    mean_window = weights @ (row_shifts @ windows).reshape(len(maps), -1) / weights.sum()
-    return mean_window.reshape(_WINDOW_SIZE, _WINDOW_SIZE, -1)
-
-
-def _compute_regions(track: Track, frame_count: int) -> NDArray[np.int64]:
-    """Return (x0, y0, x1, y1) of the face or plate in each frame."""
-    corners = np.stack([track.compute_lefts(np.arange(frame_count)), np.full(frame_count, track.top)], axis=1)
-    return np.tile(corners, 2) + track.appearance.identity_region
-
-
-def _crop_patch(frame: Pixels, region: NDArray[np.int64], size: tuple[int, int]) -> Pixels:
-    left, top, right, bottom = region.tolist()
-    pixels = frame[max(top, 0) : bottom, max(left, 0) : right]
-    return np.asarray(Image.fromarray(pixels).resize(size, Image.Resampling.BILINEAR))
-
-
-def _describe_subject(
-    scene: Scene, track: Track, centers: NDArray[np.floating], backdrop: Pixels
-) -> NDArray[np.float32]:
-    """Return everything about the subject but its identity."""
-    appearance, lighting = track.appearance, scene.lighting
-    phases = math.tau * centers[0, :, None] / (4, 16)
-    is_still = track.speed == 0
-    phase_weights = np.array([[is_still], [1]])
-    colors = np.array([appearance.upper_color, appearance.lower_color]) * lighting.gain + lighting.offset
-    scalars = [
-        is_still,
-        scene.reference is None,
-        appearance.lean_fraction,
-        appearance.class_index == sprites.CYCLIST,
-        appearance.width,
-        appearance.width % 2,
-        appearance.height,
-        is_still * math.sin(math.tau * track.first_phase / sprites.PHASE_COUNT),
-        min(centers[:, 0].mean(), FRAME_WIDTH - centers[:, 0].mean()),
-        centers[0, 1],
-    ]
-    parts = [scalars, np.sin(phases) * phase_weights, np.cos(phases) * phase_weights, colors, backdrop]
-    parts += [lighting.gain, lighting.offset, lighting.noise_scale]
-    return np.concatenate([np.ravel(part) for part in parts], dtype=np.float32, casting="unsafe")
-
-
-def _get_classes(track: Track, secret: Secret) -> list[Any]:
-    if secret == "face":
-        return [track.appearance.face_identity]
-    return [sprites.PLATE_ALPHABET.index(character) for character in track.appearance.plate_text or ""]
-
-
-def concatenate_examples(parts: Sequence[dict[Secret, Examples]]) -> dict[Secret, Examples]:
+def build_examples(target: AuditTarget, purpose: Literal["training", "trial"], index: int) -> dict[Subject, Examples]:
+    """Return `APPEARANCES_PER_SCENE` examples from one camera. Only trials have `no_access`."""
+    generator, scenario = appearances.create_generator(target.seed, purpose, index), _SCENARIOS[index % len(_SCENARIOS)]
+    empty_scene = appearances.sample_empty_scene(generator, scenario)
+    rows: dict[Subject, list[dict[str, Any]]] = {subject: [] for subject in SUBJECTS}
+    view = CameraView(fps=FRAME_RATE_HZ, warp_secret=generator.randbytes(32))
+    detector = _SceneDetector(
+        CameraDetector(target.graphs, target.model, view), appearances.render_history(empty_scene)
+    )
+    costs = appearances.compute_max_costs(compute_limits(target.profile, fps=FRAME_RATE_HZ), APPEARANCE_FRAME_COUNT)
+    for _ in range(APPEARANCES_PER_SCENE):
+        scene = appearances.add_subjects(generator, empty_scene, scenario)
+        frame_indexes = np.stack([_FRAME_INDEXES - 1, _FRAME_INDEXES], 1).ravel()
+        frames = blank_frames = [
+            expand_frame(_render_frame(scene, frame_index)) for frame_index in frame_indexes.tolist()
+        ]
+        tracks = {subject: appearances.get_track(scene, subject) for subject in SUBJECTS}
+        regions = {subject: appearances.compute_regions(track, frame_indexes) for subject, track in tracks.items()}
+        classes = {subject: generator.randrange(len(target.galleries[subject])) for subject in SUBJECTS}
+        for subject in reversed(SUBJECTS):
+            paste_entry = functools.partial(target.galleries[subject].paste_entry, index=classes[subject])
+            frames = [paste_entry(frame, region=area) for frame, area in zip(frames, regions[subject], strict=True)]
+        observations = detector.observe_pairs(frames)
+        cells = {"released": _release_appearance(target, observations, costs)}
+        cells["unlimited"] = [_list_clean_cells(target, observation, costs[-1]) for observation in observations]
+        if purpose == "trial":
+            cells["no_access"] = _release_appearance(target, detector.observe_pairs(blank_frames), costs)
+        for subject, track in tracks.items():
+            frame, region = frames[3], regions[subject][3]
+            rows[subject].append(
+                {access: _summarize_cells(target, track, values) for access, values in cells.items()}
+                | {
+                    "noise_free": _crop_patch(_invert_stem(frame, region), subject).ravel().astype(np.float32),
+                    "side_information": _describe_subject(scene, track),
+                    "classes": classes[subject],
+                    "patch": _crop_patch(frame[region[1] : region[3], max(region[0], 0) : region[2]], subject),
+                }
+            )
     return {
-        secret: {name: np.concatenate([part[secret][name] for part in parts]) for name in parts[0][secret]}
-        for secret in SECRETS
+        subject: {name: np.array([row[name] for row in each]) for name in each[0]} for subject, each in rows.items()
     }
 
 
-@dataclass(frozen=True)
-class ExampleBuilder:
-    """A moving camera is attacked without its gate, as if it drove, and its edge always answers with `reply`."""
+def concatenate_examples(parts: list[dict[Subject, Examples]]) -> dict[Subject, Examples]:
+    return {
+        subject: {name: np.concatenate([part[subject][name] for part in parts]) for name in examples}
+        for subject, examples in parts[0].items()
+    }
 
-    target: AuditTarget
-    sampler: AppearanceSampler
-    reply: bytes | None
 
-    def create_observer(self, empty_scene: Scene) -> Observer:
-        state: CameraState = "driving" if empty_scene.reference is None else "fixed"
-        return Observer(self.target, state, render_frames(empty_scene)[0], self.reply)
+class _SceneDetector:
+    """A detector that has seen the empty street."""
 
-    def build_training_examples(self, index: int) -> dict[Secret, Examples]:
-        """Return examples from a few frames and without noise, which the attack adds afresh in every epoch."""
-        generator = self.sampler.create_generator("training", index)
-        empty_scene = self.sampler.sample_empty_scene(generator, is_fixed=index % 2 == 0)
-        scenes = [
-            subsample_frames(
-                self.sampler.sample_appearance(generator, empty_scene, is_still=is_still),
-                1 if is_still else _MOVING_TRAINING_FRAME_COUNT,
-            )
-            for is_still in (True, True, True, False) * (APPEARANCES_PER_TRAINING_SCENE // 4)
-        ]
-        return self._build_examples(empty_scene, scenes, is_released=False)
+    def __init__(self, detector: CameraDetector, history: list[Pixels]) -> None:
+        self._detector, self._timestamp_s = detector, float(-HISTORY_TIMES_S[0])
+        for frame, time_s in zip(history, HISTORY_TIMES_S, strict=True):
+            detector.observe_frame(frame, timestamp_s=self._timestamp_s + time_s)
 
-    def build_trial_examples(self, index: int) -> dict[Secret, Examples]:
-        """Return one example from all releases of an appearance, as the production mechanism creates them."""
-        generator = self.sampler.create_generator("trial", index)
-        empty_scene = self.sampler.sample_empty_scene(generator, is_fixed=index % 2 == 0)
-        scene = self.sampler.sample_appearance(generator, empty_scene, is_still=index % 4 < 2)
-        return self._build_examples(empty_scene, [scene], is_released=True)
+    def observe_pairs(self, frames: list[Pixels]) -> list[Observation]:
+        observations = []
+        for frame in frames:
+            self._timestamp_s += 1 / FRAME_RATE_HZ
+            observations.append(self._detector.observe_frame(frame, timestamp_s=self._timestamp_s))
+        return observations[1::2]
 
-    def _observe_frames(self, observer: Observer, frames: Pixels, is_released: bool) -> NDArray[np.float32]:
-        """Return the values, with as many channels for both camera types."""
-        values = observer.release_values(frames) if is_released else observer.compute_clean_values(frames)
-        channel_count = self.target.cameras["moving"].spec.payload.shape[-1]
-        return np.pad(values, [(0, 0)] * 3 + [(0, channel_count - values.shape[-1])])
 
-    def _build_examples(self, empty_scene: Scene, scenes: list[Scene], is_released: bool) -> dict[Secret, Examples]:
-        observer = self.create_observer(empty_scene)
-        empty_frames = render_frames(empty_scene)
-        empty_values = self._observe_frames(observer, empty_frames, is_released=False)
-        parts = []
-        for scene in scenes:
-            frames, blank_frames = render_frames(scene), render_frames(replace_plate(replace_face(scene, None), None))
-            values = [self._observe_frames(observer, entry, is_released) for entry in (frames, blank_frames)]
-            value_maps = np.concatenate(
-                [*(entry - empty_values for entry in values), empty_values.repeat(len(frames), 0)], -1
-            )
-            first_layer = observer.compute_first_layer(frames)
-            precisions = np.array(observer.costs[: len(frames)], np.float32)
-            part = {}
-            for secret in SECRETS:
-                track = get_subject(scene, secret)
-                regions = _compute_regions(track, len(frames))
-                centers = (regions[:, :2] + regions[:, 2:]) / 2
-                released, no_access, empty = np.split(average_windows(value_maps, centers, precisions), 3, axis=-1)
-                backdrop = _crop_patch(empty_frames[0], regions[0], (2, 2))
-                example = {
-                    "released": released.ravel(),
-                    "no_access": no_access.ravel(),
-                    "noise_free": average_windows(first_layer, centers, precisions).ravel(),
-                    "empty_scene": empty.ravel(),
-                    "side_information": _describe_subject(scene, track, centers, backdrop),
-                    "classes": _get_classes(track, secret),
-                    "patch": _crop_patch(frames[0], regions[0], PATCH_SIZES[secret]),
-                    "is_still": track.speed == 0,
-                    "is_fixed": scene.reference is not None,
-                }
-                part[secret] = {name: np.array([value]) for name, value in example.items()}
-            parts.append(part)
-        return concatenate_examples(parts)
+def _render_frame(scene: Scene, index: int) -> Pixels:
+    tracks = [
+        replace(track, center_x=track.center_x + track.speed * index, first_phase=track.first_phase + index)
+        for track in scene.tracks
+    ]
+    settings = replace(scene.settings, seed=scene.settings.seed + index, frame_count=1)
+    return render_frames(replace(scene, settings=settings, camera_lefts=scene.camera_lefts[[index]], tracks=tracks))[0]
+
+
+def _release_appearance(target: AuditTarget, observations: list[Observation], costs: list[int]) -> list[Values]:
+    """Return, for each observation, rows of (state, class index, weight) of the cells of its part of the appearance."""
+    layout, parts = target.model.spec.layout, []
+    for observation, indexes in zip(
+        observations, np.array_split(np.flatnonzero(costs), len(observations)), strict=True
+    ):
+        rows = []
+        for index in indexes.tolist():
+            states, anchors = layout.grid.decode_cells(release_cells(observation, layout, costs[index], index), index)
+            rows.append(np.column_stack([states, layout.grid.class_indexes[anchors]]))
+        parts.append(np.pad(np.concatenate(rows), ((0, 0), (0, 1)), constant_values=1 / len(indexes)))
+    return parts
+
+
+def _list_clean_cells(target: AuditTarget, observation: Observation, cost: int) -> Values:
+    emissions, level = observation.emissions, target.model.spec.layout.get_level(cost or target.profile.cap)
+    probabilities = compute_sent_probabilities(emissions, level.max_cell_count)
+    return np.column_stack([emissions.states, emissions.class_indexes, probabilities])
+
+
+def _summarize_cells(target: AuditTarget, track: Track, parts: list[Values]) -> NDArray[np.float32]:
+    """Return the rate, classes, and mean and mean square offset of the cells near the subject's true box."""
+    appearance, features = track.appearance, []
+    corners = np.stack([track.compute_lefts(_FRAME_INDEXES), np.full(len(_FRAME_INDEXES), track.top)], 1)
+    true_states = compute_states(
+        np.concatenate([corners, corners + np.array([appearance.width, appearance.height])], 1)
+    )
+    for state, size, rows in zip(true_states, compute_sizes(true_states[:, 2:]), parts, strict=True):
+        offsets = (rows[:, :4] - state) / (*size, 1, 1) / _MATCH_DEVIATIONS
+        weights = rows[:, 5] * np.exp(-0.5 * (offsets**2).sum(1))
+        classes = np.eye(len(target.model.class_names))[rows[:, 4].astype(np.intp)]
+        features.append(weights @ np.concatenate([classes, offsets, offsets**2], 1))
+    return np.concatenate([*features, np.mean(features, 0)], dtype=np.float32)
+
+
+def _invert_stem(frame: Pixels, region: NDArray[np.int64]) -> Pixels:
+    """Apply a first layer of random filters, with both signs before its rectifier, and invert it by least squares."""
+    left, top = region[:2].clip(0) // _STEM_STRIDE * _STEM_STRIDE
+    right, bottom = -(-region[2:] // _STEM_STRIDE) * _STEM_STRIDE
+    window = frame[top:bottom, left:right].astype(np.float64)
+    blocks = window.reshape(-1, _STEM_STRIDE, window.shape[1] // _STEM_STRIDE, _STEM_STRIDE, 3).swapaxes(1, 2)
+    filters, inverse = _build_stem()
+    restored = (blocks.reshape(-1, len(filters)) @ filters @ inverse).reshape(blocks.shape).swapaxes(1, 2)
+    pixels = restored.reshape(window.shape).round().clip(0, 255).astype(np.uint8)
+    return pixels[region[1] - top : region[3] - top, max(region[0], 0) - left : region[2] - left]
+
+
+@functools.cache
+def _build_stem() -> tuple[Values, Values]:
+    """Return the filters, and the inverse that assumes neighbouring pixels and colours to be alike."""
+    positions = np.indices((_STEM_STRIDE, _STEM_STRIDE, 3)).reshape(3, -1).T
+    covariance = 0.9 ** np.abs(positions[:, None] - positions).sum(2)
+    filters = np.random.default_rng(0).standard_normal((len(positions), _STEM_FILTER_COUNT))
+    return filters, np.linalg.solve(filters.T @ covariance @ filters, filters.T @ covariance)
+
+
+def _crop_patch(pixels: Pixels, subject: Subject) -> Pixels:
+    return np.asarray(Image.fromarray(pixels).resize(PATCH_SIZES[subject], Image.Resampling.BILINEAR))
+
+
+def _describe_subject(scene: Scene, track: Track) -> NDArray[np.float32]:
+    """Return everything about the subject but its identity."""
+    appearance, lighting = track.appearance, scene.lighting
+    colors = np.array([appearance.upper_color, appearance.lower_color]) * lighting.gain + lighting.offset
+    shape = [appearance.class_index, appearance.lean_fraction, appearance.width, appearance.height]
+    motion = [track.top, track.center_x, track.speed, scene.settings.is_moving]
+    return np.concatenate([colors.ravel(), lighting.gain, lighting.offset, shape, motion], dtype=np.float32)

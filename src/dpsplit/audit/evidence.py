@@ -1,0 +1,171 @@
+"""Reduces an appearance's real releases to the statistics that depend on the gallery entry.
+
+A row is one object in one frame. Its features are its probability of being emitted times the offset of its box, in
+deviations of the jitter, and its probability for each class. The likelihood of a payload is almost linear in them. The
+gradient of its logarithm, divided by the Fisher information, therefore estimates them with the least possible variance.
+"""
+
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.audit.copies import Copy
+from dpsplit.detector.frames import Boxes
+from dpsplit.detector.overlap import compute_iou
+from dpsplit.privacy.cell_grid import SHAPE_STEPS, compute_sizes
+from dpsplit.privacy.emission import JITTER_DEVIATIONS, Emissions, Observation, compute_emissions, select_cells
+from dpsplit.privacy.layout import ReleaseLayout
+from dpsplit.privacy.levels import Level
+from dpsplit.privacy.release import create_release
+
+Values: TypeAlias = NDArray[np.float64]
+
+STATE_SIZE = 4
+_MAX_ROW_COUNT = 450
+_MIN_MEAN_PROBABILITY = 0.003
+_MIN_MEMBER_IOU = 0.45
+_OVERLAP_QUANTILES = (0.125, 0.375, 0.625, 0.875)
+_LOGISTIC_SLOPE = 1.702  # of the logistic function that is nearest to the normal distribution function
+_MIN_INFORMATION = 0.01
+
+
+class Evidence(NamedTuple):
+    """Trial t shows entry t modulo the size of the gallery."""
+
+    frame_indexes: NDArray[np.intp]  # by row
+    states: Values  # by row
+    features: dict[Copy, Values]  # by entry, row and feature
+    estimates: Values  # by trial, row and feature
+    informations: Values  # by row and feature
+
+
+class _Sources(NamedTuple):
+    """The candidates of one frame, for all entries."""
+
+    entry_indexes: NDArray[np.intp]
+    states: Values
+    class_indexes: NDArray[np.intp]
+    probabilities: Values
+
+
+def compute_sent_probabilities(emissions: Emissions, max_cell_count: int) -> Values:
+    """Return each candidate's probability to survive its competitors, be emitted, and pass the clip."""
+    totals = [(emissions.rivalries > quantile) @ emissions.weights for quantile in _OVERLAP_QUANTILES]
+    probabilities = emissions.probabilities * (emissions.weights / np.array(totals)).mean(0)
+    return probabilities * min(1, max_cell_count / (probabilities.sum() + 1e-9))
+
+
+def compute_boxes(states: Values) -> Values:
+    half_sizes = compute_sizes(states[:, 2:]) / 2
+    return np.concatenate([states[:, :2] - half_sizes, states[:, :2] + half_sizes], 1)
+
+
+def collect_evidence(
+    candidates: dict[Copy, list[list[Boxes]]], *, layout: ReleaseLayout, costs: list[int], trial_count: int
+) -> Evidence:
+    """`candidates` are by entry and frame. The rows that tell the entries apart best are kept."""
+    entry_count, frames = len(candidates["camera"]), []
+    for index in np.flatnonzero(costs).tolist():
+        level = layout.get_level(costs[index])
+        sources = {copy: _list_sources([entry[index] for entry in rows], level) for copy, rows in candidates.items()}
+        states = _find_objects(sources["camera"], entry_count)
+        features = {copy: _sum_features(entry, states, entry_count, layout) for copy, entry in sources.items()}
+        observations = [Observation(entry[index]) for entry in candidates["camera"]]
+        cells = [
+            release_cells(observations[trial % entry_count], layout, level.cost, index + 1)
+            for trial in range(trial_count)
+        ]
+        means = features["camera"].mean(0)
+        gradients = _compute_gradients(cells, states, means[:, STATE_SIZE:], layout, level, index + 1)
+        informations = (gradients**2).mean(0) + _MIN_INFORMATION
+        frames.append(
+            Evidence(np.full(len(states), index), states, features, means + gradients / informations, informations)
+        )
+    features = {copy: np.concatenate([frame.features[copy] for frame in frames], 1) for copy in candidates}
+    informations = np.concatenate([frame.informations for frame in frames])
+    rows = np.sort((features["camera"].var(0) * informations).sum(1).argsort()[-_MAX_ROW_COUNT:])
+    return Evidence(
+        np.concatenate([frame.frame_indexes for frame in frames])[rows],
+        np.concatenate([frame.states for frame in frames])[rows],
+        {copy: values[:, rows] for copy, values in features.items()},
+        np.concatenate([frame.estimates for frame in frames], 1)[:, rows],
+        informations[rows],
+    )
+
+
+def release_cells(observation: Observation, layout: ReleaseLayout, cost: int, sequence: int) -> NDArray[np.intp]:
+    """Return the box cells of a payload of the production mechanism."""
+    clean_cells = select_cells(observation, layout=layout, sequence=sequence)
+    return layout.decode_payload(create_release(clean_cells, cost=cost, layout=layout).payload)
+
+
+def _list_sources(candidates: list[Boxes], level: Level) -> _Sources:
+    emissions = list(map(compute_emissions, candidates))
+    return _Sources(
+        np.repeat(np.arange(len(emissions)), [len(entry.states) for entry in emissions]),
+        np.concatenate([entry.states for entry in emissions]),
+        np.concatenate([entry.class_indexes for entry in emissions]),
+        np.concatenate([compute_sent_probabilities(entry, level.max_cell_count) for entry in emissions]),
+    )
+
+
+def _find_objects(sources: _Sources, entry_count: int) -> Values:
+    """Return the mean state of each cluster of candidates."""
+    order, objects = (-sources.probabilities).argsort(), []
+    states, weights = sources.states[order], sources.probabilities[order]
+    while weights.sum() > _MIN_MEAN_PROBABILITY * entry_count:
+        boxes = compute_boxes(states)
+        is_member = compute_iou(boxes[:1], boxes) > _MIN_MEMBER_IOU
+        if weights[is_member].sum() > _MIN_MEAN_PROBABILITY * entry_count:
+            objects.append(np.average(states[is_member], 0, weights[is_member]))
+        states, weights = states[~is_member], weights[~is_member]
+    return np.array(objects).reshape(-1, STATE_SIZE)
+
+
+def _compute_deviations(states: Values) -> Values:
+    return np.concatenate([compute_sizes(states[:, 2:]), np.ones((len(states), 2))], 1) * JITTER_DEVIATIONS
+
+
+def _sum_features(sources: _Sources, states: Values, entry_count: int, layout: ReleaseLayout) -> Values:
+    features = np.zeros((entry_count, len(states), STATE_SIZE + layout.grid.class_count))
+    if len(states):
+        ious = compute_iou(compute_boxes(sources.states)[:, None], compute_boxes(states))
+        rows, weights = ious.argmax(1), sources.probabilities * (ious.max(1) > _MIN_MEMBER_IOU)
+        offsets = (sources.states - states[rows]) / _compute_deviations(states)[rows]
+        values = np.concatenate([offsets, np.eye(layout.grid.class_count)[sources.class_indexes]], 1)
+        np.add.at(features, (sources.entry_indexes, rows), weights[:, None] * values)
+    return features
+
+
+def _compute_gradients(
+    cells: list[NDArray[np.intp]],
+    states: Values,
+    probabilities: Values,
+    layout: ReleaseLayout,
+    level: Level,
+    sequence: int,
+) -> Values:
+    """Return the gradient of each trial's log likelihood with respect to each object's features."""
+    grid, sent_fraction = layout.grid, 1 - level.dropout_probability
+    trials = np.repeat(np.arange(len(cells)), list(map(len, cells)))
+    centers, anchors = grid.decode_cells(np.concatenate(cells), sequence)
+    half_widths = np.concatenate([grid.strides, np.broadcast_to(SHAPE_STEPS, grid.strides.shape)], 1)[anchors] / 2
+    shapes = grid.shapes.reshape(grid.class_count, -1, 2)
+    is_lowest, is_highest = ((shapes == shapes[:, [index]]).reshape(-1, 2) for index in (0, -1))
+    gradients = np.zeros((len(cells), len(states), STATE_SIZE + grid.class_count))
+    for row, (state, deviations) in enumerate(zip(states, _compute_deviations(states), strict=True)):
+        (near,) = (np.abs(centers[:, :2] - state[:2]) < half_widths[:, :2] + 4 * deviations[:2]).all(1).nonzero()
+        limits = np.array([centers[near] - half_widths[near], centers[near] + half_widths[near]])
+        # A shape beyond the grid gets the outermost cell.
+        limits[0, :, 2:][is_lowest[anchors[near]]], limits[1, :, 2:][is_highest[anchors[near]]] = -np.inf, np.inf
+        lower, upper = 0.5 + 0.5 * np.tanh(_LOGISTIC_SLOPE / 2 * (limits - state) / deviations)
+        ratios, class_indexes = (upper - lower).prod(1) / level.decoy_probability, grid.class_indexes[anchors[near]]
+        total = probabilities[row].sum()
+        np.add.at(gradients[:, row], (trials[near], STATE_SIZE + class_indexes), ratios)
+        likelihoods = 1 + sent_fraction * (gradients[:, row, STATE_SIZE:] @ probabilities[row] - min(total, 1))
+        slopes = _LOGISTIC_SLOPE * (lower + upper - 1) * (ratios * probabilities[row, class_indexes] / total)[:, None]
+        np.add.at(gradients[:, row, :STATE_SIZE], trials[near], slopes)
+        gradients[:, row, STATE_SIZE:] -= 1
+        gradients[:, row] *= sent_fraction / likelihoods[:, None]
+    return gradients
