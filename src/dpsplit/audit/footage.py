@@ -1,13 +1,13 @@
-"""Appearances in real video. The packaged detector finds the people and the parked vehicle that get a face or plate."""
+"""The footage of an audit. In real video, the packaged detector finds the subjects that get a face or a plate."""
 
 import itertools
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
 
-from dpsplit.audit.appearances import HISTORY_TIMES_S, Appearance
+from dpsplit.audit.appearances import HISTORY_TIMES_S, SCENARIOS, Appearance, render_appearance
 from dpsplit.audit.galleries import Subject
 from dpsplit.camera.video import parse_source, probe_source, read_frames
 from dpsplit.common.errors import InvalidInputError
@@ -17,6 +17,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.view import CameraView
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.scenes.sprites import VEHICLE
 
 _MAX_DURATION_S = 120
@@ -25,6 +26,21 @@ _MIN_VISIBLE_FRACTION = 0.6
 _MIN_PARKED_IOU = 0.8
 _HEAD_FRACTION = 1 / 6  # of a person's height
 _PLATE_REGION = np.array([0.35, 0.62, 0.65, 0.74])  # in fractions of a vehicle's box
+
+
+def collect_appearances(
+    video_paths: Sequence[Path], *, seed: int, appearance_count: int, duration_s: float | None = None
+) -> list[Appearance]:
+    """Return appearances from each video, or from each synthetic scenario if there is none. None lasts over 10 s."""
+    duration_s = min(duration_s or APPEARANCE_DURATION_S, APPEARANCE_DURATION_S)
+    if not video_paths:
+        cases = itertools.product(SCENARIOS, range(appearance_count))
+        return [render_appearance(seed, *case, round(duration_s * FRAME_RATE_HZ)) for case in cases]
+    return [
+        appearance
+        for path in video_paths
+        for appearance in extract_appearances(path, appearance_count=appearance_count, duration_s=duration_s)
+    ]
 
 
 def extract_appearances(path: Path, *, appearance_count: int, duration_s: float) -> list[Appearance]:

@@ -11,10 +11,14 @@ from dpsplit.audit import informed_attack
 from dpsplit.audit.appearances import Appearance, compute_max_costs
 from dpsplit.audit.copies import COPIES, AuditTarget, Copy, detect_entries
 from dpsplit.audit.evidence import Evidence, collect_evidence
+from dpsplit.audit.galleries import Gallery, Subject, render_faces
 from dpsplit.audit.informed_attack import ATTACKERS, Attacker
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.detector.frames import Boxes
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import Model
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
 LONG_DURATIONS_S = {"face": 300, "plate": 3600}
 _TRIALS_PER_ENTRY = 4
@@ -123,3 +127,17 @@ def _attack_scenario(attacker: Attacker, scenario: str, cases: list[_Case]) -> t
     return informed_attack.compute_success_rate(short_scores), informed_attack.compute_success_rate(
         [np.sum(long_scores, 0)]
     )
+
+
+def measure_face_leak(graphs: Graphs, model: Model, appearances: Sequence[Appearance]) -> float:
+    """Return how often the strongest attacker identifies one of 25 faces in 10 s, at the default profile.
+
+    This is the quick audit that compares two models. Clips of 2 s give it a standard error of about 0.03.
+    """
+    galleries: dict[Subject, Gallery] = {"face": render_faces(_ENTRIES_PER_JOB)}
+    target = AuditTarget(
+        graphs=graphs, model=model, profile=get_profile(DEFAULT_PROFILE_NAME), galleries=galleries, seed=0
+    )
+    with_faces = [appearance for appearance in appearances if appearance.subject == "face"]
+    rows = audit_appearances(target, with_faces, lambda _: None, ["known_secret"])["known_secret"]
+    return float(np.mean([row["rate"] for row in rows.values()]))

@@ -27,10 +27,10 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.common.parallel import count_cores
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.frames import Letterbox, Pixels
+from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, build_model
-from dpsplit.detector.spec import MAX_CLASS_NAME_LENGTH, CameraType
+from dpsplit.detector.spec import MAX_CLASS_NAME_LENGTH
 from dpsplit.device.child_process import ParentConnection, start_child
 from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME, initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table
@@ -63,20 +63,19 @@ _MIN_RELEASE_COUNT = 30
 
 class TimingCase(NamedTuple):
     source: SourceKind
-    camera_type: CameraType
     has_output: bool
     is_training: bool
 
 
 CASES = (
-    TimingCase("control", "moving", has_output=True, is_training=False),
-    TimingCase("live", "fixed", has_output=True, is_training=True),
-    TimingCase("live", "moving", has_output=False, is_training=False),
-    TimingCase("file", "moving", has_output=True, is_training=True),
-    TimingCase("file", "fixed", has_output=False, is_training=False),
-    TimingCase("api", "moving", has_output=True, is_training=True),
-    TimingCase("api", "fixed", has_output=False, is_training=False),
-    TimingCase("control", "moving", has_output=False, is_training=False),
+    TimingCase("control", has_output=True, is_training=False),
+    TimingCase("live", has_output=True, is_training=True),
+    TimingCase("live", has_output=False, is_training=False),
+    TimingCase("file", has_output=True, is_training=True),
+    TimingCase("file", has_output=False, is_training=False),
+    TimingCase("api", has_output=True, is_training=True),
+    TimingCase("api", has_output=False, is_training=False),
+    TimingCase("control", has_output=False, is_training=False),
 )
 
 
@@ -116,8 +115,9 @@ def build_hostile_model(
     model = settings.model
     class_names = tuple(chr(0x1F600 + index) * MAX_CLASS_NAME_LENGTH for index in range(len(model.class_names)))
     spec = msgspec.structs.replace(model.spec, class_names=class_names, priority_class=None)
-    detector = CameraDetector(load_graphs(settings.graph_directory), model, calibration.build_view(FPS))
-    inputs, timestamp_s = [calibration.resize_image(image) for image in images], 0.0
+    view = calibration.build_view(fps=FPS, warp_secret=None)
+    detector = CameraDetector(load_graphs(settings.graph_directory), model, view)
+    inputs, timestamp_s = [calibration.letterbox.resize_image(image, INPUT_SCALE) for image in images], 0.0
 
     def count_boxes(candidate: Model) -> tuple[Model, list[int]]:
         nonlocal timestamp_s
@@ -125,8 +125,7 @@ def build_hostile_model(
         counts = []
         for pixels in inputs:
             timestamp_s += 1 / FPS
-            encoding = detector.encode_frame(pixels, timestamp_s=timestamp_s, cost=0, reply=reply)
-            counts.append(len(detector.decode_result(encoding, reply)))
+            counts.append(len(detector.decode_result(detector.observe_frame(pixels, timestamp_s=timestamp_s), reply)))
         return candidate, counts
 
     def shift_channel(parent: Model, channel: int, shift: float) -> Model:
@@ -135,9 +134,7 @@ def build_hostile_model(
             bias[channel : channel + 1] += shift
         return build_model({**parent.weights, **biases}, spec, model.metadata)
 
-    bias_names = [
-        name for name in model.weights if re.match(rf"{detector.spec.camera_type}\.local\.output.*bias", name)
-    ]
+    bias_names = [name for name in model.weights if re.search(r"output.*bias", name)]
     best = count_boxes(shift_channel(model, 0, 0))
     for channel in 2 * [*range(max((len(model.weights[name]) for name in bias_names), default=0))]:
         candidates = [count_boxes(shift_channel(best[0], channel, shift)) for shift in _BIAS_SHIFTS]
@@ -180,9 +177,7 @@ def _count_table_bits(counts: NDArray[np.intp]) -> float:
 def _serve_case(parent: ParentConnection, settings: TimingSettings, case: TimingCase) -> dict[str, Any]:
     street = render_clip(SceneSettings(seed=settings.seed, frame_count=1, is_moving=True)).frames[0]
     images = (np.full_like(street, 100), street)
-    calibration = build_calibration(
-        Letterbox(street.shape[1], street.shape[0]), 13, is_fixed=case.camera_type == "fixed"
-    )
+    calibration = build_calibration(Letterbox(street.shape[1], street.shape[0]))
     reply = b""  # any candidate of the edge would add the same work for both images
     model, box_counts = build_hostile_model(settings, calibration, images, reply)
     frame_count = round(settings.duration_s * _EXPECTED_FPS[case.source])

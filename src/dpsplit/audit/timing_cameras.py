@@ -18,7 +18,7 @@ from dpsplit.api import Detector
 from dpsplit.camera.calibration import Calibration
 from dpsplit.camera.video import SourceFrame, VideoSource, probe_source
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.detector.frames import Pixels
+from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.child_process import ParentConnection
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
@@ -148,11 +148,14 @@ async def _run_control(runtime: Runtime, camera: SecretCamera, on_result: Callab
 
     calibration, lines = camera.calibration, camera.output_path and LineFile(camera.output_path, is_service=False)
     inputs, edge_name = (
-        [calibration.resize_image(image) for image in camera.images],
+        [calibration.letterbox.resize_image(image, INPUT_SCALE) for image in camera.images],
         runtime.configuration.edges[0].name,
     )
     device = Device(
-        runtime, camera=Camera(view=calibration.build_view(camera.fps)), on_result=write_result, home_edge=edge_name
+        runtime,
+        camera=Camera(view=calibration.build_view(fps=camera.fps, warp_secret=None)),
+        on_result=write_result,
+        home_edge=edge_name,
     )
     task = asyncio.create_task(device.run())
     await device.wait_until_online()

@@ -14,6 +14,7 @@ from dpsplit.common.events import Event
 from dpsplit.detector.frames import Boxes
 from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved, UploadCreated
 from dpsplit.device.frames import DetectionResult, Frame
+from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import recorded_events
@@ -143,7 +144,9 @@ class Recorder:
         self._release_count += 1
         is_new_model, self._model_digest = event.digest != self._model_digest, event.digest
         is_early_sample = self._release_count in (_DETAILED_RELEASE_COUNTS if self._is_detailed else (2,))
-        if is_new_model or is_early_sample or self._release_count % RELEASE_SAMPLE_INTERVAL == 0:
+        is_replayed = self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT
+        is_status_sample = is_replayed and event.sequence % STATUS_INTERVAL == 0
+        if is_new_model or is_early_sample or is_status_sample or self._release_count % RELEASE_SAMPLE_INTERVAL == 0:
             self._sample_release(event, has_details=self._is_detailed and (is_new_model or is_early_sample))
 
     def _sample_release(self, event: ReleaseCreated, *, has_details: bool) -> None:

@@ -1,22 +1,21 @@
 """What a device's datagrams may hold, and when: P2, P5, B4, B8, B9, and the per-frame limits of B2."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dpsplit.detector.replies import get_class_scores
 from dpsplit.detector.spec import MAX_CLASS_COUNT
-from dpsplit.device.events import CostChosen
+from dpsplit.device.events import CostChosen, StatusObserved
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import MAX_RECOVERY_S
 from dpsplit.device.state_machine import NO_VIDEO_REASON
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.protocol import budget_messages, messages
+from dpsplit.privacy.layout import get_layout
+from dpsplit.protocol import budget_messages
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import Kind, Status
-from dpsplit.protocol.round_messages import GET_ROUND, RoundAnnouncement
-from dpsplit.simulation.checker.arithmetic import compute_upload_cost, compute_window_excesses
+from dpsplit.simulation.checker.arithmetic import compute_window_excesses
 from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
     ProcessRun,
@@ -25,7 +24,7 @@ from dpsplit.simulation.checker.device_history import (
     join_records,
 )
 from dpsplit.simulation.checker.summary import Summary
-from dpsplit.simulation.recorded_events import ScoresSampled
+from dpsplit.simulation.recorded_events import ReleaseSampled, ScoresSampled
 from dpsplit.simulation.recorder_network import compute_body_digest
 
 # An event loop's timers count whole milliseconds of a coarse clock.
@@ -34,7 +33,7 @@ _TIMESTAMP_RESOLUTION_S = 1e-6
 _MAX_BACKOFF_FRAME_COUNT = 4
 _REASONS_WITHOUT_RELEASE = (
     Reason.STARTING,
-    Reason.TRAINING,
+    Reason.BUDGET_CLOSED,
     Reason.BUDGET_EXHAUSTED,
     Reason.BUDGET_UNAVAILABLE,
     Reason.EDGE_UNREACHABLE,
@@ -154,13 +153,22 @@ def _check_schedule(run: ProcessRun, summary: Summary) -> None:
 
 
 def _replay_controller(history: DeviceHistory, run: ProcessRun, summary: Summary) -> None:
-    """A second controller, which is given only the edge's replies and the budget, must choose the same costs."""
-    limits = compute_limits(history.run_record.profile, history.camera_type, fps=history.run_record.fps)
-    controller, costs = NoiseController(limits), []
-    events = run.events.list_events(CostChosen) + run.events.list_events(ScoresSampled)
+    """A second controller, which is given only the releases, the replies and the budget, must choose the same costs."""
+    controller, costs = NoiseController(compute_limits(history.run_record.profile, fps=history.run_record.fps)), []
+    samples = {sample.sequence: sample for _, sample in run.events.list_events(ReleaseSampled)}
+    events = [entry for kind in (CostChosen, ScoresSampled, StatusObserved) for entry in run.events.list_events(kind)]
     for _, event in sorted(events, key=lambda entry: entry[0]):
         if isinstance(event, CostChosen):
             costs.append(controller.choose_cost(**event.arguments))
+            continue
+        if isinstance(event, StatusObserved):
+            controller.observe_status(statuses=event.statuses)
+            sample = samples.get(event.sequence)
+            summary.check_item(
+                "P5",
+                sample and event.statuses == get_layout(sample.log_aspects).read_status(sample.payload),
+                f"{run.label}: the controller read statuses {event.statuses}, which release {event.sequence} lacks",
+            )
             continue
         controller.observe_scores(**event.arguments)
         summary.check_item(
@@ -174,29 +182,9 @@ def _replay_controller(history: DeviceHistory, run: ProcessRun, summary: Summary
     summary.check_items(
         "P5",
         replayed_costs == releases["cost"],
-        f"{run.label}: the cost of frame {{}} does not follow from the budget and the edge's replies",
+        f"{run.label}: the cost of frame {{}} does not follow from the budget, the releases and the replies",
         releases["frame_index"],
     )
-
-
-def _compute_frame_costs(run: ProcessRun, charge_factor: float) -> NDArray[np.int64]:
-    """Return each captured frame's cost: its release's, or `charge_factor` * 2 / z^2 if it was used for training."""
-    frame_indexes = run.captures["frame_index"]
-    costs = join_records(run.releases, "frame_index", frame_indexes)["cost"].astype(np.int64)
-    round_costs = []
-    for call in run.get_calls(GET_ROUND.name):
-        if call.response and call.answered_at_s:
-            signed_parameters = decode_message(call.response, RoundAnnouncement).parameters
-            parameters = decode_message(signed_parameters.body, messages.RoundParameters)
-            round_costs.append(
-                (call.answered_at_s, int(4 * compute_upload_cost(parameters.noise_multiplier) * charge_factor))
-            )
-    for index in run.has_reason(join_records(run.results, "frame_index", frame_indexes), Reason.TRAINING).nonzero()[0]:
-        # A frame that is captured just as a round's parameters arrive can still belong to the round before.
-        costs[index] += min(
-            [cost for time_s, cost in round_costs if time_s < run.captures["time_s"][index]][-2:] or [0]
-        )
-    return costs
 
 
 def _check_frames_across_runs(history: DeviceHistory, summary: Summary) -> None:
@@ -217,13 +205,11 @@ def _check_frames_across_runs(history: DeviceHistory, summary: Summary) -> None:
         f"{device_id}: frame {{}} exceeds the cap {limits.cap}",
         releases["frame_index"],
     )
-    frame_indexes = np.concatenate([run.captures["frame_index"] for run in history.runs])
-    costs = np.concatenate([_compute_frame_costs(run, limits.charge_factor) for run in history.runs])
+    frame_indexes, costs = releases["frame_index"].astype(np.int64), releases["cost"].astype(np.int64)
     allowances = np.diff(frame_indexes, prepend=0).clip(0) * (limits.rate_per_s / history.run_record.fps)
     summary.check_items(
         "B2",
-        (costs <= history.run_record.profile.cap * limits.charge_factor)
-        & (compute_window_excesses(costs, allowances) <= limits.burst + limits.rate_per_s * _TIMESTAMP_RESOLUTION_S),
-        f"{device_id}: frame {{}} exceeds the profile's cap, or ends a window above the token bucket's bound",
+        compute_window_excesses(costs, allowances) <= limits.burst + limits.rate_per_s * _TIMESTAMP_RESOLUTION_S,
+        f"{device_id}: frame {{}} ends a window above the token bucket's bound",
         frame_indexes,
     )
