@@ -5,7 +5,7 @@ from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Network
-from dpsplit.detector.view import CameraView
+from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.detector.view_state import ViewMonitor
 from dpsplit.detector.warp import SecretWarp
 from dpsplit.privacy.emission import Observation
@@ -37,9 +37,9 @@ class CameraDetector:
         return self._warp.transform_frame(pixels)
 
     def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation:
-        pixels, monitor = self.build_input(pixels), self._monitor
-        monitor.observe_frame(pixels, timestamp_s)
-        candidates = self.network.compute_candidates(pixels, timestamp_s)
+        pixels, monitor = expand_frame(pixels), self._monitor
+        monitor.observe_frame(pixels, timestamp_s)  # the gain pattern would give a covered camera edges
+        candidates = self.network.compute_candidates(self.build_input(pixels), timestamp_s)
         return Observation(candidates, monitor.covered_probability, monitor.moved_probability)
 
     def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes:

@@ -17,15 +17,15 @@ Tiles = NDArray[np.float32]  # one row of edge strengths per tile
 _CHECK_INTERVAL_S = 0.25
 _MAX_STEP_S = 2.0  # a gap in the video counts as this long
 _BLOCK_SIZE, _TILE_SIZE = 4 * INPUT_SCALE, 6  # input pixels per thumbnail pixel, and thumbnail pixels per tile
-_DARK_LEVEL = 12  # is added to the brightness, so that a black picture's noise has little contrast
-_HALF_EDGE_CONTRAST = 0.05
+_HALF_EDGE_CONTRAST = 10  # in levels of brightness; a sensor's noise gives up to 2
 # Each pair is the start and the end of a smooth step.
-_DETAIL_RANGE = (0.03, 0.08)  # the deviation of the edge strengths in a tile
+_DETAIL_RANGE = (0.08, 0.15)  # the deviation of the edge strengths in a tile
 _CORRELATION_RANGE = (0.45, 0.75)
 _MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match
 _DETAIL_RATIO_RANGE = (0.12, 0.3)  # the fraction of detailed tiles, relative to the usual one
 _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this long is mounted on a vehicle
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
+_STEADY_RANGE_S = (5.0, 10.0)  # a camera is fixed once it has kept one view for this long
 _MIN_USUAL_DETAIL = 0.08
 _RECENT_TIME_CONSTANT_S, _REFERENCE_TIME_CONSTANT_S, _MOTION_TIME_CONSTANT_S = 1.0, 20.0, 4 * 3600.0
 # A new view is reported for this long, which gives a slow camera several status cells, and is then the reference.
@@ -33,6 +33,8 @@ _MOVED_DURATION_RANGE_S = (60.0, 70.0)
 
 
 class ViewMonitor:
+    """It reads only tiles that touch no hidden area. Its `is_` values are degrees between 0 and 1."""
+
     def __init__(self, view: CameraView) -> None:
         (left, top), (width, height) = view.letterbox.offset, view.letterbox.content_size
         self._content = np.s_[tuple(map(_select_whole_blocks, (top, left), (height, width)))]
@@ -40,7 +42,7 @@ class ViewMonitor:
         self._is_tile_visible = _split_into_tiles(sum(_list_neighbors(hidden_counts), start=np.float32(0))).max(1) == 0
         self._checked_at_s = -math.inf
         self._reference = self._recent = np.zeros((self._is_tile_visible.sum(), _TILE_SIZE**2), np.float32)
-        self._usual_detail = self._age_s = self._covered_s = self._moved_s = self._motion_s = 0.0
+        self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
         self.covered_probability = self.moved_probability = 0.0
 
     def observe_frame(self, pixels: Pixels, timestamp_s: float) -> None:
@@ -58,7 +60,8 @@ class ViewMonitor:
         self._covered_s = (1 - is_open) * min(self._covered_s + step_s, _PERSISTENCE_RANGE_S[1])
         self._motion_s = self._motion_s * math.exp(-step_s / _MOTION_TIME_CONSTANT_S) + is_changing * step_s
         self._motion_s = min(self._motion_s, 100 * _MOTION_RANGE_S[1])
-        is_fixed = 1 - _step(self._motion_s, _MOTION_RANGE_S)
+        self._steady_s += is_open * (1 - is_displaced) * step_s
+        is_fixed = _step(self._steady_s, _STEADY_RANGE_S) * (1 - _step(self._motion_s, _MOTION_RANGE_S))
         self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + step_s)
         is_adopted = _step(self._moved_s, _MOVED_DURATION_RANGE_S)
         self.covered_probability = _step(self._covered_s, _PERSISTENCE_RANGE_S)
@@ -95,9 +98,9 @@ def _split_into_tiles(image: NDArray[np.float32]) -> Tiles:
 
 def _measure_edges(plane: Pixels) -> Tiles:
     """Return edge strengths between 0 and 1, less each tile's mean. A smooth gradient of light has none."""
-    center, above, below, left, right = _list_neighbors(np.log(_sum_blocks(plane) + _DARK_LEVEL * _BLOCK_SIZE**2))
+    center, above, below, left, right = _list_neighbors(_sum_blocks(plane) / _BLOCK_SIZE**2)
     contrasts = np.abs(above + below - 2 * center) + np.abs(left + right - 2 * center)
-    tiles = _split_into_tiles(contrasts / (contrasts + 4 * _HALF_EDGE_CONTRAST))
+    tiles = _split_into_tiles(contrasts**2 / (contrasts**2 + _HALF_EDGE_CONTRAST**2))
     return tiles - tiles.mean(1, keepdims=True)
 
 

@@ -54,7 +54,7 @@ class ResultFormat:
         )
 
     def convert_boxes(self, boxes: Boxes, class_names: Sequence[str]) -> tuple[Box, ...]:
-        """Convert rows of (x0, y0, x1, y1, score, class index, track identifier). Those outside the image are omitted."""
+        """Convert rows of (x0, y0, x1, y1, score, class index, track identifier), except those outside the image."""
         return tuple(
             Box(
                 class_names[int(class_index)],
