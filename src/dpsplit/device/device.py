@@ -1,30 +1,23 @@
-"""A device whose pixel work runs in its driver's event loop, for synthetic frames.
+"""Both halves of a device in one event loop, for synthetic frames. They exchange the same messages by direct calls.
 
-A server can time that work, so a real camera uses `CameraDevice`, which runs the same parts in two processes.
+A server can time the pixel work of such a device, so a real camera uses `CameraDevice`, which has two processes.
 """
 
 from collections.abc import Callable
-
-import numpy as np
-from numpy.typing import NDArray
 
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import Graphs, load_graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
+from dpsplit.device.camera_state import CameraStateMachine, SourceKind
 from dpsplit.device.driver import Driver, lock_device_key
-from dpsplit.device.frame_processor import (
-    FrameDetector,
-    FrameProcessor,
-    UpdateRunner,
-    build_update_source,
-    compute_update_in_child,
-)
+from dpsplit.device.frame_processor import FrameDetector, FrameProcessor
 from dpsplit.device.frames import Camera, DetectionResult, Frame
+from dpsplit.device.link import Link
+from dpsplit.device.model_work import ModelWork, UpdateRunner, compute_update_in_child
 from dpsplit.device.models import load_first_model
-from dpsplit.device.trainer import CHILD_START_UP_S
+from dpsplit.device.pacing import Pacing
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameDue, FrameEncoded
-from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.transport.runtime import Runtime
 
 
@@ -46,39 +39,53 @@ class Device:
         create_detector: Callable[[Graphs, Model, CameraView], FrameDetector] = CameraDetector,
     ) -> None:
         graphs = graphs or load_graphs(runtime.configuration.model.graph_directory)
-        held, detector = load_first_model(runtime, lambda model: create_detector(graphs, model, camera.view))
-        profile = runtime.configuration.privacy.build_profile()
+        held, self.detector = load_first_model(runtime, lambda model: create_detector(graphs, model, camera.view))
         self._runtime = runtime
-        self.processor = FrameProcessor(detector, profile, on_result)
-        self._update_source = build_update_source(graphs, camera)
-        self._run_update = run_update or compute_update_in_child
-        self.start_up_s = 0 if run_update else CHILD_START_UP_S
-        self.detector = detector
-        self.driver = Driver(runtime, camera, held, self, home_edge=home_edge)
+        self._tick_s = 0.0
+        self.processor = FrameProcessor(self.detector, runtime.configuration.privacy.build_profile(), on_result)
+        self._camera = CameraStateMachine(
+            self.processor,
+            Pacing(period_s=1 / camera.view.fps, lead_s=0),
+            SourceKind.LIVE,
+            send_message=self._send_to_link,
+            get_time_s=lambda: self._tick_s,  # the link's timers cannot expire during the pixel work
+        )
+        self._model_work = ModelWork(
+            self.processor,
+            graphs,
+            camera,
+            send_message=self._send_to_link,
+            run_update=run_update or compute_update_in_child,
+        )
+        self._link = Link(self._send_to_camera)
+        if run_update:
+            self._link.start_up_s = 0
+        self.driver = Driver(runtime, camera, held, self._link, home_edge=home_edge)
 
     async def run(self) -> None:
-        with lock_device_key(self._runtime):
-            await self.driver.run()
+        try:
+            with lock_device_key(self._runtime):
+                await self.driver.run()
+        finally:
+            for task in self._model_work.tasks:
+                task.cancel()
 
     async def wait_until_online(self) -> None:
         await self.driver.wait_until_online()
 
     def submit_frame(self, frame: Frame) -> None:
-        self._frame = frame
+        """Issue a tick at the frame's capture time, and then queue the frame."""
+        self._tick_s = frame.captured_at_s
         self.driver.handle_input(FrameDue(frame.index, frame.timestamp_s, frame.captured_at_s))
+        self._camera.submit_frame(frame)
 
-    def encode_frame(self, order: EncodeFrame) -> FrameEncoded:
-        return self.processor.encode_frame(order, self._frame)
+    def _send_to_camera(self, message: object) -> None:
+        self._camera.handle_message(message)
+        if not isinstance(message, (EncodeFrame, DeliverResult)):
+            self._model_work.handle_message(message)
 
-    def deliver_result(self, outcome: DeliverResult) -> None:
-        self.processor.accept_outcome(outcome)
-
-    async def load_model(self, model: Model) -> None:
-        self.detector.load_model(model)
-
-    async def compute_update(self, model: Model, mechanism: UpdateMechanism, timeout_s: float) -> NDArray[np.int64]:
-        frames = self.processor.take_training_frames()
-        return await self._run_update(self._update_source, model, frames, mechanism, timeout_s)
-
-    def discard_training_frames(self) -> None:
-        self.processor.discard_training_frames()
+    def _send_to_link(self, message: object) -> None:
+        if isinstance(message, FrameEncoded):
+            self.driver.handle_input(message)
+        else:
+            self._link.handle_message(message)

@@ -34,8 +34,8 @@ _logger = logging.getLogger(__name__)
 class PixelWork(UpdateWork, Protocol):
     """The half of a device that holds the frames."""
 
-    def encode_frame(self, order: transitions.EncodeFrame) -> transitions.FrameEncoded | None:
-        """Return the answer, or None if it reaches `Driver.handle_input` later."""
+    def encode_frame(self, order: transitions.EncodeFrame) -> None:
+        """The answer, a `FrameEncoded`, reaches `Driver.handle_input` after this call."""
 
     def deliver_result(self, outcome: transitions.DeliverResult) -> None: ...
 
@@ -163,8 +163,7 @@ class Driver:
                 case transitions.SendDatagram():
                     self._link.send_message(action.plaintext)
                 case transitions.EncodeFrame():
-                    if (encoded := self._pixel_work.encode_frame(action)) is not None:
-                        self._perform_actions(self.machine.handle_input(encoded, time.monotonic()))
+                    self._pixel_work.encode_frame(action)
                 case transitions.DeliverResult():
                     self._pixel_work.deliver_result(action)
                     self._log_outcome(action.reason)

@@ -3,32 +3,21 @@
 import collections
 import dataclasses
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import Protocol
-
-import numpy as np
-from numpy.typing import NDArray
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import Boxes, Pixels
-from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.child_process import compute_in_child
-from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.training_data import TrainingFrame, UpdateSource
+from dpsplit.device.frames import DetectionResult, Frame, Reason
+from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import Profile
 from dpsplit.privacy.spending import TokenBucket
-from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.datagrams import DEADLINE_MS
-
-# Computes an update outside the calling process, within a timeout in seconds.
-UpdateRunner = Callable[
-    [UpdateSource, Model, list[TrainingFrame], UpdateMechanism, float], Awaitable[NDArray[np.int64]]
-]
 
 
 class FrameDetector(Protocol):
@@ -46,16 +35,6 @@ class FrameDetector(Protocol):
     def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation: ...
 
     def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes: ...
-
-
-def build_update_source(graphs: Graphs, camera: Camera) -> UpdateSource:
-    return UpdateSource(graphs=graphs, label_directory=camera.label_directory, letterbox=camera.view.letterbox)
-
-
-async def compute_update_in_child(
-    source: UpdateSource, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism, timeout_s: float
-) -> NDArray[np.int64]:
-    return await compute_in_child(source.compute_update, model, frames, mechanism, timeout_s=timeout_s)
 
 
 @dataclasses.dataclass(slots=True)
@@ -102,13 +81,14 @@ class FrameProcessor:
         self._observe_frame(frame, 0).outcome = DeliverResult(0, reason, None, 0, None, None)
         self._deliver_results()
 
-    def accept_outcome(self, outcome: DeliverResult) -> None:
-        """The outcome of a tick that had no frame is ignored."""
+    def accept_outcome(self, outcome: DeliverResult) -> bool:
+        """Return whether a frame awaited it. The outcome of a tick that had no frame is ignored."""
         for pending in self._pending:
             if pending.tick_number == outcome.tick_number:
                 pending.outcome = outcome
-                break
-        self._deliver_results()
+                self._deliver_results()
+                return True
+        return False
 
     def expire_pending_frames(self) -> None:
         """Give a local result to each frame that awaits its outcome."""

@@ -13,32 +13,26 @@ import math
 import time
 from dataclasses import dataclass
 
-import numpy as np
-from numpy.typing import NDArray
-
 from dpsplit.camera.video_schedule import FramePlan
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.detector.model import Model
 from dpsplit.device import link_messages, transitions
 from dpsplit.device.child_process import ParentConnection, pack_message
 from dpsplit.device.driver import Driver
 from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.jitter_selector import JitterSelector
+from dpsplit.device.link import Link
 from dpsplit.device.models import HeldModel
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
 from dpsplit.device.ticker import Ticker
-from dpsplit.device.trainer import CHILD_START_UP_S
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.release import create_release
-from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.feed_client import FeedReader
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 0.02
-_MODEL_POLL_INTERVAL_S = 0.5
 # Noise is drawn this long before the release leaves, so that its time does not show whether the frame had cells.
 _NOISE_ALLOWANCE_S = 0.003
 # For this long before a release, the parent gets no message: the pixel work that it starts could delay the release.
@@ -111,14 +105,13 @@ class _ParentWriter(logging.Handler):
                 del self._backlog[: self._socket.send(self._backlog)]
 
 
-class _LinkProcess:
-    """The driver's `PixelWork`, as messages to the parent."""
-
-    start_up_s = CHILD_START_UP_S
+class _LinkProcess(Link):
+    """Issues the ticks, and holds each frame's cells back until a fixed time before its release."""
 
     def __init__(self, parent: ParentConnection, options: LinkOptions) -> None:
         self._parent = parent
         self._writer = _ParentWriter(parent)
+        super().__init__(self._writer.send_message)
         logging.basicConfig(level=options.log_level, handlers=[self._writer], format="%(message)s")
         self._options = options
         self._loop = asyncio.get_running_loop()
@@ -128,8 +121,6 @@ class _LinkProcess:
         self._feed = FeedReader(self._runtime) if options.reads_feed else None
         self._answers: dict[int, transitions.FrameEncoded] = {}
         self._due_answers: collections.deque[tuple[float, int]] = collections.deque()
-        self._model_check: link_messages.ModelChecked | None = None
-        self._update: link_messages.UpdateComputed | None = None
         self._has_outcome = asyncio.Event()
         self._last_served_release: tuple[int, int] | None = None
         self._waits_for_capacity = True
@@ -155,7 +146,7 @@ class _LinkProcess:
             self._writer.flush_backlog()
 
     def encode_frame(self, order: transitions.EncodeFrame) -> None:
-        self._writer.send_message(order)
+        super().encode_frame(order)
         if order.release_cost:
             self._answers[order.tick_number] = transitions.FrameEncoded(order.tick_number, None)
             due_at_s = order.captured_at_s + RELEASE_OFFSET_S - _NOISE_ALLOWANCE_S
@@ -164,40 +155,18 @@ class _LinkProcess:
             self._writer.pause_before_release(order.captured_at_s + RELEASE_OFFSET_S)
 
     def deliver_result(self, outcome: transitions.DeliverResult) -> None:
-        self._writer.send_message(outcome)
+        super().deliver_result(outcome)
         self._has_outcome.set()
         if outcome.reason is None and outcome.sequence is not None:
             self._last_served_release = outcome.incarnation, outcome.sequence
 
-    async def load_model(self, model: Model) -> None:
-        self._model_check = None
-        self._writer.send_message(link_messages.CheckModel(model))
-        while self._model_check is None or self._model_check.digest != model.digest:  # noqa: ASYNC110
-            await asyncio.sleep(_MODEL_POLL_INTERVAL_S)
-        if self._model_check.error is not None:
-            raise self._model_check.error
-        self._writer.send_message(link_messages.LoadCheckedModel())
-
-    async def compute_update(self, model: Model, mechanism: UpdateMechanism, timeout_s: float) -> NDArray[np.int64]:
-        due_at_s = time.monotonic() + timeout_s - min(timeout_s / 8, 0.5)
-        self._writer.send_message(link_messages.ComputeUpdate(model, mechanism, due_at_s))
-        await asyncio.sleep(timeout_s)
-        self._read_parent()
-        update, self._update = self._update, None
-        if update is None or update.due_at_s != due_at_s:
-            raise TimeoutError("the camera's process has sent no update")
-        return update.clipped_update
-
-    def discard_training_frames(self) -> None:
-        self._writer.send_message(link_messages.DiscardTrainingFrames())
-
     def _collect_answers(self, due_at_s: float) -> None:
         """After a stall of this process, several are due, and the next timer sends all their releases."""
-        self._read_parent()
+        self.read_messages()
         while self._due_answers and self._due_answers[0][0] <= max(due_at_s, time.monotonic()):
             self._driver.handle_input(self._answers.pop(self._due_answers.popleft()[1]))
 
-    def _read_parent(self) -> None:
+    def read_messages(self) -> None:
         self._writer.send_backlog()
         for message in self._parent.read_messages():
             match message:
@@ -209,10 +178,8 @@ class _LinkProcess:
                     self._ticker.start_ticks(message)
                 case link_messages.StopTicks():
                     self._is_stopping = True
-                case link_messages.ModelChecked():
-                    self._model_check = message
-                case link_messages.UpdateComputed():
-                    self._update = message
+                case _:
+                    self.handle_message(message)
         self._is_stopping |= self._parent.is_closed
 
     async def _report_online_state(self) -> None:
@@ -236,7 +203,7 @@ class _LinkProcess:
         while not (self._is_stopping or ticker.is_finished):
             order_at_s = ticker.order_at_s
             await asyncio.sleep(_POLL_INTERVAL_S if order_at_s == math.inf else order_at_s - time.monotonic())
-            self._read_parent()
+            self.read_messages()
             if self._is_stopping or order_at_s == math.inf or ticker.order_at_s != order_at_s:
                 continue
             if self._options.plan is not None:
@@ -248,7 +215,7 @@ class _LinkProcess:
             if self._options.awaits_results:
                 # An edge could otherwise delay its reply until the boxes' decoding time decides the next tick.
                 await self._wait_for_outcomes()
-                self._read_parent()
+                self.read_messages()
                 ticker.delay_order(time.monotonic())
 
     async def _wait_for_outcomes(self) -> None:
@@ -265,5 +232,5 @@ class _LinkProcess:
                 self._waits_for_capacity = False  # an outage delays the source once, not at every frame
                 return
             await asyncio.sleep(_POLL_INTERVAL_S)
-            self._read_parent()
+            self.read_messages()
         self._waits_for_capacity = True

@@ -152,8 +152,8 @@ def _add_samples(history: DeviceHistory, observations: DeviceObservations | None
             summary.add_sample("accuracy", generator.random(), result.get_values())
             if observations is not None:
                 rows = np.frombuffer(tracks.get((result.incarnation, result.sequence or 0), b""), np.float32)
-                sample = result.get_values() | {"boxes": rows.reshape(-1, 6), "reply": None}
-                summary.add_sample("track_accuracy", generator.random(), sample)
+                values = result.get_values() | {"boxes": rows.reshape(-1, 6), "reply": None}
+                summary.add_sample("track_accuracy", generator.random(), values)
     scenes: list[dict[str, Any]] = []
     for _, sample in history.list_events(ReleaseSampled):
         if (

@@ -1,0 +1,87 @@
+"""The slow work of a camera's process: it prepares models and computes updates, beside the frames."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.common.errors import DpsplitError
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import Model
+from dpsplit.device import link_messages
+from dpsplit.device.child_process import compute_in_child
+from dpsplit.device.frame_processor import FrameProcessor
+from dpsplit.device.frames import Camera
+from dpsplit.device.training_data import TrainingFrame, UpdateSource
+from dpsplit.privacy.update_mechanism import UpdateMechanism
+
+# Computes an update outside the calling process, within a timeout in seconds.
+UpdateRunner = Callable[
+    [UpdateSource, Model, list[TrainingFrame], UpdateMechanism, float], Awaitable[NDArray[np.int64]]
+]
+
+_logger = logging.getLogger(__name__)
+
+
+async def compute_update_in_child(
+    source: UpdateSource, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism, timeout_s: float
+) -> NDArray[np.int64]:
+    return await compute_in_child(source.compute_update, model, frames, mechanism, timeout_s=timeout_s)
+
+
+class ModelWork:
+    """Answers the link's messages about models. Its owner cancels `tasks` at the end."""
+
+    def __init__(
+        self,
+        processor: FrameProcessor,
+        graphs: Graphs,
+        camera: Camera,
+        *,
+        send_message: Callable[[object], None],
+        run_update: UpdateRunner = compute_update_in_child,
+    ) -> None:
+        self._processor = processor
+        self._source = UpdateSource(
+            graphs=graphs, label_directory=camera.label_directory, letterbox=camera.view.letterbox
+        )
+        self._send_message = send_message
+        self._run_update = run_update
+        self.tasks: set[asyncio.Task[None]] = set()
+
+    def handle_message(self, message: object) -> None:
+        match message:
+            case link_messages.CheckModel():
+                self._start_task(self._check_model(message.model))
+            case link_messages.LoadCheckedModel():
+                self._processor.detector.load_model(self._checked_model)
+            case link_messages.ComputeUpdate():
+                self._start_task(self._compute_update(message))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self.tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self.tasks.discard)
+
+    async def _check_model(self, model: Model) -> None:
+        try:
+            await asyncio.to_thread(self._processor.detector.prepare_model, model)
+        except DpsplitError as error:
+            self._send_message(link_messages.ModelChecked(model.digest, error))
+        else:
+            self._checked_model = model
+            self._send_message(link_messages.ModelChecked(model.digest, None))
+
+    async def _compute_update(self, request: link_messages.ComputeUpdate) -> None:
+        timeout_s = request.due_at_s - time.monotonic()
+        try:
+            frames = self._processor.take_training_frames()
+            update = await self._run_update(self._source, request.model, frames, request.mechanism, timeout_s)
+        except (DpsplitError, OSError) as error:
+            _logger.warning("no update was computed within %.1f s: %r", timeout_s, error)
+            return
+        await asyncio.sleep(request.due_at_s - time.monotonic())
+        self._send_message(link_messages.UpdateComputed(request.due_at_s, update))
