@@ -1,13 +1,6 @@
 import json
 
-import pytest
-
-from dpsplit.camera.calibration import build_calibration
-from dpsplit.datasets.dataset import load_dataset
-from dpsplit.datasets.labelled_images import read_image_size
-from dpsplit.detector.frames import Letterbox
 from dpsplit.evaluation.accuracy import RESULT_NAMES
-from dpsplit.evaluation.footage import list_dataset_footage
 from tests.support.command import run_command
 from tests.support.datasets import write_synthetic_yolo_dataset
 
@@ -17,21 +10,21 @@ def run_evaluation(*options):
 
 
 def test_noise_reaches_the_edge_result_and_no_baseline():
-    report, noisy_report = (run_evaluation("--clip-count", 8, *options) for options in ((), ("--epsilon", 0.1)))
-    assert 7.9 < report["epsilon_per_frame"] <= 8
+    report, noisy_report = (run_evaluation("--clip-count", 8, *options) for options in ((), ("--epsilon", 8)))
+    assert (report["epsilon_per_frame"], noisy_report["epsilon_per_frame"]) == (32, 8)
     assert report["box_count"] >= report["image_count"] == 48
     assert all(0 <= report[name]["map50"] <= 1 for name in RESULT_NAMES)
-    assert noisy_report["edge"]["map50"] < report["edge"]["map50"] / 2
+    assert noisy_report["edge"]["map50"] < report["edge"]["map50"] - 0.1
     for name in ("local", "best_local_only"):
         assert noisy_report[name] == report[name]
     assert noisy_report["noise_free"]["map50"] > 0.5
 
 
-def test_dataset_is_scored_by_class_name_with_the_face_size_in_source_pixels(tmp_path):
+def test_dataset_is_scored_by_class_name(tmp_path):
     names = ("Pedestrian", "rider", "VEHICLE")
     path = write_synthetic_yolo_dataset(tmp_path, clip_count=4, frame_count=8, class_names=names)
-    report = run_evaluation("--data", path, "--face-size", 30)
-    assert (report["image_count"], report["region_size"], report["unscored_classes"]) == (32, 15, ["rider"])
+    report = run_evaluation("--data", path)
+    assert (report["image_count"], report["unscored_classes"]) == (32, ["rider"])
     assert report["local"]["map50"] > 0.5
     assert report["best_local_only"] == report["local"]
     assert report["edge"] == report["edge_fixed_camera"]
@@ -39,12 +32,9 @@ def test_dataset_is_scored_by_class_name_with_the_face_size_in_source_pixels(tmp
     assert report["edge_moving_camera"] == {"map50": None, "cyclist_recall": None}
 
 
-@pytest.mark.parametrize("face_size", [4, 22, 60, 2000])
-def test_evaluated_region_is_the_one_that_a_camera_protects(tmp_path, face_size):
-    dataset = load_dataset(write_synthetic_yolo_dataset(tmp_path, clip_count=1, frame_count=2))
-    letterbox = Letterbox(*read_image_size(dataset.sequences[0].images[0].path))
-    (footage,) = list_dataset_footage(dataset, face_size)
-    assert footage.view.region == build_calibration(letterbox, face_size, is_fixed=True).build_view(15).region
+def test_removed_options_are_refused_with_their_cause():
+    assert "whole frame" in run_command("evaluate", "--face-size", 30, expected_status=2).stderr
+    assert "[8, 16, 32, 64]" in run_command("evaluate", "--epsilon", 9, expected_status=2).stderr
 
 
 def test_dataset_without_a_class_of_the_model_is_invalid_input(tmp_path):

@@ -8,7 +8,7 @@ def test_each_frame_of_a_long_sequence_is_scored_once_after_a_warm_up(tmp_path):
     path = write_image(tmp_path / "frame.bmp", size=(4, 3))
     images = [LabelledImage(path, build_boxes([(index, 0, 0, 1, 1)]), build_boxes([])) for index in range(650)]
     scored_indexes = []
-    for footage in list_dataset_footage(Dataset(tmp_path, None, (), [ImageSequence(images)]), None):
+    for footage in list_dataset_footage(Dataset(tmp_path, None, (), [ImageSequence(images)])):
         labels = [frame.labels for frame in footage.generate_frames()]
         assert labels[:120] == [None] * 120
         scored_indexes += [boxes[0, 0] for boxes in labels[120:]]

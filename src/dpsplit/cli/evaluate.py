@@ -7,26 +7,28 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 import typer
 from rich.table import Table
 
-from dpsplit.cli.model_options import (
-    MAX_EPSILON,
-    MIN_EPSILON,
-    DataOption,
-    GraphsOption,
-    ModelOption,
-    ProfileOption,
-    SeedOption,
-    SplitOption,
-    describe_guarantees,
-    load_detector,
-)
-from dpsplit.cli.output import JsonOption, build_progress_printer, print_guarantees, print_json, stdout_console
-from dpsplit.cli.source_options import FaceSizesOption, FixedOption
+from dpsplit.cli.model_options import DataOption, GraphsOption, ModelOption, ProfileOption, SeedOption, SplitOption
+from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, stdout_console
+from dpsplit.cli.source_options import FaceSizesOption
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS, build_profile
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
 
 if TYPE_CHECKING:
     from dpsplit.datasets.dataset import Dataset
     from dpsplit.evaluation.pipeline import SplitDetector
+
+
+def _load_detector(model_path: Path | None, graph_directory: Path | None) -> "SplitDetector":
+    from dpsplit.detector.graphs import load_graphs
+    from dpsplit.detector.model import load_initial_model
+    from dpsplit.evaluation.pipeline import SplitDetector
+
+    graphs, model = load_graphs(graph_directory), load_initial_model(model_path)
+    try:
+        graphs.check_model(model)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{model_path or graph_directory}: {error}") from error
+    return SplitDetector(graphs, model)
 
 
 def _format_fraction(value: float | None) -> str:
@@ -56,7 +58,7 @@ def _print_table(report: dict[str, Any]) -> None:
     for name in RESULT_NAMES:
         table.add_row(name, _format_fraction(report[name]["map50"]), _format_fraction(report[name]["cyclist_recall"]))
     stdout_console.print(table)
-    print_guarantees(report["guarantees"])
+    stdout_console.print(f"Each release has epsilon {report['epsilon_per_frame']:g} for the whole frame.")
 
 
 def evaluate_model(
@@ -65,8 +67,8 @@ def evaluate_model(
     data: DataOption = None,
     split: SplitOption = None,
     condition: Annotated[Literal["day", "night", "rain", "fog"], typer.Option(help="Of the synthetic scenes.")] = "day",
-    face_size_texts: FaceSizesOption = None,
-    is_fixed: FixedOption = False,
+    _face_sizes: FaceSizesOption = None,
+    is_fixed: Annotated[bool, typer.Option("--fixed", help="Report --data as footage of fixed cameras.")] = False,
     min_height: Annotated[
         float, typer.Option(min=0, max=1, help="Ignore objects below this fraction of the detector input's height.")
     ] = 0,
@@ -79,32 +81,32 @@ def evaluate_model(
     as_json: JsonOption = False,
 ) -> None:
     """Measure accuracy through the production mechanism and inference path, with every frame released at the cap."""
-    from dpsplit.camera.face_sizes import parse_face_sizes
     from dpsplit.datasets.dataset import load_dataset
     from dpsplit.detector.frames import FRAME_HEIGHT
     from dpsplit.evaluation.accuracy import Detectors, evaluate_footage
     from dpsplit.evaluation.footage import list_dataset_footage, list_synthetic_footage
+    from dpsplit.privacy.accounting import COST_PER_EPSILON
+    from dpsplit.privacy.levels import LEVEL_COSTS
     from dpsplit.scenes.sprites import CLASS_NAMES
 
-    if epsilon is not None and not MIN_EPSILON <= epsilon <= MAX_EPSILON:
-        raise InvalidInputError(f"--epsilon = {epsilon}: must be between {MIN_EPSILON} and {MAX_EPSILON:.0f}")
+    epsilon = PROFILE_EPSILONS[profile] if epsilon is None else epsilon
+    if epsilon not in (level_epsilons := [cost // COST_PER_EPSILON for cost in LEVEL_COSTS]):
+        raise InvalidInputError(f"--epsilon = {epsilon}: must be one of the levels {level_epsilons}")
     if data and condition != "day":
         raise InvalidInputError(f"--data = {data}: --condition applies only to synthetic scenes")
     if is_fixed and not data:
         raise InvalidInputError("--fixed needs --data: the synthetic scenes have both camera types")
-    limits = build_profile(epsilon=epsilon or PROFILE_EPSILONS[profile])
     dataset = load_dataset(data, split) if data else None
-    face_sizes = parse_face_sizes(face_size_texts) if face_size_texts else None
-    detector = load_detector(model or profile, graphs)
+    detector = _load_detector(model, graphs)
     class_names = detector.model.class_names
 
     details: dict[str, Any] = {"profile": profile}
     if dataset:
         dataset, unscored_classes = _select_model_classes(dataset, class_names)
-        footage = list_dataset_footage(dataset, face_sizes, is_fixed=is_fixed)
+        footage = list_dataset_footage(dataset, is_fixed=is_fixed)
         details |= {"split": dataset.split, "unscored_classes": unscored_classes}
     elif class_names == CLASS_NAMES:
-        footage = list_synthetic_footage(seed=seed, clip_count=clip_count, condition=condition, face_sizes=face_sizes)
+        footage = list_synthetic_footage(seed=seed, clip_count=clip_count, condition=condition)
         details |= {"condition": condition, "seed": seed}
     else:
         raise InvalidInputError(f"{model}: class_names = {list(class_names)}: not the synthetic classes; pass --data")
@@ -112,18 +114,14 @@ def evaluate_model(
     def load_baseline(path: Path | None) -> "SplitDetector | None":
         if path is None:
             return None
-        baseline = load_detector(path, graphs)
+        baseline = _load_detector(path, graphs)
         if baseline.model.class_names != class_names:
             raise InvalidInputError(f"{path}: class_names = {baseline.model.class_names}: expected {class_names}")
         return baseline
 
-    detectors = Detectors(
-        detector, limits, load_baseline(noise_free_model) or detector, load_baseline(local_only_model)
-    )
-    view = min((entry.view for entry in footage), key=lambda view: view.region.height / view.input_scale)
-    details["region_size"] = view.region.height // view.input_scale
-    guarantees = describe_guarantees(detector, limits, [entry.view for entry in footage])
-    report = {"epsilon_per_frame": guarantees["frame"]["epsilon"], "guarantees": guarantees, **details}
+    cost = round(epsilon * COST_PER_EPSILON)
+    detectors = Detectors(detector, cost, load_baseline(noise_free_model), load_baseline(local_only_model))
+    report = {"epsilon_per_frame": epsilon, **details}
     report |= evaluate_footage(
         detectors, footage, build_progress_printer("cameras"), min_height=min_height * FRAME_HEIGHT
     )

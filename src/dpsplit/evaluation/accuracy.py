@@ -1,34 +1,50 @@
-"""Accuracy of the edge, fused and local results and of two baselines, on the same frames."""
+"""Accuracy of the edge's, the fused and the local results and of two baselines, on the same frames."""
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import asdict, dataclass
 from typing import Any, NamedTuple
 
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
+from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Boxes
+from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
 from dpsplit.detector.metrics import Accuracy, compute_accuracy
-from dpsplit.detector.model import NOISE_FREE_COST
 from dpsplit.detector.replies import decode_reply
-from dpsplit.evaluation.footage import Footage
-from dpsplit.evaluation.pipeline import CameraPipeline, SplitDetector
-from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.privacy.profiles import Profile
+from dpsplit.evaluation.footage import TRAILING_FRAME_COUNT, Footage
+from dpsplit.evaluation.pipeline import SplitDetector, encode_without_noise, release_observations, track_payloads
+from dpsplit.privacy.emission import Observation
+from dpsplit.tracking.head import compile_head
 
-RESULT_NAMES = ("edge", "edge_fixed_camera", "edge_moving_camera", "fused", "local", "best_local_only", "noise_free")
+RESULT_NAMES = (
+    "edge",
+    "tracks",
+    "edge_fixed_camera",
+    "edge_moving_camera",
+    "fused",
+    "local",
+    "best_local_only",
+    "noise_free",
+)
 
 
 @dataclass(frozen=True)
 class Detectors:
-    """`split` releases every frame at its camera's cap under `profile`. All models have the same classes.
+    """`split` releases every frame at `cost`. All models have the same classes.
 
-    A model's local network reads nothing from the edge, so without `local_only` it is that baseline too.
+    The device's network reads nothing from the edge, so `split` is also each baseline that is None.
     """
 
     split: SplitDetector
-    profile: Profile
+    cost: int
     noise_free: SplitDetector | None = None
     local_only: SplitDetector | None = None
+
+
+class _ObservedFrame(NamedTuple):
+    observations: dict[bytes, Observation]  # by the model's digest
+    labels: Boxes | None
+    ignore_regions: Boxes
 
 
 class _ScoredImage(NamedTuple):
@@ -37,27 +53,50 @@ class _ScoredImage(NamedTuple):
     detections: dict[str, Boxes]
 
 
+def _observe_sessions(detectors: Sequence[SplitDetector], footage: Footage) -> Iterator[list[_ObservedFrame]]:
+    """Yield the frames of each session. A still image is a session of its own, as if a camera showed it for 1 s."""
+    distinct_detectors = {detector.model.digest: detector for detector in detectors}
+    cameras = {digest: CameraDetector(*detector, footage.view) for digest, detector in distinct_detectors.items()}
+    frames = []
+    for index, (pixels, labels, ignore_regions) in enumerate(footage.generate_frames()):
+        timestamp_s = (-index if footage.has_stills else index) / footage.view.fps  # a step back resets a detector
+        observations = {
+            digest: camera.observe_frame(pixels, timestamp_s=timestamp_s) for digest, camera in cameras.items()
+        }
+        frame = _ObservedFrame(observations, labels, ignore_regions)
+        if footage.has_stills:
+            padding = [frame._replace(labels=None)] * TRAILING_FRAME_COUNT
+            yield [*padding, frame, *padding]
+        else:
+            frames.append(frame)
+    if frames:
+        yield frames
+
+
 def _detect_footage(detectors: Detectors, footage: Footage) -> list[_ScoredImage]:
-    view, images = footage.view, []
-    split = CameraPipeline(detectors.split, view)
-    noise_free = CameraPipeline(detectors.noise_free, view) if detectors.noise_free else None
-    local_only = CameraPipeline(detectors.local_only, view) if detectors.local_only else None
-    cost = compute_limits(detectors.profile, split.spec.camera_type, fps=view.fps).cap
-    for pixels, labels, ignore_regions, is_still in footage.generate_frames():
-        for pipeline in filter(None, (split, noise_free) if is_still else ()):
-            pipeline.reset_session()
-        outcome, detections = split.release_frame(pixels, cost), {}
-        if noise_free:
-            detections["noise_free"] = decode_reply(noise_free.release_frame(pixels, NOISE_FREE_COST).reply)
-        if local_only:
-            detections["best_local_only"] = local_only.detect_frame_locally(pixels)
-        if labels is None or ignore_regions is None:
-            continue
-        detections |= dict.fromkeys(("edge", f"edge_{view.camera_type}_camera"), decode_reply(outcome.reply))
-        detections["fused"] = split.fuse_result(outcome)
-        detections["local"] = split.camera.decode_result(outcome.encoding, None)
-        detections.setdefault("best_local_only", detections["local"])
-        images.append(_ScoredImage(labels, ignore_regions, detections))
+    split, images = detectors.split, []
+    noise_free, local_only = detectors.noise_free or split, detectors.local_only or split
+    for frames in _observe_sessions((split, noise_free, local_only), footage):
+        observations, clean_observations = (
+            [frame.observations[detector.model.digest] for frame in frames] for detector in (split, noise_free)
+        )
+        payloads = release_observations(observations, layout=split.model.spec.layout, cost=detectors.cost)
+        results = track_payloads(payloads, spec=split.model.spec, view=footage.view)
+        payloads = encode_without_noise(clean_observations, layout=noise_free.model.spec.layout)
+        clean_replies = track_payloads(payloads, spec=noise_free.model.spec, view=footage.view).replies
+        for index, (frame, reply) in enumerate(zip(frames, results.replies, strict=True)):
+            if frame.labels is not None:
+                boxes, local_boxes = decode_reply(reply).boxes, compute_local_boxes(observations[index].candidates)
+                detections = {
+                    "edge": boxes,
+                    "tracks": results.get_tracks(index),
+                    "edge_moving_camera" if footage.is_moving else "edge_fixed_camera": boxes,
+                    "fused": fuse_reply(local_boxes, reply),
+                    "local": local_boxes,
+                    "best_local_only": compute_local_boxes(frame.observations[local_only.model.digest].candidates),
+                    "noise_free": decode_reply(clean_replies[index]).boxes,
+                }
+                images.append(_ScoredImage(frame.labels, frame.ignore_regions, detections))
     return images
 
 
@@ -69,6 +108,7 @@ def evaluate_footage(
     min_height: float = 0,
 ) -> dict[str, Any]:
     """Return `image_count`, `box_count`, and `map50` and `cyclist_recall` under each of RESULT_NAMES."""
+    compile_head(detectors.split.model.spec)  # once, before the workers fork
     camera_images = map_in_processes(functools.partial(_detect_footage, detectors), footage, on_progress)
     images = [image for camera in camera_images for image in camera]
 

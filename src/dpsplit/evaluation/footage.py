@@ -5,18 +5,18 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from dpsplit.camera.face_sizes import FaceSizes, compute_region_sizes, select_camera_type
-from dpsplit.common.errors import InvalidInputError
+import numpy as np
+
 from dpsplit.datasets.dataset import Dataset, ImageSequence
 from dpsplit.datasets.labelled_images import read_image, read_image_size
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, Boxes, Letterbox, Pixels
-from dpsplit.detector.spec import INPUT_SCALES, CameraType
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, INPUT_SCALE, Boxes, Letterbox, Pixels
 from dpsplit.detector.view import CameraView
-from dpsplit.privacy.regions import FACE_REGION
 from dpsplit.scenes.clips import Condition, SceneSettings, derive_unseen_seed, render_clip
 
-# A camera runs continuously, so its reference and the edge's history are filled before any frame is scored.
-WARM_UP_DURATIONS_S: dict[CameraType, int] = {"fixed": 30, "moving": 8}
+# A camera runs continuously, so its background and the edge's tracks are filled before any frame is scored, and
+# releases follow the last scored frame.
+FIXED_WARM_UP_S, MOVING_WARM_UP_S = 30, 8
+TRAILING_FRAME_COUNT = 8
 _SCORED_FRAME_STEP = 6
 _SCORED_FRAMES_PER_CLIP = 6
 # A fixed camera's warm-up is long, so one camera provides this many clips in a row.
@@ -26,55 +26,47 @@ _CACHED_IMAGE_COUNT = 64  # A warm-up repeats the reference, or the images of a 
 
 
 class FootageFrame(NamedTuple):
-    """A frame without `labels` is not scored. `is_still` marks one that is unrelated to the frames before it."""
+    """A frame without `labels` is not scored."""
 
     pixels: Pixels
     labels: Boxes | None = None
-    ignore_regions: Boxes | None = None
-    is_still: bool = False
+    ignore_regions: Boxes = np.empty((0, 5), np.float32)
 
 
 class Footage(NamedTuple):
+    """`is_moving` only sorts the results. With `has_stills`, each frame is unrelated to those before it."""
+
     view: CameraView
     generate_frames: Callable[[], Iterator[FootageFrame]]
+    is_moving: bool = False
+    has_stills: bool = False
 
 
-def build_footage_view(
-    camera_type: CameraType,
-    face_sizes: FaceSizes | None = None,
-    letterbox: Letterbox | None = None,
-    fps: float = FRAME_RATE_HZ,
-) -> CameraView:
-    """Return the view that a calibrated camera has. The defaults are the synthetic scenes' frames and largest face."""
-    input_scale = INPUT_SCALES[camera_type] if letterbox else 1
-    region_sizes: tuple[int, ...] = (FACE_REGION.height * input_scale,)
-    if face_sizes is not None:
-        letterbox = letterbox or Letterbox(FRAME_WIDTH, FRAME_HEIGHT)
-        region_sizes = compute_region_sizes(face_sizes, letterbox, camera_type, input_scale)
-    return CameraView(camera_type=camera_type, region_sizes=region_sizes, fps=fps, input_scale=input_scale)
+def build_footage_view(index: int = 0, letterbox: Letterbox | None = None, fps: float = FRAME_RATE_HZ) -> CameraView:
+    """Return the view of an evaluation's camera. Its warp is as strong as a device's, but no secret."""
+    letterbox = letterbox or Letterbox(FRAME_WIDTH, FRAME_HEIGHT)
+    return CameraView(fps=fps, warp_secret=index.to_bytes(32), letterbox=letterbox)
 
 
-def list_synthetic_footage(
-    *, seed: int, clip_count: int, condition: Condition = "day", face_sizes: FaceSizes | None = None
-) -> list[Footage]:
+def list_synthetic_footage(*, seed: int, clip_count: int, condition: Condition = "day") -> list[Footage]:
     """Return scenes of seeds that pretraining never uses. Half of the clips come from moving cameras."""
     footage = []
-    groups: list[tuple[CameraType, int, int]] = [
-        ("fixed", 2 * start, min(_CLIPS_PER_FIXED_CAMERA, (clip_count + 1) // 2 - start))
+    groups = [
+        (False, 2 * start, min(_CLIPS_PER_FIXED_CAMERA, (clip_count + 1) // 2 - start))
         for start in range(0, (clip_count + 1) // 2, _CLIPS_PER_FIXED_CAMERA)
     ]
-    groups += [("moving", index, 1) for index in range(1, clip_count, 2)]
-    for camera_type, index, camera_clip_count in groups:
-        start = WARM_UP_DURATIONS_S[camera_type] * FRAME_RATE_HZ
-        frame_count = start + (camera_clip_count * _SCORED_FRAMES_PER_CLIP - 1) * _SCORED_FRAME_STEP + 1
+    groups += [(True, index, 1) for index in range(1, clip_count, 2)]
+    for is_moving, index, camera_clip_count in groups:
+        start = (MOVING_WARM_UP_S if is_moving else FIXED_WARM_UP_S) * FRAME_RATE_HZ
+        end = start + (camera_clip_count * _SCORED_FRAMES_PER_CLIP - 1) * _SCORED_FRAME_STEP + 1
         settings = SceneSettings(
             seed=derive_unseen_seed("evaluation", seed, index),
-            frame_count=frame_count,
+            frame_count=end + TRAILING_FRAME_COUNT,
             condition=condition,
-            is_moving=camera_type == "moving",
+            is_moving=is_moving,
         )
-        generate_frames = functools.partial(_render_frames, settings, range(start, frame_count, _SCORED_FRAME_STEP))
-        footage.append(Footage(build_footage_view(camera_type, face_sizes), generate_frames))
+        generate_frames = functools.partial(_render_frames, settings, range(start, end, _SCORED_FRAME_STEP))
+        footage.append(Footage(build_footage_view(index), generate_frames, is_moving))
     return footage
 
 
@@ -84,41 +76,36 @@ def _render_frames(settings: SceneSettings, scored_indexes: range) -> Iterator[F
         yield FootageFrame(pixels, clip.labels[index] if index in scored_indexes else None, clip.ignore_regions[index])
 
 
-def list_dataset_footage(dataset: Dataset, face_sizes: FaceSizes | None, *, is_fixed: bool = False) -> list[Footage]:
+def list_dataset_footage(dataset: Dataset, *, is_fixed: bool = False) -> list[Footage]:
     """Score every image once. Before the first one, a camera sees its reference, or else the images in reverse."""
-
-    def build_view(sequence: ImageSequence) -> CameraView:
-        camera_type = select_camera_type(face_sizes, is_fixed=is_fixed or sequence.is_fixed)
-        if camera_type == "fixed" and len(sequence.images) == 1:
-            raise InvalidInputError(
-                f"{sequence.images[0].path}: a fixed camera needs consecutive frames; list them in sequences.toml"
-            )
-        letterbox = Letterbox(*read_image_size(sequence.images[0].path))
-        return build_footage_view(camera_type, face_sizes, letterbox, sequence.frame_rate_hz)
-
-    cameras = [(build_view(entry), entry, False) for entry in dataset.sequences if len(entry.images) > 1]
-    if stills := [sequence for sequence in dataset.sequences if len(sequence.images) == 1]:
-        view = max(map(build_view, stills), key=lambda view: view.region_sizes)
-        cameras.append((view, ImageSequence([sequence.images[0] for sequence in stills]), True))
-    return [
-        Footage(view, functools.partial(_read_frames, view, sequence, start, is_still=is_still))
-        for view, sequence, is_still in cameras
-        for start in range(0, len(sequence.images), _CHUNK_IMAGE_COUNT)
-    ]
+    sequences = [(sequence, False) for sequence in dataset.sequences if len(sequence.images) > 1]
+    if stills := [sequence.images[0] for sequence in dataset.sequences if len(sequence.images) == 1]:
+        sequences.append((ImageSequence(stills), True))
+    footage = []
+    for index, (sequence, has_stills) in enumerate(sequences):
+        letterbox = None if has_stills else Letterbox(*read_image_size(sequence.images[0].path))
+        view, is_moving = (
+            build_footage_view(index, letterbox, sequence.frame_rate_hz),
+            not (is_fixed or sequence.is_fixed),
+        )
+        warm_up_count = 0 if has_stills else round((MOVING_WARM_UP_S if is_moving else FIXED_WARM_UP_S) * view.fps)
+        for start in range(0, len(sequence.images), _CHUNK_IMAGE_COUNT):
+            generate_frames = functools.partial(_read_frames, sequence, start, warm_up_count)
+            footage.append(Footage(view, generate_frames, is_moving, has_stills))
+    return footage
 
 
-def _read_frames(view: CameraView, sequence: ImageSequence, start: int, *, is_still: bool) -> Iterator[FootageFrame]:
+def _read_frames(sequence: ImageSequence, start: int, warm_up_count: int) -> Iterator[FootageFrame]:
     @functools.lru_cache(maxsize=_CACHED_IMAGE_COUNT)
     def read_input(path: Path) -> tuple[Letterbox, Pixels]:
         image = read_image(path)
         letterbox = Letterbox(*image.size)
-        return letterbox, letterbox.resize_image(image, view.input_scale)
+        return letterbox, letterbox.resize_image(image, INPUT_SCALE)
 
     images = sequence.images
     period = max(1, 2 * len(images) - 2)
-    warm_up_count = round(WARM_UP_DURATIONS_S[view.camera_type] * view.fps)
     for index in range(start - warm_up_count, min(start + _CHUNK_IMAGE_COUNT, len(images))):
         entry = images[min(index % period, -index % period)]
         letterbox, pixels = read_input(sequence.reference_path if sequence.reference_path and index < 0 else entry.path)
         labels, ignore_regions = map(letterbox.map_labels_to_input, (entry.labels, entry.ignore_regions))
-        yield FootageFrame(pixels, labels if index >= start else None, ignore_regions, is_still)
+        yield FootageFrame(pixels, labels if index >= start else None, ignore_regions)

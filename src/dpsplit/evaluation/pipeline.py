@@ -1,78 +1,76 @@
-"""One camera and its edge in one process: the production encoder, mechanism and head, without the network."""
+"""One camera's releases and its edge's results in one process: the production mechanism and head, without a network."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from dpsplit.detector.camera_detector import CameraDetector, FrameEncoding
-from dpsplit.detector.edge_head import build_edge_head
-from dpsplit.detector.frames import Boxes, Pixels
+from dpsplit.detector.frames import Boxes
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
-from dpsplit.detector.network_interface import MAX_GAP_MS
-from dpsplit.detector.spec import CAMERA_TYPES
+from dpsplit.detector.spec import ModelSpec
 from dpsplit.detector.view import CameraView
-from dpsplit.privacy.release import Release, create_release
+from dpsplit.privacy.emission import Observation, draw_emitted_indexes, select_cells
+from dpsplit.privacy.layout import STATUS_INTERVAL, ReleaseLayout
+from dpsplit.privacy.levels import LEVEL_COSTS, MAX_CELL_COUNT
+from dpsplit.privacy.release import create_release, encode_payload
+from dpsplit.tracking.head import Head
+from dpsplit.tracking.records import TrackedFrames
 
 
-class SplitDetector:
-    """The parts that all cameras share. Construct it before forking workers."""
-
-    def __init__(self, graphs: Graphs, model: Model) -> None:
-        self.graphs, self.model = graphs, model
-        self.heads = {camera_type: build_edge_head(graphs, model, camera_type) for camera_type in CAMERA_TYPES}
+class SplitDetector(NamedTuple):
+    graphs: Graphs
+    model: Model
 
 
-class FrameOutcome(NamedTuple):
-    encoding: FrameEncoding
-    release: Release
-    reply: bytes
-    lagged_reply: bytes
+class Payloads(NamedTuple):
+    """One row per frame of a camera. A frame's sequence number is its index."""
+
+    rows: NDArray[np.uint8]
+    cost: int
 
 
-class CameraPipeline:
-    """Processes one camera's frames in order, at `view.fps`. Each reply arrives before the next frame is encoded."""
+class EdgeResults(NamedTuple):
+    """One reply and one tracked frame per release."""
 
-    def __init__(self, detector: SplitDetector, view: CameraView) -> None:
-        self.camera = CameraDetector(detector.graphs, detector.model, view)
-        self.spec = self.camera.spec
-        self._head = detector.heads[view.camera_type]
-        self._frame_count = 0
-        self.reset_session()
+    replies: list[bytes]
+    tracked: TrackedFrames
 
-    @property
-    def timestamp_s(self) -> float:
-        """The time of the next frame."""
-        return self._frame_count / self.camera.view.fps
+    def get_tracks(self, index: int) -> Boxes:
+        """Return a frame's smoothed tracks, as rows of (x0, y0, x1, y1, score, class index, track identifier)."""
+        frame = self.tracked.frames[index]
+        tracks = self.tracked.tracks[frame["track_start"] :][: frame["track_count"]]
+        return np.column_stack([tracks[name] for name in ("box", "score", "class_index", "track_id")]).astype(
+            np.float32
+        )
 
-    def reset_session(self) -> None:
-        """Discard the edge's history and its latest reply, as a failover does."""
-        region_sizes = self.camera.view.rescale_input(self.spec.input_scale).region_sizes
-        self._states = self._head.create_state(region_sizes, self.camera.view.region_excess)[None].copy()
-        self._gap_ms = MAX_GAP_MS
-        self.latest_reply: bytes | None = None
 
-    def skip_frame(self) -> None:
-        """Let one frame pass without a release."""
-        self._frame_count += 1
-        self._gap_ms = min(self._gap_ms + 1000 / self.camera.view.fps, MAX_GAP_MS)
+def release_observations(observations: Sequence[Observation], *, layout: ReleaseLayout, cost: int) -> Payloads:
+    releases = (
+        create_release(select_cells(observation, layout=layout, sequence=index), cost=cost, layout=layout)
+        for index, observation in enumerate(observations)
+    )
+    return Payloads(np.array([np.frombuffer(release.payload, np.uint8) for release in releases]), cost)
 
-    def release_frame(self, frame: Pixels, cost: int) -> FrameOutcome:
-        encoding = self.camera.encode_frame(frame, timestamp_s=self.timestamp_s, cost=cost, reply=self.latest_reply)
-        release = create_release(encoding.clean_values, cost=cost, layout=self.spec.payload)
-        payloads = np.frombuffer(release.payload.ljust(self.spec.payload.max_payload_size, b"\0"), np.uint8)[None]
-        gaps_ms = np.array([self._gap_ms], np.float32)
-        outputs = self._head.compute_outputs(payloads, np.array([cost]), gaps_ms, self._states)
-        reply, lagged_reply = (rows.tobytes() for rows in outputs)
-        self.latest_reply, self._gap_ms = reply, 0.0
-        self.skip_frame()
-        return FrameOutcome(encoding, release, reply, lagged_reply)
 
-    def fuse_result(self, outcome: FrameOutcome) -> Boxes:
-        return self.camera.decode_result(outcome.encoding, outcome.reply)
+def encode_without_noise(observations: Sequence[Observation], *, layout: ReleaseLayout) -> Payloads:
+    """Return a baseline's payloads, which are not private: the widest clip, with no jitter, decoy or dropout."""
+    level, rows = layout.get_level(LEVEL_COSTS[-1]), []
+    for index, observation in enumerate(observations):
+        emissions, status_count = observation.emissions, int(index % STATUS_INTERVAL == 0)
+        emitted = draw_emitted_indexes(emissions)[: MAX_CELL_COUNT - status_count]
+        cells = layout.grid.encode_states(emissions.states[emitted], emissions.class_indexes[emitted], index)
+        statuses = select_cells(observation, layout=layout, sequence=index)[:status_count]
+        rows.append(np.frombuffer(encode_payload(np.union1d(cells, statuses), level), np.uint8))
+    return Payloads(np.array(rows), level.cost)
 
-    def detect_frame_locally(self, frame: Pixels) -> Boxes:
-        """Return the local result of a frame that is not released."""
-        encoding = self.camera.encode_frame(frame, timestamp_s=self.timestamp_s, cost=0, reply=None)
-        self.skip_frame()
-        return self.camera.decode_result(encoding, None)
+
+def track_payloads(payloads: Payloads, *, spec: ModelSpec, view: CameraView) -> EdgeResults:
+    """Run a new session of the head over a camera's releases, to its end."""
+    head, sequences = Head(1), np.arange(len(payloads.rows))
+    head.reset_session(0, fps=view.fps, letterbox=view.letterbox)
+    costs, timestamps_ms = np.full_like(sequences, payloads.cost), np.rint(sequences * 1000 / view.fps)
+    output = head.process_releases(np.zeros_like(sequences), sequences, timestamps_ms, costs, payloads.rows, spec=spec)
+    replies = [row[:size].tobytes() for row, size in zip(output.replies, output.reply_sizes.tolist(), strict=True)]
+    return EdgeResults(replies, output.tracked.append_frames(head.flush_sessions([0])))

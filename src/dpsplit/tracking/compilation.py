@@ -16,6 +16,7 @@ Array: TypeAlias = Any
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 _OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy", "fastmath": {"contract", "arcp", "nsz"}}
+_INLINE_OPTIONS: dict[str, Any] = {"forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _SOURCE_PATTERNS = ("tracking/*.py", "detector/replies.py", "privacy/layout.py", "privacy/cell_grid.py")
 _SOURCE_DIGEST = hashlib.sha256(
@@ -25,9 +26,7 @@ _SOURCE_DIGEST = hashlib.sha256(
 
 def compile_inline(function: _Function) -> _Function:
     """Compile a function that only compiled code calls."""
-    compiled: _Function = numba.njit(forceinline=True, no_cpython_wrapper=True, no_cfunc_wrapper=True, **_OPTIONS)(
-        function
-    )
+    compiled: _Function = numba.njit(**_OPTIONS, **_INLINE_OPTIONS)(function)
     return compiled
 
 

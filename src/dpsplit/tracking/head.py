@@ -115,6 +115,13 @@ class Head:
         return session_ids
 
 
+def compile_head(spec: ModelSpec) -> None:
+    """Load the head's machine code, or compile it, which takes several seconds once per installation."""
+    head = Head(1)
+    head.process_releases([], [], [], [], np.zeros((0, 0), np.uint8), spec=spec)
+    head.flush_sessions([])
+
+
 def _allocate_output(frame_count: int) -> tuple[TrackedFrames, Array]:
     tracks = np.empty(frame_count * records.MAX_TRACK_COUNT, records.TRACK_ROW_DTYPE)
     return TrackedFrames(np.empty(frame_count, records.FRAME_DTYPE), tracks), np.zeros(2, np.int64)

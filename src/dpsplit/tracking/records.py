@@ -139,3 +139,9 @@ class TrackedFrames(NamedTuple):
 
     frames: Array
     tracks: Array
+
+    def append_frames(self, later: "TrackedFrames") -> "TrackedFrames":
+        frames, tracks = np.concatenate([self.frames, later.frames]), np.concatenate([self.tracks, later.tracks])
+        frames["track_start"][len(self.frames) :] += len(self.tracks)
+        tracks["frame_index"][len(self.tracks) :] += len(self.frames)
+        return TrackedFrames(frames, tracks)

@@ -45,7 +45,7 @@ def compute_score(visibility: Vector, relative_variance: float, settings: Record
     """Return an estimate of the probability that the box matches a visible object."""
     scores = settings.visibility_scores
     score = sum_lanes(visibility * create_vector(0, scores[0], scores[1], scores[2]))
-    return score / (1 + settings.deviation_penalty * relative_variance)  # type: ignore[no-any-return]
+    return score / (1 + settings.deviation_penalty * relative_variance)
 
 
 @compile_inline

@@ -32,7 +32,7 @@ _TINY = 1e-12
 
 @compile_inline
 def find_lowest_bit(bits: int) -> int:
-    index: int = trailing_zeros(np.int64(bits))
+    index: int = trailing_zeros(np.int64(bits))  # type: ignore[call-arg]
     return index
 
 
