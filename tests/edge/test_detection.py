@@ -2,43 +2,42 @@
 
 import socket
 import time
-import types
 
 import msgspec
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from dpsplit.detector.edge_head import build_edge_head
-from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import build_model, load_packaged_model
-from dpsplit.detector.spec import CAMERA_TYPES
+from dpsplit.detector.frames import Letterbox
 from dpsplit.edge import admission, detection, load
-from dpsplit.edge.inference import Inference
+from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput
 from dpsplit.edge.secure_socket import SecureSocket
+from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
-from dpsplit.edge.worker_messages import AddSession
+from dpsplit.edge.worker_feed import WorkerFeed
+from dpsplit.edge.worker_messages import AddSession, LoadModel
 from dpsplit.protocol import datagrams
 from dpsplit.protocol.budget_messages import Grant
-from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import Kind, ReplyHeader, RequestHeader, Status
+from dpsplit.protocol.feed_messages import ReportPart
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.tracking.head import Head
+from tests.support import feed
 from tests.support.camera_description import CAMERA
+from tests.support.feed import COST, SPEC, build_boxes
 
-COST = 1_000_000
-MODEL = load_packaged_model("balanced")
-HEADS = {camera_type: build_edge_head(load_graphs(), MODEL, camera_type) for camera_type in CAMERA_TYPES}
-PAYLOAD_SIZE = HEADS["fixed"].spec.payload.get_payload_size(COST)
+MODEL = LoadModel(1, 11, SPEC)
+PAYLOAD_SIZE = SPEC.layout.get_level(COST).payload_size_bytes
 
 
-def build_payload(seed, camera_type):
-    return np.random.default_rng(seed).bytes(HEADS[camera_type].spec.payload.get_payload_size(COST))
+def build_payload(session_id, sequence):
+    return feed.build_payload(build_boxes([(30 + session_id + 2 * sequence, 100)]), sequence)
 
 
 class Client:
-    def __init__(self, address, session_id, key, camera_type):
-        self._camera_type = camera_type
+    def __init__(self, address, session_id, key):
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
         self.socket.connect(address)
         self.socket.settimeout(30)
@@ -46,25 +45,22 @@ class Client:
 
     def seal_message(self, plaintext):
         self._counter += 1
-        envelope = datagrams.ENVELOPE_STRUCT.pack(self._session_id, self._counter)
+        envelope = datagrams.ENVELOPE_STRUCT.pack(datagrams.PROTOCOL_VERSION, self._session_id, self._counter)
         return envelope + self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, plaintext, None)
 
     def seal_release(self, sequence, body=None, **fields):
-        prefix = datagrams.get_digest_prefix(MODEL.digest)
-        header = RequestHeader(Kind.RELEASE, sequence, prefix, COST, sequence * COST, 67 * sequence, 150)._replace(
-            **fields
+        header = RequestHeader(
+            Kind.RELEASE, sequence, MODEL.digest_prefix, COST, sequence * COST, 67 * sequence, 1, 150
         )
-        return self.seal_message(
-            datagrams.REQUEST_STRUCT.pack(*header)
-            + (build_payload(sequence, self._camera_type) if body is None else body)
-        )
+        body = build_payload(self._session_id, sequence) if body is None else body
+        return self.seal_message(datagrams.REQUEST_STRUCT.pack(*header._replace(**fields)) + body)
 
     def send_release(self, sequence, body=None, **fields):
         self.socket.send(self.seal_release(sequence, body, **fields))
 
     def receive_reply(self):
-        datagram = self.socket.recv(2000)
-        plaintext = self._cipher.decrypt(datagrams.NONCE_PREFIX + datagram[:6], datagram[6:], None)
+        datagram, size = self.socket.recv(2000), datagrams.ENVELOPE_STRUCT.size
+        plaintext = self._cipher.decrypt(datagrams.NONCE_PREFIX + datagram[:size], datagram[size:], None)
         return ReplyHeader._make(datagrams.REPLY_STRUCT.unpack_from(plaintext)), plaintext[
             datagrams.REPLY_STRUCT.size :
         ]
@@ -73,29 +69,26 @@ class Client:
 class Worker:
     def __init__(self, credentials):
         self.table, self.signer, self.clients = SessionTable(), Signer(credentials), []
-        self.secure_socket = SecureSocket("127.0.0.1", 0, self.table.sessions)
-        self.inference = inference = Inference(load_graphs(), self.table)
-        inference.add_model(1, MODEL)
-        self.batches, self.reordered_batches = [], []
-        feed = types.SimpleNamespace(add_batch=self.batches.append, add_reordered_batch=self.reordered_batches.append)
-        self.service = detection.DetectionService(self.secure_socket, self.table, inference, credentials.trust, feed)
-
-    def add_client(self, session_id=0, is_from_other_district=False, camera_type="fixed"):
-        key = AESGCM.generate_key(256)
-        self.table.add_session(
-            AddSession(
-                session_id,
-                key,
-                f"camera-{session_id}",
-                1,
-                10 * COST,
-                msgspec.structs.replace(CAMERA, camera_type=camera_type),
-                is_from_other_district,
-                0,
-            )
+        self.secure_socket, self.models, self.feed = SecureSocket("127.0.0.1", 0), ServedModels(), WorkerFeed()
+        self.models.add_model(MODEL)
+        self.service = detection.DetectionService(
+            self.secure_socket, self.table, self.models, credentials.trust, self.feed
         )
-        self.clients.append(Client(self.secure_socket.sockets[0].getsockname(), session_id, key, camera_type))
+
+    def add_client(self, session_id=0, is_from_other_district=False):
+        key, device_id = AESGCM.generate_key(256), f"camera-{session_id}"
+        if session_id in self.table.sessions:
+            self.feed.close_sessions([session_id])
+        self.table.add_session(AddSession(session_id, key, device_id, 1, 10 * COST, CAMERA, is_from_other_district, 0))
+        self.secure_socket.add_key(session_id, key)
+        self.feed.open_session(session_id, device_id, 1, CAMERA)
+        self.clients.append(Client(self.secure_socket.sockets[0].getsockname(), session_id, key))
         return self.clients[-1]
+
+    def take_watched_frames(self):
+        content = self.feed.exchange(encode_message(FeedCommand(0.0, 0, watched_device_ids=["camera-0"])))
+        parts = decode_message(content, FeedOutput).frame_parts
+        return [frame for part in parts for frame in decode_message(part, ReportPart).frames]
 
     def exchange_message(self, client, sequence, body=None, **fields):
         client.send_release(sequence, body, **fields)
@@ -117,48 +110,41 @@ def without_time_limits(monkeypatch):
     monkeypatch.setattr(load, "MAX_BATCH_DURATION_S", 600)
 
 
-def compute_expected_replies(sequences, camera_type="fixed"):
-    head = HEADS[camera_type]
-    states, replies = head.create_state(CAMERA.region_sizes)[None].copy(), []
-    for index, sequence in enumerate(sequences):
-        payloads = np.frombuffer(
-            build_payload(sequence, camera_type).ljust(head.spec.payload.max_payload_size), np.uint8
-        )[None]
-        gaps_ms = np.array([67 * (sequence - sequences[index - 1]) if index else 60_000], np.float32)
-        replies.append(
-            head.compute_outputs(payloads, np.array([COST]), gaps_ms, states).replies.tobytes().rstrip(b"\0")
-        )
-    return replies
+def compute_expected_replies(sequences, session_id=0):
+    head, sequences = Head(1), np.array(sequences)
+    head.reset_session(0, fps=CAMERA.fps, letterbox=Letterbox(256, 192), first_track_id=sequences[0])
+    payloads = np.array([list(build_payload(session_id, sequence)) for sequence in sequences], np.uint8)
+    costs = np.full(len(sequences), COST)
+    replies, sizes, _ = head.process_releases(0 * sequences, sequences, 67 * sequences, costs, payloads, spec=SPEC)
+    return [reply[:size].tobytes() for reply, size in zip(replies, sizes, strict=True)]
 
 
 def test_each_device_gets_the_replies_of_its_own_history(worker, without_time_limits):
-    camera_types = [CAMERA_TYPES[index % 5 % 2] for index in range(150)]
-    clients = [worker.add_client(index, index % 3 == 0, camera_types[index]) for index in range(150)]
-    sequences = [[1 + index % 3, 5, 6 + index % 2] for index in range(150)]
-    for position in range(3):
+    clients = [worker.add_client(index, index % 3 == 0) for index in range(150)]
+    sequences = [[1 + index % 2, 3, 4, 5, 6, 7 + index % 2] for index in range(150)]
+    for position in range(6):
         for client, client_sequences in zip(clients, sequences, strict=True):
             client.send_release(client_sequences[position])
-    assert worker.service.serve_batch() == 450
-    for client, client_sequences, camera_type in zip(clients, sequences, camera_types, strict=True):
-        assert [client.receive_reply()[1] for _ in range(3)] == compute_expected_replies(client_sequences, camera_type)
+    assert worker.service.serve_batch() == 900
+    for index, client in enumerate(clients):
+        replies = [client.receive_reply()[1] for _ in range(6)]
+        assert replies == compute_expected_replies(sequences[index], index) and len(replies[-1]) > 1
 
 
 def test_retry_is_answered_and_leaves_the_history_unchanged(worker, without_time_limits):
     client = worker.add_client()
-    replies = [worker.exchange_message(client, sequence) for sequence in (1, 2, 2, 1, 3)]
+    replies = [worker.exchange_message(client, sequence) for sequence in (1, 2, 3, 4, 5, 6, 6, 2, 7)]
     assert {header.status for header, _ in replies} == {Status.OK}
-    assert replies[2][1] == replies[1][1]
-    assert replies[-1][1] == compute_expected_replies([1, 2, 3])[-1]
+    assert replies[5][1] == replies[6][1] == replies[7][1] != b""
+    assert replies[-1][1] == compute_expected_replies(range(1, 8))[-1]
 
 
-def test_reused_session_identifier_does_not_get_the_stored_reply(worker, without_time_limits):
-    _, stored_reply = worker.exchange_message(worker.add_client(), 4)
-    assert worker.exchange_message(worker.add_client(), 0, cumulative_spend=COST)[1] not in (stored_reply, b"")
-
-
-def test_reused_session_identifier_starts_without_history(worker, without_time_limits):
-    worker.exchange_message(worker.add_client(), 4)
-    assert worker.exchange_message(worker.add_client(), 1)[1] == compute_expected_replies([1])[0]
+def test_reused_session_identifier_gets_neither_the_stored_reply_nor_the_history(worker, without_time_limits):
+    client = worker.add_client()
+    stored_reply = [worker.exchange_message(client, sequence)[1] for sequence in range(1, 8)][-1]
+    client = worker.add_client()
+    assert worker.exchange_message(client, 0, cumulative_spend=COST)[1] == b"" != stored_reply
+    assert worker.exchange_message(client, 8)[1] == compute_expected_replies([8])[0]
 
 
 @pytest.mark.parametrize(
@@ -166,10 +152,8 @@ def test_reused_session_identifier_starts_without_history(worker, without_time_l
     [
         ({"cumulative_spend": 10 * COST + 1}, Status.NOT_COVERED),
         ({"cumulative_spend": COST + 1}, Status.NOT_COVERED),
-        (
-            {"cost": 2**32 - 1, "body": bytes(HEADS["fixed"].spec.payload.get_payload_size(2**32 - 1))},
-            Status.NOT_COVERED,
-        ),
+        ({"cost": COST - 1}, Status.MALFORMED),
+        ({"cost": COST // 2}, Status.MALFORMED),
         ({"cost": 0}, Status.MALFORMED),
         ({"body": b"short"}, Status.MALFORMED),
         ({"body": bytes(PAYLOAD_SIZE + 1)}, Status.MALFORMED),
@@ -226,7 +210,7 @@ def test_replayed_altered_truncated_and_foreign_datagrams_are_dropped(worker, wi
     reply, fresh = client.socket.recv(2000), client.seal_release(2)
     flipped = [
         fresh[:index] + bytes([fresh[index] ^ 1]) + fresh[index + 1 :]
-        for index in (0, 3, 5, 11, 20, 300, len(fresh) - 1)
+        for index in (0, 1, 2, 3, 6, 11, 20, 200, len(fresh) - 1)
     ]
     truncated = [fresh[:size] for size in (0, 1, 12, 28, 70, len(fresh) - 1)]
     for invalid in (
@@ -251,10 +235,9 @@ def test_random_authentic_requests_are_all_answered(worker, without_time_limits)
             for name in ("cost", "timestamp_ms")
             if random.random() < 0.5
         }
+        worker.table.records["covered_total"][0] = 2**40
         body = random.bytes(random.choice([0, 30, PAYLOAD_SIZE]))
-        header, _ = worker.exchange_message(
-            client, sequence, body, **{"cost": 1, "cumulative_spend": sequence} | fields
-        )
+        header, _ = worker.exchange_message(client, sequence, body, **{"cumulative_spend": sequence * COST} | fields)
         assert header.sequence == sequence
 
 
@@ -272,34 +255,39 @@ def test_flooding_device_is_limited_and_others_are_served(worker, without_time_l
 def test_release_without_remaining_time_enters_the_feed_once(worker, monkeypatch):
     monkeypatch.setattr(detection, "FEED_DEADLINE_S", 600)
     client = worker.add_client()
+    worker.take_watched_frames()
     for sequence in (1, 1, 2, 1, 4, 3, 3, 4):
         assert worker.exchange_message(client, sequence, remaining_ms=0)[0].status == Status.OK
-    assert [sequence for batch in worker.batches for sequence in batch.headers["sequence"]] == [1, 2, 4]
-    assert [sequence for batch in worker.reordered_batches for sequence in batch.headers["sequence"]] == [3]
+    worker.feed.close_sessions([0])
+    assert sorted(frame.sequence for frame in worker.take_watched_frames()) == [1, 2, 3, 4]
 
 
-@pytest.mark.parametrize("camera_type", CAMERA_TYPES)
-def test_history_outlasts_a_round_and_not_an_import(worker, without_time_limits, camera_type):
-    trained = MODEL.replace_trainable_vector(MODEL.get_trainable_vector() + 0.001)
-    spec = msgspec.structs.replace(MODEL.spec, class_names=MODEL.class_names[::-1])
-    client = worker.add_client(camera_type=camera_type)
-    for version, model in enumerate([MODEL, trained, build_model(MODEL.weights, spec, MODEL.metadata)], start=1):
-        worker.inference.add_model(version, model)
-        worker.exchange_message(client, version, digest_prefix=datagrams.get_digest_prefix(model.digest))
-    assert [(*batch.versions, *batch.has_no_history) for batch in worker.batches] == [(1, True), (2, False), (3, True)]
+def test_release_without_an_epoch_is_answered_and_does_not_enter_the_feed(worker, without_time_limits):
+    client = worker.add_client()
+    worker.take_watched_frames()
+    replies = [worker.exchange_message(client, index, session_epoch=2 * (index > 6))[1] for index in range(1, 10)]
+    assert replies == compute_expected_replies(range(1, 10))
+    assert worker.service.promoted_session_ids == [0]
+    worker.feed.close_sessions([0])
+    assert [frame.sequence for frame in worker.take_watched_frames()] == [7, 8, 9]
 
 
-def test_versions_share_a_batch_only_if_their_heads_are_equal(worker, without_time_limits):
-    trained = MODEL.replace_trainable_vector(MODEL.get_trainable_vector() + 0.001)
-    weights = {name: -value if ".head." in name else value for name, value in MODEL.weights.items()}
-    for version, model in enumerate([MODEL, trained, build_model(weights, MODEL.spec, MODEL.metadata)], start=1):
-        worker.inference.add_model(version, model)
-        worker.add_client(version).send_release(1, digest_prefix=datagrams.get_digest_prefix(model.digest))
-    assert worker.service.serve_batch() == 3
-    assert [batch.versions.tolist() for batch in worker.batches] == [[1, 2], [3]]
+def test_one_batch_serves_each_release_with_the_classes_of_its_own_version(worker, without_time_limits):
+    client, versions = worker.add_client(), [1, 1, 2, 2, 3, 3, 3, 3, 3, 3]
+    worker.models.add_model(LoadModel(2, 12, SPEC))
+    worker.models.add_model(LoadModel(3, 13, msgspec.structs.replace(SPEC, class_names=SPEC.class_names[::-1])))
+    worker.take_watched_frames()
+    for sequence, version in enumerate(versions, start=1):
+        client.send_release(sequence, digest_prefix=10 + version)
+    assert worker.service.serve_batch() == len(versions)
+    worker.feed.close_sessions([0])
+    frames = worker.take_watched_frames()
+    assert [frame.model_version for frame in frames] == versions
+    assert [frames[index].tracks[0].class_name for index in (3, 9)] == ["pedestrian", "vehicle"]
 
 
 def test_timestamps_wrap_around(worker, without_time_limits):
     client = worker.add_client()
-    worker.exchange_message(client, 1, timestamp_ms=datagrams.TIMESTAMP_MODULUS - 7)
-    assert worker.exchange_message(client, 2, timestamp_ms=60)[1] == compute_expected_replies([1, 2])[1]
+    timestamps_ms = (67 * np.arange(-3, 4) % datagrams.TIMESTAMP_MODULUS).tolist()
+    replies = [worker.exchange_message(client, 1 + index, timestamp_ms=timestamps_ms[index])[1] for index in range(7)]
+    assert replies == compute_expected_replies(range(1, 8))

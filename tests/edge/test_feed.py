@@ -7,17 +7,16 @@ import pytest
 from dpsplit.edge.feed import run_feed
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
-from dpsplit.tracking.smoothing import compute_delay
+from dpsplit.tracking.records import MAX_LAG_FRAME_COUNT
 from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_topic
 from tests.support.control_room import run_in_background
 from tests.support.deployment import Deployment, wait_until
-from tests.support.feed import FPS, NETWORK, ScriptedWorker
-from tests.support.tracking import build_boxes
+from tests.support.feed import ScriptedWorker, build_boxes
 
 pytestmark = requires_mosquitto
 
 TOPIC = "dpsplit/detections/+"
-BOXES = build_boxes([(50, 50), (100, 100), (200, 100)], scores=[0.9, 0.8, 0.1], class_index=[1, 0, 2])
+BOXES = build_boxes([(50, 50), (100, 100)], class_index=[1, 0])
 
 
 def build_deployment(directory, **feed_table):
@@ -30,7 +29,7 @@ def build_deployment(directory, **feed_table):
 async def publish_feed(deployment, device_count=1):
     """Run an edge's feed on constant boxes. Their sequence counts the intervals."""
     worker = ScriptedWorker([f"bus-{index}" for index in range(device_count)])
-    worker.add_frames([BOXES] * 10)
+    worker.add_frames([BOXES] * 30)
 
     async def exchange(content):
         worker.add_frame(BOXES)
@@ -63,12 +62,11 @@ async def test_monitor_receives_every_device_with_its_boxes_and_tracks(tmp_path)
     }
     frame = messages[0]["frames"][-1]
     assert "time_s" in messages[0] and (frame["incarnation"], frame["timestamp_ms"]) == (1, 100 * frame["sequence"])
-    assert frame["tracked_sequence"] == frame["sequence"] - NETWORK.lag_frame_count - compute_delay(FPS)
-    assert [track["track_id"] for track in frame["tracks"]] == [1001, 1002]
-    np.testing.assert_allclose([box["score"] for box in frame["boxes"]], BOXES[:2, 4], atol=0.01)
-    for boxes in (frame["boxes"], frame["tracks"]):
+    assert 0 < frame["sequence"] - frame["tracked_sequence"] <= MAX_LAG_FRAME_COUNT
+    assert sorted(track["track_id"] for track in frame["tracks"]) == [1001, 1002]
+    for boxes in (sorted(frame[key], key=lambda box: box["box"]) for key in ("boxes", "tracks")):
         assert [box["class_name"] for box in boxes] == ["cyclist", "pedestrian"]
-        np.testing.assert_allclose([box["box"] for box in boxes], BOXES[:2, :4], atol=0.8)
+        np.testing.assert_allclose([box["box"] for box in boxes], BOXES[:, :4], atol=4)
 
 
 async def test_feed_resumes_with_new_frames_after_the_broker_restarts(tmp_path):

@@ -5,7 +5,7 @@ from dpsplit.edge import load
 
 
 def record_batch(estimator, duration_s, *, cpu_time_s):
-    estimator.record_chunk(80)
+    estimator.record_chunk(120)
     estimator.record_batch(duration_s, cpu_time_s)
 
 
@@ -13,8 +13,8 @@ def record_batch(estimator, duration_s, *, cpu_time_s):
 def estimator():
     """That of a worker with a capacity of about 5,000 frames/s."""
     estimator = load.LoadEstimator()
-    for _ in range(100):
-        record_batch(estimator, 0.016, cpu_time_s=0.016)
+    for _ in range(600):
+        record_batch(estimator, 0.024, cpu_time_s=0.024)
     return estimator
 
 
@@ -35,25 +35,40 @@ def test_worker_takes_more_load_when_all_edges_are_busy(estimator):
 
 def test_batches_are_shorter_while_an_overload_lasts(estimator):
     counts = [estimator.admit_releases(1000, now_s) for now_s in (1, 1.5, 1.5 + load.OVERLOAD_DURATION_S)]
-    assert counts == pytest.approx([400, 225, 400], abs=1)
+    assert counts == pytest.approx([500, 175, 500], abs=3)
 
 
 def test_lasting_slow_batches_saturate_a_worker_and_one_stall_does_not(estimator):
-    record_batch(estimator, 10, cpu_time_s=0.016)
+    record_batch(estimator, 10, cpu_time_s=0.024)
     assert estimator.frame_duration_s == pytest.approx(2e-4, rel=0.02)
     assert not estimator.is_saturated(now_s=1)
     for _ in range(20):
-        record_batch(estimator, 0.06, cpu_time_s=0.016)
+        record_batch(estimator, 0.06, cpu_time_s=0.024)
     assert estimator.compute_spare_frame_rate(100, now_s=1) < 0
 
 
 def test_capacity_follows_the_share_of_a_core(estimator):
     for _ in range(2400):
-        record_batch(estimator, 0.024, cpu_time_s=0.016)
+        record_batch(estimator, 0.036, cpu_time_s=0.024)
     assert estimator.frame_duration_s == pytest.approx(3e-4, rel=0.02)
 
 
-def test_batch_interval_follows_the_load_and_the_sessions_with_the_least_time(estimator):
-    assert estimator.compute_batch_interval_s(1000, np.full(100, 110)) == load.MAX_BATCH_INTERVAL_S
-    assert estimator.compute_batch_interval_s(4000, np.full(100, 110)) == pytest.approx(0.025)
-    assert estimator.compute_batch_interval_s(1250, np.array([110] * 95 + [20] * 5)) == pytest.approx(0.008)
+def test_repeated_stalls_make_an_idle_worker_slow_until_they_end(estimator):
+    for time_s in np.arange(1, 20, 1.0):
+        estimator.record_stall(time_s)
+        assert not estimator.describe_slowness(time_s)
+    for time_s in np.arange(30, 32, 0.2):
+        estimator.record_stall(time_s)
+    assert "kept from running" in estimator.describe_slowness(34)
+    assert estimator.compute_spare_frame_rate(0, 34) == 0 > estimator.compute_spare_frame_rate(15, 34)
+    assert not estimator.describe_slowness(35) and estimator.compute_spare_frame_rate(15, 35) > 0
+
+
+def test_lasting_missed_deadlines_make_a_worker_slow_at_any_cpu_use(estimator):
+    verdicts = []
+    for missed_count in (100, 0, 10, 10, 10, 1):
+        estimator.admit_releases(200, now_s=1)
+        estimator.missed_count = missed_count
+        estimator.end_rate_window(1)
+        verdicts.append(estimator.compute_spare_frame_rate(200, now_s=1) < 0)
+    assert verdicts == [False, False, False, False, True, False]

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import dataclasses
+import time
 
 import psutil
 import pytest
@@ -13,7 +15,7 @@ from dpsplit.edge import balancing, dependency, worker_pool
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.datagrams import Kind, Status
-from dpsplit.protocol.edge_messages import LIST_EDGES
+from dpsplit.protocol.edge_messages import LIST_EDGES, LISTING_LIFETIME_S
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.registry_client import RegistryClient
@@ -37,7 +39,7 @@ def find_worker(session):
 
 
 async def commit_next_version(cluster):
-    model = load_packaged_model("balanced")
+    model = load_packaged_model()
     model = model.replace_trainable_vector(model.get_trainable_vector() + 0.001)
     await RegistryClient(cluster.deployment.build_runtime(Role.OPERATOR)).commit_model(content=model.content)
     return model
@@ -80,36 +82,47 @@ async def test_failed_worker_is_replaced_by_one_with_the_model(tmp_path, inject_
         assert (reply.status, reply.latest_version) == (Status.OK, 1)
 
 
-@pytest.mark.parametrize(("role", "subject"), [(Role.COORDINATOR, "the latest model"), (Role.ACCOUNTANT, "the policy")])
-async def test_outdated_edge_is_named_and_asks_its_devices_to_move(tmp_path, role, subject):
+async def test_outdated_edge_is_named_and_asks_its_devices_to_move(tmp_path):
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster:
         device = await cluster.enroll_device()
-        cluster.networks["edge-0"].unreachable_roles.add(role)
-        if role is Role.COORDINATOR:
-            await commit_next_version(cluster)
-            with pytest.raises(UnavailableError, match="has version 1, not yet 2"):
-                await cluster.open_session(device, minimum_version=2)
+        cluster.networks["edge-0"].unreachable_roles.add(Role.COORDINATOR)
+        await commit_next_version(cluster)
+        with pytest.raises(UnavailableError, match="has version 1, not yet 2"):
+            await cluster.open_session(device, minimum_version=2)
         status = await cluster.wait_for_status(lambda status: list(get_errors(status)) == ["edge-0"])
-        assert f"cannot fetch {subject}: " in get_errors(status)["edge-0"]
+        assert "cannot fetch the latest model: " in get_errors(status)["edge-0"]
         session = await cluster.open_session(device)
         await session.release_until(lambda reply: reply.should_move and reply.status == Status.OK)
-        with pytest.raises(NoSpareCapacityError, match=f"is unhealthy: cannot fetch {subject}"):
+        with pytest.raises(NoSpareCapacityError, match="is unhealthy: cannot fetch the latest model"):
             await cluster.open_session(device, is_optional=True)
         cluster.networks["edge-0"].unreachable_roles.clear()
         await session.release_until(lambda reply: not reply.should_move)
         await cluster.wait_for_status(lambda status: not get_errors(status))
 
 
+async def test_edges_ask_no_device_to_move_during_an_outage_of_the_control_plane(tmp_path):
+    async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster:
+        device = await cluster.enroll_device()
+        session = await cluster.open_session(device)
+        for name in ("edge-0", "edge-1"):
+            cluster.networks[name].unreachable_roles.update([Role.ACCOUNTANT, Role.COORDINATOR])
+        end_s, replies = time.monotonic() + LISTING_LIFETIME_S + 2, []
+        while time.monotonic() < end_s:
+            replies.append(await session.release_until(lambda reply: reply.status == Status.OK))
+            await asyncio.sleep(0.1)
+        assert not any(reply.should_move for reply in replies)
+
+
 async def test_edge_starts_with_a_version_that_it_cannot_run_and_names_the_cause(tmp_path, monkeypatch):
     load_model = worker_pool.WorkerPool.load_model
 
-    async def load_damaged_first_version(pool, version, content):
-        await load_model(pool, version, content[:100] if version == 1 else content)
+    async def load_outdated_first_version(pool, version, model):
+        await load_model(pool, version, dataclasses.replace(model, format_version=2) if version == 1 else model)
 
-    monkeypatch.setattr(worker_pool.WorkerPool, "load_model", load_damaged_first_version)
+    monkeypatch.setattr(worker_pool.WorkerPool, "load_model", load_outdated_first_version)
     async with EdgeCluster(tmp_path).run_servers() as cluster:
         code, text = await cluster.get_health_response(cluster.configuration.edges[0])
-        assert code == 503 and "not a safetensors file" in text
+        assert code == 503 and "format_version = 2" in text
         await commit_next_version(cluster)
         await cluster.wait_for_edge_status(lambda status: status.latest_version == 2 and not status.problems)
 

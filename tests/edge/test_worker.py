@@ -7,24 +7,26 @@ import sys
 import time
 
 import msgspec
+import numba.core.event
 import numpy as np
 
-from dpsplit.detector.spec import CAMERA_TYPES
 from dpsplit.edge import detection, worker_messages
 from dpsplit.edge.feed_exchange import FeedCommand
 from dpsplit.edge.worker import Worker
+from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import Kind, Status
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import CameraDescription
 from tests.edge.test_detection import MODEL, Client
+from tests.support.camera_description import CAMERA
 
 
-def test_no_camera_description_or_release_ends_a_worker(deployment, monkeypatch):
+def test_no_camera_description_or_release_ends_a_worker_or_makes_it_compile(deployment, monkeypatch):
     monkeypatch.setattr(detection, "_DEADLINE_MARGIN_S", -600)
     random, trust = np.random.default_rng(0), deployment.build_runtime(Role.EDGE).credentials.trust
-    worker = Worker(worker_messages.Start("127.0.0.1", 0, None, msgspec.json.encode(trust)))
-    worker.run_command(worker_messages.LoadModel(1, MODEL.content))
+    worker = Worker(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(trust)))
+    worker.run_command(MODEL)
     exchange = worker_messages.ExchangeFeed(
         encode_message(FeedCommand(0.0, generation=1, watched_device_ids=["camera"], needs_snapshot=True))
     )
@@ -34,26 +36,17 @@ def test_no_camera_description_or_release_ends_a_worker(deployment, monkeypatch)
 
     with contextlib.ExitStack() as stack:
         stack.enter_context(worker.sockets[0])
+        compilations = stack.enter_context(numba.core.event.install_recorder("numba:compiler_lock"))
         for _ in range(30):
-            network = MODEL.spec.get_network(draw_value(*CAMERA_TYPES))
-            sizes = tuple(draw_value(1, 40, 65535) for _ in range(draw_value(1, network.input_height)))
             geometry = draw_value(1, 65535), draw_value(1, 65535), draw_value(1 / 64, 1.0, 64.0)
-            camera = CameraDescription(
-                network.camera_type,
-                sizes,
-                *geometry,
-                draw_value(0.001, 15.0, 1000.0),
-                "balanced",
-                "1",
-                draw_value(0.5, 8.0),
-            )
+            camera = CameraDescription(*geometry, draw_value(0.001, 15.0, 1000.0), "balanced", "1")
             worker.run_command(worker_messages.AddSession(0, bytes(32), "camera", 1, 2**63 - 1, camera, False, 0))
-            client = Client(worker.sockets[0].getsockname(), 0, bytes(32), network.camera_type)
+            client = Client(worker.sockets[0].getsockname(), 0, bytes(32))
             stack.enter_context(client.socket)
             first_sequence = draw_value(1, 2**48 - 4, 2**63 - 4, 2**64 - 9)
             for index in range(8):
-                cost, sequence = draw_value(1, 10**6, 2**32 - 1), first_sequence + (index ^ draw_value(0, 1))
-                size = network.payload.get_payload_size(cost)
+                cost, sequence = draw_value(*LEVEL_COSTS), first_sequence + (index ^ draw_value(0, 1))
+                size = MODEL.spec.layout.get_level(cost).payload_size_bytes
                 fields = {
                     "cost": cost,
                     "cumulative_spend": index + 1 << 32,
@@ -65,12 +58,13 @@ def test_no_camera_description_or_release_ends_a_worker(deployment, monkeypatch)
                 worker.run_command(exchange)
             worker.run_command(worker_messages.CollectReport())
             worker.run_command(worker_messages.RemoveSessions([0]))
+    assert not compilations.buffer
 
 
 def test_worker_asks_its_devices_to_move_while_the_control_process_sends_no_command(deployment):
     trust = deployment.build_runtime(Role.EDGE).credentials.trust
     control_socket, worker_socket = socket.socketpair()
-    control_socket.settimeout(60)
+    control_socket.settimeout(300)
 
     def run_command(command):
         body = encode_message(command)
@@ -83,15 +77,14 @@ def test_worker_asks_its_devices_to_move_while_the_control_process_sends_no_comm
 
     process = subprocess.Popen([sys.executable, "-m", "dpsplit.edge.worker"], stdin=worker_socket)
     with process, worker_socket, control_socket:
-        port = run_command(worker_messages.Start("127.0.0.1", 0, None, msgspec.json.encode(trust)))
-        camera = CameraDescription("moving", (13,), 256, 192, 1.0, 15.0, "balanced", "1", 8.0)
-        run_command(worker_messages.AddSession(0, bytes(32), "camera", 1, 1, camera, False, 0))
-        client = Client(("127.0.0.1", port), 0, bytes(32), "moving")
+        port = run_command(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(trust)))
+        run_command(worker_messages.AddSession(0, bytes(32), "camera", 1, 1, CAMERA, False, 0))
+        client = Client(("127.0.0.1", port), 0, bytes(32))
         with client.socket:
             assert not is_move_requested()
             deadline_s = time.monotonic() + 30
             while not is_move_requested():
                 assert time.monotonic() < deadline_s
                 time.sleep(0.1)
-            run_command(worker_messages.RequestMoves(camera.fps))
+            run_command(worker_messages.RequestMoves(CAMERA.fps))
             assert not is_move_requested()

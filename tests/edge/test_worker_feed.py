@@ -4,16 +4,11 @@ import pytest
 
 from dpsplit.edge.feed_backlog import FeedBacklog
 from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput
-from dpsplit.edge.worker_feed import WARM_UP_DURATION_S
 from dpsplit.feed.live_frames import MAX_WATCHED_COUNT
-from dpsplit.privacy.fixed_camera import PAYLOAD_LAYOUT, FixedCameraMechanism
-from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
-from dpsplit.privacy.regions import RowRegions
-from dpsplit.privacy.release import create_release
+from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.feed_messages import LayoutUpdate, ReportPart
-from tests.support.feed import COST, FIXED_CAMERA, FPS, LAYOUT, WALK, ScriptedWorker
-from tests.support.tracking import build_boxes
+from tests.support.feed import FIXED_CAMERA, FPS, LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes, build_payload
 
 START_MINUTE = 30_000_000
 
@@ -23,6 +18,7 @@ class Harness:
 
     def __init__(self, **options):
         self.time_s, self.frames, self.crossings, self.summaries = 0.01, [], [], []
+        self.pictures = []
         self.worker = ScriptedWorker(get_time_s=lambda: self.time_s, **options)
         self.collect_output()
 
@@ -39,6 +35,7 @@ class Harness:
         for content in (*output.crossing_parts, *output.summary_parts, *output.frame_parts):
             part = decode_message(content, ReportPart)
             self.frames += part.frames
+            self.pictures += part.pictures.values()
             self.crossings += part.crossings
             self.summaries += part.summaries
 
@@ -55,35 +52,65 @@ def test_every_release_enters_once_with_the_tracks_of_its_own_frame(is_closed):
     harness = Harness()
     harness.add_frames(WALK[:40])
     if is_closed:
-        harness.worker.feed.close_session(0)
+        harness.worker.feed.close_sessions([0])
     harness.collect_output(delay_s=0 if is_closed else 3)
     assert [frame.sequence for frame in harness.frames] == list(range(1001, 1041))
-    for frame, boxes in zip(harness.frames, WALK, strict=False):
-        np.testing.assert_allclose([frame.boxes[0].box, frame.tracks[0].box], boxes[[0, 0], :4], atol=1)
+    assert {frame.epsilon for frame in harness.frames} == {32}
+    for frame, picture, boxes in list(zip(harness.frames, harness.pictures, WALK, strict=False))[8:]:
+        (reply_box,), (track,), (cell,) = frame.boxes, frame.tracks, picture.cells
+        np.testing.assert_allclose([reply_box.box, track.box], boxes[[0, 0], :4], atol=7)
+        assert (
+            build_payload(np.array([[*cell.box, 1, 0]]), frame.sequence)[:2] == build_payload(boxes, frame.sequence)[:2]
+        )
     assert [(item.layout_id, item.direction_index, item.track_id) for item in harness.crossings] == [(7, 0, 1001)]
 
 
-def test_each_frame_keeps_the_classes_and_version_of_its_own_model():
-    harness = Harness()
+def test_tracks_outlast_a_version_with_the_same_classes_and_frames_keep_their_own_classes():
+    harness, structs = Harness(), msgspec.structs
+    other_spec = structs.replace(SPEC, class_names=tuple("abcde"), priority_class=None, log_aspects=(-0.7,) * 5)
     harness.add_frames(WALK[:10])
-    harness.add_frames(WALK[10:20], version=2)
-    harness.add_frames([build_boxes([(100, 100)], class_index=9)] * 10, version=3, class_names=tuple("abcdefghij"))
+    harness.add_frames(WALK[10:20], version=2, spec=structs.replace(SPEC, priority_class=None))
+    harness.add_frames([build_boxes([(100, 100)], class_index=4)] * 10, version=3, spec=other_spec)
     harness.add_frames(WALK[10:20], version=4)
     harness.collect_output(delay_s=3)
-    names = [(frame.model_version, *(box.class_name for box in frame.boxes + frame.tracks)) for frame in harness.frames]
-    expected = [(1, "pedestrian"), (2, "pedestrian"), (3, "j"), (4, "pedestrian")]
-    assert names == [(version, name, name) for version, name in expected for _ in range(10)]
-    assert len({frame.tracks[0].track_id for frame in harness.frames[:20]}) == 1
+    assert [frame.model_version for frame in harness.frames] == np.repeat([1, 2, 3, 4], 10).tolist()
+    names = {(frame.model_version, box.class_name) for frame in harness.frames for box in frame.boxes + frame.tracks}
+    assert names == {(1, "pedestrian"), (2, "pedestrian"), (3, "e"), (4, "pedestrian")}
+    assert len({frame.tracks[0].track_id for frame in harness.frames[3:20]}) == 1
 
 
-def test_gaps_and_the_warm_up_are_not_observed():
-    harness = Harness(sequence=0)
-    harness.add_frames(WALK + WALK[-1:] * 640)
+def test_a_gap_is_not_observed():
+    harness = Harness()
+    harness.add_frames(WALK[-1:] * 700)
     harness.collect_output(delay_s=2.5)
     harness.collect_output(delay_s=27.5)
     harness.add_frames(WALK[-1:] * 50)
-    assert harness.list_observed_seconds() == [*range(WARM_UP_DURATION_S, 70), *range(100, 105)]
-    assert not harness.crossings
+    assert harness.list_observed_seconds() == [*range(70), *range(100, 105)]
+
+
+def test_a_standby_reports_nothing():
+    harness = Harness(epoch=0)
+    harness.add_frames(WALK, is_counted=False)
+    harness.worker.feed.close_sessions([0])
+    harness.collect_output()
+    assert not harness.frames + harness.crossings + harness.summaries
+
+
+def test_no_takeover_counts_a_crossing_twice_or_misses_one_outside_a_second():
+    """The first edge runs on after the takeover, and the second has run the preceding releases as hedges."""
+    crossing_counts = []
+    for takeover_index in range(5, 40):
+        first, second = Harness(), Harness(epoch=0)
+        first.add_frames(WALK[:takeover_index])
+        second.add_frames(WALK[:takeover_index], is_counted=False)
+        second.worker.feed.start_stream(0, 2)
+        second.add_frames(WALK[takeover_index:])
+        for harness in (first, second):
+            harness.collect_output(delay_s=3)
+        assert [frame.sequence for frame in first.frames + second.frames] == list(range(1001, 1001 + len(WALK)))
+        assert all(item.session_epoch == 2 and item.first_sequence > 1000 + takeover_index for item in second.crossings)
+        crossing_counts.append(len(first.crossings + second.crossings))
+    assert max(crossing_counts) == 1 and crossing_counts.count(0) <= FPS
 
 
 @pytest.mark.parametrize("step_s", [-60 * START_MINUTE - 1000, -61, 10**10])
@@ -92,28 +119,25 @@ def test_a_clock_step_loses_no_frame_or_crossing(step_s):
     harness.add_frames(WALK[:10])
     harness.collect_output(delay_s=step_s)
     harness.add_frames(WALK[10:])
-    harness.worker.feed.close_session(0)
+    harness.worker.feed.close_sessions([0])
     harness.collect_output()
     assert sum(summary.frame_count for summary in harness.summaries) == len(WALK) and len(harness.crossings) == 1
 
 
-def test_a_busy_worker_spreads_layouts_and_closures_over_exchanges_and_loses_nothing():
-    device_ids, harness = [f"camera-{index}" for index in range(400)], Harness()
+def test_a_worker_spreads_many_layouts_over_exchanges_and_loses_nothing():
+    device_ids, harness = [f"camera-{index}" for index in range(900)], Harness()
     worker = harness.worker = ScriptedWorker(device_ids, get_time_s=lambda: harness.time_s)
     layouts = [LayoutUpdate(device_id, 7, encode_message(LAYOUT)) for device_id in device_ids]
     worker.feed.exchange(encode_message(FeedCommand(60 * START_MINUTE, 1, layouts)))
-    harness.add_frames(WALK[:26])  # the crossing is still in the lag queue
+    harness.add_frames(WALK[:26])  # the crossing's frame still waits for the smoother
     worker.session_count = 100
-    for session_id in range(100, 400):
-        worker.feed.close_session(session_id)
-    harness.add_frames(WALK[26:27])
-    assert not any(summary.is_closed for summary in harness.summaries)
-    harness.add_frames(WALK[27:])
-    assert sorted(summary.device_id for summary in harness.summaries if summary.is_closed) == device_ids[100:]
+    worker.feed.close_sessions(range(100, 900))
+    harness.add_frames(WALK[26:])
+    assert {summary.device_id for summary in harness.summaries if summary.is_closed} == set(device_ids[100:])
     assert sorted(crossing.device_id for crossing in harness.crossings) == sorted(device_ids)
     for _ in range(2):
         harness.collect_output(delay_s=10)
-    assert sum(summary.frame_count for summary in harness.summaries) == 300 * 26 + 100 * len(WALK)
+    assert sum(summary.frame_count for summary in harness.summaries) == 800 * 26 + 100 * len(WALK)
 
 
 @pytest.mark.parametrize("fps", [15, 25, 60])
@@ -125,7 +149,7 @@ def test_an_unwatched_camera_of_any_rate_has_every_frame_counted_and_its_crossin
     layouts = [LayoutUpdate("unwatched", 7, encode_message(LAYOUT))]
     worker.feed.exchange(encode_message(FeedCommand(60 * START_MINUTE, 1, layouts)))
     worker.add_frames(build_boxes([(68 + 30 * index / fps, 100)]) for index in range(4 * fps))
-    worker.feed.close_session(0)
+    worker.feed.close_sessions([0])
     harness.collect_output()
     assert sum(summary.frame_count for summary in harness.summaries) == 4 * fps
     assert [(crossing.sequence - 2001) / fps for crossing in harness.crossings] == [pytest.approx(2.17, abs=0.17)]
@@ -134,54 +158,44 @@ def test_an_unwatched_camera_of_any_rate_has_every_frame_counted_and_its_crossin
 def test_a_reused_session_identifier_inherits_no_track_or_line():
     harness = Harness()
     harness.add_frames(WALK[:18])
-    harness.worker.feed.close_session(0)
+    harness.worker.feed.close_sessions([0])
     harness.worker.feed.open_session(0, "other", 1, FIXED_CAMERA)
+    harness.worker.feed.start_stream(0, 1)
     harness.add_frames(WALK[18:])
     assert len(harness.frames) == 18 and not harness.crossings
 
 
 @pytest.mark.parametrize(
-    ("change_picture", "expected_state"),
+    ("options", "expected_state"),
     [
-        pytest.param(lambda planes, _: planes * 0, "covered", id="black"),
-        pytest.param(lambda planes, _: np.roll(planes, (6, 10), (1, 2)), "moved", id="knocked"),
-        pytest.param(lambda planes, time_s: (planes * max(0.6, 1 - time_s / 50)).astype(np.uint8), "clear", id="dusk"),
-        pytest.param(lambda planes, _: planes * (np.arange(512) > 200), "clear", id="a bus"),
-        pytest.param(lambda planes, time_s: np.roll(planes, 8 * int(time_s % 10 < 1.5), (1, 2)), "clear", id="gusts"),
+        ({"status": COVERED_STATUS}, "covered"),
+        ({"status": MOVED_STATUS}, "moved"),
+        ({"status": len(MIN_OBJECT_COUNTS) - 1}, "crowded"),
+        ({"status": 3, "cost": 8000}, "low_level"),
     ],
 )
-def test_a_changed_view_is_reported_and_gives_no_boxes(change_picture, expected_state):
-    """The releases come from the production mechanism, and the scripted head reports a box in every frame."""
-    harness, mechanism = Harness(), FixedCameraMechanism(RowRegions.from_size(16, 384), fps=FPS)
-    scene = np.random.default_rng(0).integers(60, 200, (1, 12, 16), np.uint8).repeat(3, 0).repeat(32, 1).repeat(32, 2)
-
-    def encode_pixels(planes, reference):
-        return (np.abs(planes[0].astype(np.int16) - reference[0]) > 16) * np.uint8(255)
-
-    for time_s in np.arange(0, 66, 1 / FPS):
-        planes = change_picture(scene, time_s - 32) if time_s > 32 else scene
-        values = mechanism.compute_clean_values(planes, encode_pixels, timestamp_s=time_s, cost=COST)
-        harness.add_frames(WALK[:1], payload=create_release(values, cost=COST, layout=PAYLOAD_LAYOUT).payload)
-    states = [summary.view_state for summary in harness.summaries if summary.frame_count]
-    assert states[:6] + states[8:10] + states[-1:] == ["clear"] * 6 + [expected_state] * 2 + ["clear"]
-    assert {bool(frame.boxes or frame.tracks) for frame in harness.frames[360:405]} == {expected_state == "clear"}
-    assert expected_state == "clear" or not any(frame.boxes or frame.tracks for frame in harness.frames[321:390])
-    assert harness.frames[-1].tracks
-
-
-@pytest.mark.parametrize("cost", [COST // 100, COST // 8, 25 * COST])
-def test_noise_alone_is_no_changed_view(cost):
+def test_time_in_which_a_camera_cannot_count_is_flagged_or_missing(options, expected_state):
     harness = Harness()
-    harness.add_frames(WALK[:1] * 300, cost=cost)
-    assert all(frame.tracks for frame in harness.frames)
+    harness.add_frames(WALK[:1] * 10 * FPS)
+    harness.add_frames(WALK[:1] * 20 * FPS, **options)
+    harness.add_frames(WALK[:1] * 30 * FPS)
+    states = {
+        second: summary.view_state
+        for summary in harness.summaries
+        for second in range(60)
+        if summary.observed_seconds >> second & 1
+    }
+    assert {states.get(second) for second in (*range(1, 10), *range(50, 55))} == {"clear"}
+    assert {states.get(second, "covered") for second in range(20, 30)} == {expected_state}
+    assert expected_state in {summary.view_state for summary in harness.summaries}
+    assert (expected_state == "covered") == (25 not in states)
 
 
-def test_a_session_that_starts_on_a_busy_street_is_no_changed_view():
-    harness, deviation = Harness(), PAYLOAD_LAYOUT.get_noise_deviation(COST)
-    values = np.full(PAYLOAD_LAYOUT.value_count, round(0.5 / deviation * NOISE_SIGMA_STEPS))  # a third of all pixels
-    for _ in range(15 * FPS):
-        harness.add_frames(WALK[:1], payload=create_release(values, cost=COST, layout=PAYLOAD_LAYOUT).payload)
-    assert all(frame.tracks for frame in harness.frames)
+def test_too_low_a_frame_rate_is_flagged():
+    harness = Harness(camera=msgspec.structs.replace(FIXED_CAMERA, fps=1))
+    harness.add_frames(WALK[:1] * 100)
+    harness.collect_output(delay_s=10)
+    assert {summary.view_state for summary in harness.summaries if summary.observed_seconds} == {"low_frame_rate"}
 
 
 def test_a_full_backlog_drops_the_summaries_of_the_crossings_that_it_drops():
@@ -197,7 +211,7 @@ def test_one_report_carries_the_frames_of_as_many_cameras_as_may_be_watched():
     device_ids, backlog = [f"camera-{index}" for index in range(MAX_WATCHED_COUNT)], FeedBacklog()
     worker = ScriptedWorker(device_ids, get_time_s=lambda: 0)
     worker.feed.exchange(command := encode_message(FeedCommand(0, 1, watched_device_ids=device_ids)))
-    for _ in range(4):
+    for _ in range(8):
         worker.add_frames([build_boxes([(x, 100) for x in range(20, 240, 20)])] * 4)
         backlog.add_output(output := decode_message(worker.feed.exchange(command), FeedOutput), 0)
         assert set(backlog.take_parts()) >= set(output.frame_parts)

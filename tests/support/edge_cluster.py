@@ -21,7 +21,7 @@ from tests.support.camera_description import CAMERA
 from tests.support.deployment import run_role
 from tests.support.detection import DetectionCluster
 
-COST = 500_000
+COST = 16_000
 TIMEOUT_S = 90
 
 
@@ -69,8 +69,8 @@ class RawSession:
         return None
 
     async def send_release(self, model=None):
-        model = model or load_packaged_model("balanced")
-        payload = bytes(model.spec.get_network(CAMERA.camera_type).payload.get_payload_size(COST))
+        model = model or load_packaged_model()
+        payload = bytes(model.spec.layout.get_level(COST).payload_size_bytes)
         return await self.exchange_message(Kind.RELEASE, payload, model.digest)
 
     async def release_until(self, predicate, model=None):

@@ -30,13 +30,11 @@ class Balancer:
         runtime: Runtime,
         pool: WorkerPool,
         *,
-        policy: Dependency,
         models: Dependency,
         get_version: Callable[[], int],
     ) -> None:
         self._runtime = runtime
         self._pool = pool
-        self._policy = policy
         self._models = models
         self._get_version = get_version
         self._peers: dict[str, tuple[float, EdgeListing]] = {}
@@ -45,11 +43,9 @@ class Balancer:
         await run_concurrently(self._move_devices(), *map(self._announce_edge, self._runtime.configuration.accountants))
 
     def is_outdated(self) -> bool:
-        """Return whether devices are better served elsewhere. Coordinators that no edge reaches are no such reason."""
+        """Return whether devices are better served elsewhere. An outage of the control plane is no such reason."""
         is_behind = any(peer.latest_version > self._get_version() for peer in self._list_peers())
-        return bool(
-            self._policy.find_problem() or not self._get_version() or (is_behind and self._models.find_problem())
-        )
+        return not self._get_version() or (is_behind and self._models.find_problem() is not None)
 
     def compute_spare_frame_rate(self) -> int:
         workers = [] if self.is_outdated() else self._pool.list_serving_workers()
@@ -83,8 +79,7 @@ class Balancer:
             spare_rate = sum(peer.spare_frame_rate for peer in peers if peer.name != self._runtime.name)
             excess_rates = [max(0.0, -worker.report.spare_frame_rate) for worker in workers]
             movable_fraction = min(1.0, (spare_rate + self.compute_spare_frame_rate()) / max(1.0, sum(excess_rates)))
-            # An edge that reaches no accountant knows no peers, and leaves the search to its devices.
-            should_drain = self.is_outdated() and (spare_rate > 0 or not peers)
+            should_drain = self.is_outdated() and spare_rate > 0
             utilization = sum(peer.frame_rate for peer in peers) / max(1, sum(peer.max_frame_rate for peer in peers))
             for worker, excess_rate in zip(workers, excess_rates, strict=True):
                 frame_rate = worker.report.frame_rate

@@ -6,14 +6,15 @@ import time
 from typing import Any
 
 import numpy as np
+from numba import njit
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.edge import admission
-from dpsplit.edge.feed_queue import FeedBatch
-from dpsplit.edge.inference import Inference, LoadedHead
+from dpsplit.edge.feed_exchange import Releases
 from dpsplit.edge.load import LoadEstimator
 from dpsplit.edge.secure_socket import Requests, SecureSocket
+from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.worker_feed import WorkerFeed
 from dpsplit.protocol.budget_messages import Grant
@@ -23,174 +24,217 @@ from dpsplit.protocol.datagrams import (
     FEED_DEADLINE_S,
     IDLE_REASON_PATTERN,
     MAX_EDGE_LATENCY_MS,
-    REPLY_DTYPE,
     Kind,
     Status,
 )
 from dpsplit.protocol.signatures import Signed, Trust, verify_statement
 
 _DEADLINE_MARGIN_S = 0.002
+# A faster reply is never late through the edge's fault, however little time the network has left for it.
+_MIN_LATE_LATENCY_MS = 50
 _MAX_MISSING_PREFIX_COUNT = 16
 _RELEASE_KIND = Kind.RELEASE.value  # NumPy takes ten times as long to compare with an enumeration's member
+_NO_BODIES = np.zeros((0, 0), np.uint8)
+
+
+@njit(cache=True)
+def _write_reply_headers(
+    replies: Any,
+    requests: Requests,
+    indexes: NDArray[np.intp],
+    statuses: NDArray[np.int64],
+    sessions: Any,
+    latest_version: int,
+    now_s: float,
+    status_counts: NDArray[np.int64],
+    latency_counts: NDArray[np.int64],
+) -> int:
+    """Add the releases to both counts, and return how many of them the edge has served late or refused for load."""
+    missed_count = 0
+    for position, index in enumerate(indexes):
+        reply, request, session = replies[position], requests.headers[index], sessions[requests.session_ids[index]]
+        status, latency_ms = statuses[index], int((now_s - requests.arrival_times_s[index]) * 1000)
+        reply.kind, reply.sequence, reply.status = request.kind, request.sequence, status
+        reply.edge_latency_ms = max(0, min(latency_ms, MAX_EDGE_LATENCY_MS))
+        reply.covered_total, reply.latest_version = session.covered_total, latest_version
+        reply.invited_round, reply.should_move = session.invited_round, session.should_move
+        if request.kind == _RELEASE_KIND:
+            status_counts[status] += 1
+            latency_counts[reply.edge_latency_ms] += status == Status.OK.value
+            is_late = latency_ms > max(request.remaining_ms, _MIN_LATE_LATENCY_MS)
+            missed_count += is_late or status == Status.OVERLOADED.value
+    return missed_count
 
 
 class DetectionService:
     def __init__(
-        self,
-        secure_socket: SecureSocket,
-        table: SessionTable,
-        inference: Inference,
-        trust: Trust,
-        feed: WorkerFeed,
+        self, secure_socket: SecureSocket, table: SessionTable, models: ServedModels, trust: Trust, feed: WorkerFeed
     ) -> None:
-        self._feed = feed
         self._socket = secure_socket
         self._table = table
-        self._inference = inference
+        self._models = models
         self._trust = trust
+        self._feed = feed
         self.load = LoadEstimator()
         self.latest_version = 0
         self.is_stopped = False
         self.missing_digest_prefixes: set[int] = set()
         self.flooding_session_ids: set[int] = set()
-        self.valid_release_count = 0
+        self.promoted_session_ids: list[int] = []
         self.status_counts = np.zeros(len(Status), np.int64)
         self.latency_counts = np.zeros(MAX_EDGE_LATENCY_MS + 1, np.int64)
+
+    def compile_kernels(self) -> None:
+        """Call each compiled function of `serve_batch` without a request. Call this before any session is added."""
+        requests = self._socket.receive_requests()
+        indexes, session_ids, headers, _, body_sizes, _ = requests
+        sessions, models = self._table.records, self._models.records
+        statuses, _, _ = admission.check_requests(sessions, models, indexes, session_ids, headers, body_sizes, 0.0)
+        admission.record_releases(sessions, indexes, session_ids, headers, 0.0)
+        self._send_replies(requests, indexes, statuses)
 
     def serve_batch(self) -> int:
         """Answer everything that waits in the socket, and return the number of requests."""
         requests = self._socket.receive_requests()
-        table, session_ids, headers = self._table, requests.session_ids, requests.headers
-        if not len(session_ids):
+        indexes, session_ids, headers, _, body_sizes, _ = requests
+        if not len(indexes):
             return 0
-        table.last_seen_s[session_ids], table.has_request[session_ids] = time.monotonic(), True
-        np.add.at(table.request_count, session_ids, 1)
-        is_release = headers["kind"] == _RELEASE_KIND
-        for index in (~is_release & (requests.body_sizes > 0)).nonzero()[0].tolist():
-            session_id, body = int(session_ids[index]), requests.bodies[index, : requests.body_sizes[index]].tobytes()
-            if headers["kind"][index] == Kind.HEARTBEAT:
-                self._accept_grant(session_id, body)
-            elif headers["kind"][index] == Kind.IDLE_REASON and re.fullmatch(IDLE_REASON_PATTERN, body):
-                table.set_idle_reason(session_id, body.decode())
-        versions, head_numbers = self._inference.find_heads(session_ids, headers["digest_prefix"])
-        statuses = admission.check_requests(
-            table,
-            session_ids,
-            headers,
-            has_head=head_numbers > 0,
-            has_payload_size=requests.body_sizes == self._inference.get_payload_sizes(head_numbers, headers["cost"]),
+        statuses, model_indexes, takeover_indexes = admission.check_requests(
+            self._table.records, self._models.records, indexes, session_ids, headers, body_sizes, time.monotonic()
         )
-        if self.is_stopped:
-            statuses[:] = Status.STOPPED
-        is_admitted = (statuses == Status.OK) & is_release
+        for index in takeover_indexes.tolist():
+            self._feed.start_stream(int(session_ids[index]), int(headers["session_epoch"][index]))
+            self.promoted_session_ids.append(int(session_ids[index]))
+        is_release, is_valid = headers["kind"][indexes] == _RELEASE_KIND, statuses[indexes] == Status.OK.value
+        is_admitted = is_release & is_valid & (not self.is_stopped)
         if not is_admitted.all():
-            self._record_refusals(requests, statuses)
-            self._send_replies(requests, (~is_admitted).nonzero()[0], statuses[~is_admitted])
-        self._run_releases(requests, is_admitted.nonzero()[0], versions, head_numbers)
-        return len(session_ids)
+            for index in indexes[is_valid & ~is_release & (body_sizes[indexes] > 0)].tolist():
+                self._read_control_message(requests, index)
+            if self.is_stopped:
+                statuses[:] = Status.STOPPED
+            self._record_refusals(requests, indexes[~is_valid | (is_release & ~is_admitted)], statuses)
+            self._send_replies(requests, indexes[~is_admitted], statuses)
+        if is_admitted.any():
+            self._run_releases(requests, indexes[is_admitted], statuses, model_indexes)
+        return len(indexes)
+
+    def _read_control_message(self, requests: Requests, index: int) -> None:
+        session_id, body = int(requests.session_ids[index]), requests.bodies[index, : requests.body_sizes[index]]
+        if requests.headers["kind"][index] == Kind.HEARTBEAT.value:
+            self._accept_grant(session_id, body.tobytes())
+        elif re.fullmatch(IDLE_REASON_PATTERN, reason := body.tobytes()):
+            self._table.set_idle_reason(session_id, reason.decode())
 
     def _accept_grant(self, session_id: int, body: bytes) -> None:
         """Raise the session's covered total. Any other grant leaves it as it is, which the reply shows."""
-        table, session = self._table, self._table.sessions[session_id]
-        if table.request_count[session_id] > admission.MAX_REQUEST_COUNT:
-            return
+        session, covered_totals = self._table.sessions[session_id], self._table.records["covered_total"]
         with contextlib.suppress(DpsplitError):
             grant = verify_statement(decode_message(body, Signed), Grant, self._trust)
             if (grant.device_id, grant.incarnation) == (session.device_id, session.incarnation):
-                table.covered_total[session_id] = max(int(table.covered_total[session_id]), grant.cumulative_total)
+                covered_totals[session_id] = max(int(covered_totals[session_id]), grant.cumulative_total)
 
-    def _record_refusals(self, requests: Requests, statuses: NDArray[np.uint8]) -> None:
-        if len(self.missing_digest_prefixes) < _MAX_MISSING_PREFIX_COUNT:
-            prefixes = requests.headers["digest_prefix"][statuses == Status.UNKNOWN_MODEL]
-            self.missing_digest_prefixes.update(prefixes[:_MAX_MISSING_PREFIX_COUNT].tolist())
-        for index in ((statuses != Status.OK) & (requests.headers["kind"] == Kind.RELEASE)).nonzero()[0].tolist():
-            reason = f"refused_{Status(statuses[index]).name.lower()}"
-            self._table.set_idle_reason(int(requests.session_ids[index]), reason)
-        is_flooding = self._table.request_count[requests.session_ids] > admission.FLOOD_REQUEST_COUNT
-        self.flooding_session_ids.update(requests.session_ids[is_flooding].tolist())
+    def _record_refusals(self, requests: Requests, indexes: NDArray[np.intp], statuses: NDArray[np.int64]) -> None:
+        for index in indexes.tolist():
+            session_id, header, status = int(requests.session_ids[index]), requests.headers[index], statuses[index]
+            if status == Status.UNKNOWN_MODEL.value and len(self.missing_digest_prefixes) < _MAX_MISSING_PREFIX_COUNT:
+                self.missing_digest_prefixes.add(int(header["digest_prefix"]))
+            if header["kind"] == _RELEASE_KIND:
+                self._table.set_idle_reason(session_id, f"refused_{Status(status).name.lower()}")
+            if self._table.records["request_count"][session_id] > admission.FLOOD_REQUEST_COUNT:
+                self.flooding_session_ids.add(session_id)
 
     def _run_releases(
         self,
         requests: Requests,
         indexes: NDArray[np.intp],
-        versions: NDArray[np.int64],
-        head_numbers: NDArray[np.int64],
+        statuses: NDArray[np.int64],
+        model_indexes: NDArray[np.int64],
     ) -> None:
-        table, session_ids = self._table, requests.session_ids
-        self.valid_release_count += len(indexes)
-        remaining_s = np.minimum(requests.headers["remaining_ms"], DEADLINE_MS) / 1000
-        deadlines_s = requests.arrival_times_s + remaining_s - _DEADLINE_MARGIN_S
-        indexes = self._refuse_overload(requests, indexes, deadlines_s)
-        if not self.load.is_saturated(time.monotonic()):
-            deadlines_s = requests.arrival_times_s + (FEED_DEADLINE_S - _DEADLINE_MARGIN_S)
-        for chunk in admission.split_into_chunks(
-            table, session_ids[indexes], head_numbers[indexes], max_chunk_size=self.load.compute_max_chunk_size()
+        table, load, session_ids, models = self._table, self.load, requests.session_ids, self._models.records
+        max_count = load.admit_releases(len(indexes), now_s := time.monotonic())
+        deadlines_s = requests.arrival_times_s - _DEADLINE_MARGIN_S
+        if load.is_saturated(now_s):
+            deadlines_s += np.minimum(requests.headers["remaining_ms"][: len(deadlines_s)], DEADLINE_MS) / 1000
+        else:
+            deadlines_s += FEED_DEADLINE_S
+        if len(indexes) > max_count:
+            is_late = deadlines_s[indexes] < now_s
+            is_served = admission.select_releases(table, session_ids[indexes], is_late, max_count=max_count)
+            indexes = self._refuse_releases(requests, indexes, ~is_served, statuses, Status.OVERLOADED)
+        spec_indexes = models["spec_index"][model_indexes]
+        for positions in admission.split_into_chunks(
+            table, session_ids[indexes], spec_indexes[indexes], max_chunk_size=load.compute_max_chunk_size()
         ):
-            chunk = indexes[chunk]
-            chunk_ids, loaded = session_ids[chunk], self._inference.heads[head_numbers[chunk[0]]]
-            # A slow edge causes retries. Running the head for them would make it slower still.
-            is_retry = requests.headers["sequence"][chunk] == table.last_sequence[chunk_ids]
-            is_late = deadlines_s[chunk] < time.monotonic() + len(chunk) * self.load.frame_duration_s
-            if (is_retry | is_late).any():
-                is_retry &= table.head_number[chunk_ids] == loaded.number
-                stored_replies = loaded.histories.latest_replies[chunk_ids[is_retry]]
-                self._send_replies(requests, chunk[is_retry], Status.OK, stored_replies)
-                self._send_replies(requests, chunk[is_late & ~is_retry], Status.DEADLINE)
-                chunk = chunk[~(is_retry | is_late)]
-            if len(chunk):
-                self._run_chunk(requests, chunk, versions[chunk], loaded)
+            chunk = indexes[positions]
+            is_late = deadlines_s[chunk] < time.monotonic() + len(chunk) * load.frame_duration_s
+            if len(chunk := self._refuse_releases(requests, chunk, is_late, statuses, Status.DEADLINE)):
+                self._run_chunk(requests, chunk, statuses, model_indexes)
 
-    def _refuse_overload(
-        self, requests: Requests, indexes: NDArray[np.intp], deadlines_s: NDArray[np.float64]
+    def _refuse_releases(
+        self,
+        requests: Requests,
+        indexes: NDArray[np.intp],
+        is_refused: NDArray[np.bool_],
+        statuses: NDArray[np.int64],
+        status: Status,
     ) -> NDArray[np.intp]:
-        """Refuse the releases that do not fit this batch, and return the indexes of the others."""
-        max_count = self.load.admit_releases(len(indexes), now_s := time.monotonic())
-        if len(indexes) == max_count:
+        """Return the indexes of the other releases."""
+        if not is_refused.any():
             return indexes
-        is_served = admission.select_releases(
-            self._table, requests.session_ids[indexes], deadlines_s[indexes] < now_s, max_count=max_count
-        )
-        self._send_replies(requests, indexes[~is_served], Status.OVERLOADED)
-        return indexes[is_served]
+        statuses[indexes[is_refused]] = status
+        self._send_replies(requests, indexes[is_refused], statuses)
+        return indexes[~is_refused]
 
     def _run_chunk(
-        self, requests: Requests, chunk: NDArray[np.intp], versions: NDArray[np.int64], loaded: LoadedHead
+        self, requests: Requests, chunk: NDArray[np.intp], statuses: NDArray[np.int64], model_indexes: NDArray[np.int64]
     ) -> None:
-        payloads = requests.bodies[chunk, : loaded.head.spec.payload.max_payload_size]
-        session_ids, headers = requests.session_ids[chunk], requests.headers[chunk]
-        result = self._inference.run_head(loaded, session_ids, headers, payloads)
-        self._send_replies(requests, chunk, Status.OK, result.outputs.replies)
-        columns: list[NDArray[Any]] = [session_ids, headers, versions, result.has_no_history, payloads, *result.outputs]
+        """A retried or reordered release gets its session's latest reply, so that no release is evidence twice."""
+        models, headers = self._models.records, requests.headers
+        spec = self._models.specs[models["spec_index"][model_indexes[chunk[0]]]]
+        arrivals = admission.record_releases(
+            self._table.records, chunk, requests.session_ids, headers, time.monotonic()
+        )
 
-        def select_batch(selection: NDArray[np.bool_] | slice) -> FeedBatch:
-            return FeedBatch(loaded.class_names, loaded.head.spec, *(column[selection] for column in columns))
+        def gather_releases(indexes: NDArray[np.intp]) -> Releases:
+            return Releases(
+                session_ids=requests.session_ids[indexes],
+                sequences=headers["sequence"][indexes].astype(np.int64),
+                timestamps_ms=headers["timestamp_ms"][indexes].astype(np.int64),
+                costs=headers["cost"][indexes].astype(np.int64),
+                versions=models["version"][model_indexes[indexes]],
+                is_counted=headers["session_epoch"][indexes] > 0,
+                payloads=requests.bodies[indexes, : spec.layout.max_payload_size_bytes],
+            )
 
-        self._feed.add_batch(select_batch(slice(None) if result.is_newest.all() else result.is_newest))
-        if result.is_reordered.any():
-            self._feed.add_reordered_batch(select_batch(result.is_reordered))
-        self.load.record_chunk(len(chunk))
+        if len(newest := chunk[arrivals == admission.NEWEST]):
+            replies, reply_sizes = self._feed.process_releases(gather_releases(newest), spec)
+            self._send_replies(requests, newest, statuses, replies, reply_sizes)
+            self.load.record_chunk(len(newest))
+        if len(newest) < len(chunk):
+            older = chunk[arrivals != admission.NEWEST]
+            self._send_replies(requests, older, statuses, *self._feed.get_latest_replies(requests.session_ids[older]))
+            self._feed.add_reordered_releases(gather_releases(chunk[arrivals == admission.REORDERED]))
 
     def _send_replies(
         self,
         requests: Requests,
         indexes: NDArray[np.intp],
-        statuses: NDArray[np.uint8] | Status,
-        bodies: NDArray[np.uint8] | None = None,
+        statuses: NDArray[np.int64],
+        bodies: NDArray[np.uint8] = _NO_BODIES,
+        body_sizes: NDArray[np.int64] | None = None,
     ) -> None:
-        if not len(indexes):
-            return
-        session_ids = requests.session_ids[indexes]
-        headers = np.empty(len(indexes), REPLY_DTYPE)
-        headers["kind"] = requests.headers["kind"][indexes]
-        headers["sequence"] = requests.headers["sequence"][indexes]
-        headers["status"] = statuses
-        latencies_ms = (time.monotonic() - requests.arrival_times_s[indexes]) * 1000
-        headers["edge_latency_ms"] = np.minimum(latencies_ms, MAX_EDGE_LATENCY_MS)
-        headers["covered_total"] = self._table.covered_total[session_ids]
-        headers["latest_version"] = self.latest_version
-        headers["invited_round"] = self._table.invited_round[session_ids]
-        headers["should_move"] = self._table.should_move[session_ids]
-        self._socket.send_replies(requests.datagram_indexes[indexes], headers, bodies)
-        self.status_counts += np.bincount(headers["status"][headers["kind"] == _RELEASE_KIND], minlength=len(Status))
-        if bodies is not None:
-            self.latency_counts += np.bincount(headers["edge_latency_ms"], minlength=len(self.latency_counts))
+        """`statuses` has one item per request of the batch, and the bodies have one per item of `indexes`."""
+        self.load.missed_count += _write_reply_headers(
+            self._socket.reply_headers,
+            requests,
+            indexes,
+            statuses,
+            self._table.records,
+            self.latest_version,
+            time.monotonic(),
+            self.status_counts,
+            self.latency_counts,
+        )
+        self._socket.send_replies(
+            indexes, bodies, np.zeros(len(indexes), np.int64) if body_sizes is None else body_sizes
+        )

@@ -1,6 +1,7 @@
 """The feed's messages between an edge's control process and its workers."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -8,7 +9,6 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Boxes
-from dpsplit.detector.replies import CANDIDATE_SIZE_BYTES, decode_replies
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.feed_messages import (
     Crossing,
@@ -22,6 +22,18 @@ from dpsplit.protocol.feed_messages import (
 
 TRACK_DTYPE = np.dtype([("track_id", np.int64), ("box", np.float32, 6)])
 _PART_ITEM_COUNT = 128
+
+
+class Releases(NamedTuple):
+    """Valid releases, one per row. `is_counted` is false for those that their device has sent without an epoch."""
+
+    session_ids: NDArray[np.intp]
+    sequences: NDArray[np.int64]
+    timestamps_ms: NDArray[np.int64]
+    costs: NDArray[np.int64]
+    versions: NDArray[np.int64]
+    is_counted: NDArray[np.bool_]
+    payloads: NDArray[np.uint8]
 
 
 class FeedCommand(Struct):
@@ -40,7 +52,6 @@ class LatestFrame(Struct, array_like=True, gc=False):
     sequence: int
     timestamp_ms: int
     model_version: int
-    camera_type: str
     reply: bytes
     tracked_sequence: int
     tracks: bytes  # TRACK_DTYPE records
@@ -69,14 +80,6 @@ def encode_parts(
         }
         parts.append(encode_message(msgspec.structs.replace(ReportPart(names), **{field_name: chunk})))
     return parts
-
-
-def decode_mixed_replies(replies: Sequence[bytes]) -> tuple[NDArray[np.intp], Boxes]:
-    """`decode_replies` for whole replies of any layouts, and empty ones."""
-    records = [reply[1 + reply[0] :] if reply else b"" for reply in replies]
-    size_bytes = max([CANDIDATE_SIZE_BYTES, *map(len, records)])
-    content = b"".join(b"\0" + record.ljust(size_bytes, b"\0") for record in records)
-    return decode_replies(np.frombuffer(content, np.uint8).reshape(-1, 1 + size_bytes))
 
 
 def build_feed_boxes(boxes: Boxes, class_names: Sequence[str]) -> list[FeedBox]:

@@ -8,7 +8,8 @@ from typing import NoReturn
 import numpy as np
 
 from dpsplit.configuration.feed import FeedSettings
-from dpsplit.edge.feed_exchange import TRACK_DTYPE, FeedOutput, LatestFrame, decode_mixed_replies, round_boxes
+from dpsplit.detector.replies import decode_reply
+from dpsplit.edge.feed_exchange import TRACK_DTYPE, FeedOutput, LatestFrame, round_boxes
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack
 from dpsplit.transport.mqtt import FeedFrame, FeedMessage, connect_broker
 from dpsplit.transport.runtime import Runtime
@@ -63,14 +64,15 @@ def _build_frames(
             timestamp_ms=latest.timestamp_ms,
             boxes=[],
             model_version=latest.model_version,
-            camera_type=latest.camera_type,
             tracked_sequence=latest.tracked_sequence,
             tracks=[],
         )
         for latest in chunk
     ]
     names = [class_names[latest.model_version] for latest in chunk]
-    indexes, boxes = decode_mixed_replies([latest.reply for latest in chunk])
+    reply_boxes = [decode_reply(latest.reply).boxes for latest in chunk]
+    indexes = np.arange(len(chunk)).repeat(list(map(len, reply_boxes)))
+    boxes = np.concatenate([np.empty((0, 6), np.float32), *reply_boxes])
     is_shown = boxes[:, 4] >= min_score
     for index, (box, score, class_index) in zip(indexes[is_shown].tolist(), round_boxes(boxes[is_shown]), strict=True):
         frames[index].boxes.append(FeedBox(names[index][class_index], score, box))

@@ -3,32 +3,41 @@
 import functools
 import secrets
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
+from numba import njit
 from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Letterbox
+from dpsplit.edge.feed_exchange import TRACK_DTYPE, Releases
 from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
 from dpsplit.protocol.feed_messages import SUMMARY_INTERVAL_S, Occupancy, StreamSummary
 from dpsplit.protocol.messages import CameraDescription
-from dpsplit.tracking.matching import Indexes
-from dpsplit.tracking.view_monitor import VIEW_STATES
+from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames
+from dpsplit.tracking.scene_states import COVERED, SCENE_STATES
 
 _MIN_SILENCE_TIMEOUT_S = 2.0
 _SILENCE_TIMEOUT_FRAME_COUNT = 2.5
 _TOTALS_DTYPE = np.dtype(
     [
+        # Since the previous summary.
         ("start_time_s", np.float64),
         ("frame_count", np.int64),
-        ("last_sequence", np.int64),
-        ("last_release_time_s", np.float64),
-        ("last_observed_time_s", np.float64),
-        ("model_version", np.int64),
         ("observed_seconds", np.int64),
         ("observed_frame_count", np.int64),
-        ("has_moving_track", np.bool_),
-    ],
-    align=True,
+        # Of the newest tracked frame.
+        ("last_sequence", np.int64),
+        ("state", np.int64),
+        ("track_count", np.int64),
+        ("last_observed_time_s", np.float64),
+        # Of the newest release.
+        ("last_release_time_s", np.float64),
+        ("last_release_sequence", np.int64),
+        ("last_timestamp_ms", np.int64),
+        ("model_version", np.int64),
+        ("silence_timeout_s", np.float64),
+    ]
 )
 
 
@@ -38,6 +47,7 @@ class Stream:
     incarnation: int
     camera: CameraDescription
     stream_id: int = field(default_factory=lambda: secrets.randbits(52))
+    epoch: int = 0
     layout_id: int = 0
     is_described: bool = False
 
@@ -46,62 +56,111 @@ class Stream:
         return Letterbox(self.camera.frame_width, self.camera.frame_height, self.camera.pixel_aspect_ratio)
 
 
+@njit(cache=True)
+def _add_releases(totals: Any, releases: Releases, time_s: float) -> None:
+    for index, session_id in enumerate(releases.session_ids):
+        if releases.is_counted[index]:
+            total = totals[session_id]
+            total.last_release_time_s, total.last_release_sequence = time_s, releases.sequences[index]
+            total.last_timestamp_ms, total.model_version = releases.timestamps_ms[index], releases.versions[index]
+
+
+@njit(cache=True)
+def _mark_seconds(total: Any, time_s: float, minute: int) -> None:
+    """Mark the seconds of `minute` from the previous observed frame, if that is recent, up to `time_s`."""
+    if 0 <= time_s - total.last_observed_time_s <= total.silence_timeout_s:
+        first_second = max(0, int(total.last_observed_time_s - 60 * minute))
+        total.observed_seconds |= (2 << min(59, int(time_s - 60 * minute))) - (1 << first_second)
+
+
+@njit(cache=True)
+def _end_minute(totals: Any, session_ids: NDArray[np.intp], time_s: float, minute: int) -> None:
+    for session_id in session_ids:
+        _mark_seconds(totals[session_id], time_s, minute)
+
+
+@njit(cache=True)
+def _add_frames(
+    totals: Any,
+    latest_tracks: Any,
+    tracked: TrackedFrames,
+    is_owned: NDArray[np.bool_],
+    is_observed: NDArray[np.bool_],
+    time_s: float,
+) -> None:
+    for index in is_owned.nonzero()[0]:
+        frame = tracked.frames[index]
+        total = totals[frame.session_id]
+        total.frame_count += 1
+        total.last_sequence, total.state, total.track_count = frame.sequence, frame.state, 0
+        for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
+            if track.is_confirmed:
+                latest = latest_tracks[frame.session_id, total.track_count]
+                latest.track_id, latest.box[4], latest.box[5] = track.track_id, track.score, track.class_index
+                for axis in range(4):
+                    latest.box[axis] = track.box[axis]
+                total.track_count += 1
+        if is_observed[index] and frame.state != COVERED:
+            _mark_seconds(total, time_s, int(time_s // 60))
+            total.observed_seconds |= 1 << int(time_s % 60)
+            total.observed_frame_count += 1
+            total.last_observed_time_s = time_s
+        else:
+            total.last_observed_time_s = -np.inf
+
+
 class StreamTable:
     """Arrays are indexed by session identifier. `summaries` collects the output until the caller takes it."""
 
-    def __init__(self, session_count: int, view_states: NDArray[np.uint8]) -> None:
+    def __init__(self, session_count: int) -> None:
         self.streams: dict[int, Stream] = {}
         self.summaries: list[StreamSummary] = []
         self.idle_reasons: dict[int, str] = {}
         self.totals = np.zeros(session_count, _TOTALS_DTYPE)
-        self._silence_timeouts_s = np.zeros(session_count)
+        self.latest_tracks = np.zeros((session_count, MAX_TRACK_COUNT), TRACK_DTYPE)
         self.time_s = 0.0
-        self._view_states = view_states
         self._occupancies = np.zeros((2, session_count, MAX_ZONE_COUNT, 1), np.int32)  # sums and maxima, by class
 
     @property
     def minute(self) -> int:
         return int(self.time_s // 60)
 
-    def get_session_ids(self) -> Indexes:
+    def get_session_ids(self) -> NDArray[np.intp]:
         return np.fromiter(self.streams, np.intp, len(self.streams))
 
-    def is_silent(self, session_ids: Indexes) -> NDArray[np.bool_]:
-        return self.time_s - self.totals["last_release_time_s"][session_ids] > self._silence_timeouts_s[session_ids]
+    def is_silent(self, session_ids: NDArray[np.intp]) -> NDArray[np.bool_]:
+        silences_s = self.time_s - self.totals["last_release_time_s"][session_ids]
+        return silences_s > self.totals["silence_timeout_s"][session_ids]
 
     def add_stream(self, session_id: int, stream: Stream) -> None:
         self.streams[session_id], self.totals[session_id] = stream, 0
-        self.totals["start_time_s"][session_id] = self.time_s
-        timeout_s = max(_MIN_SILENCE_TIMEOUT_S, _SILENCE_TIMEOUT_FRAME_COUNT / stream.camera.fps)
-        self._silence_timeouts_s[session_id] = timeout_s
+        total = self.totals[session_id]
+        total["start_time_s"], total["last_observed_time_s"] = self.time_s, -np.inf
+        total["silence_timeout_s"] = max(_MIN_SILENCE_TIMEOUT_S, _SILENCE_TIMEOUT_FRAME_COUNT / stream.camera.fps)
+
+    def remove_streams(self, session_ids: list[int]) -> None:
+        self.summarize_streams(np.array(session_ids, np.intp), is_closed=True)
+        for session_id in session_ids:
+            del self.streams[session_id]
 
     def advance_time(self, time_s: float) -> None:
         """Summarise every stream at the end of each interval, so that no summary spans two minutes."""
         if time_s // SUMMARY_INTERVAL_S != self.time_s // SUMMARY_INTERVAL_S:
             session_ids = self.get_session_ids()
             if time_s // 60 > self.minute:
-                self._mark_seconds(session_ids[self._is_continuous(session_ids, time_s)], 59, time_s)
+                _end_minute(self.totals, session_ids, float(time_s), self.minute)
             self.summarize_streams(session_ids)
-        self.time_s = time_s
+        self.time_s = float(time_s)
 
-    def add_frames(
-        self,
-        session_ids: Indexes,
-        sequences: NDArray[np.int64],
-        versions: NDArray[np.int64],
-        is_observed: NDArray[np.bool_],
-        is_sampled: NDArray[np.bool_],
-    ) -> None:
-        """Count one tracked frame per session. Lines and zones apply only to frames that are observed and sampled."""
-        totals = self.totals
-        has_new_version = (totals["model_version"][session_ids] != versions) & (totals["frame_count"][session_ids] > 0)
-        self.summarize_streams(session_ids[has_new_version])
-        totals["model_version"][session_ids], totals["last_sequence"][session_ids] = versions, sequences
-        totals["frame_count"][session_ids] += 1
-        observed_ids = session_ids[is_observed]
-        self._mark_seconds(observed_ids, int(self.time_s % 60), self.time_s)
-        totals["observed_frame_count"][session_ids] += is_observed & is_sampled
-        totals["last_observed_time_s"][session_ids] = self.time_s * is_observed
+    def add_releases(self, releases: Releases) -> None:
+        _add_releases(self.totals, releases, self.time_s)
+
+    def add_frames(self, tracked: TrackedFrames, is_owned: NDArray[np.bool_], is_observed: NDArray[np.bool_]) -> None:
+        """A summary has one scene state, so a change of state ends it early."""
+        session_ids = tracked.frames["session_id"]
+        if (has_changed := is_owned & (tracked.frames["state"] != self.totals["state"][session_ids])).any():
+            self.summarize_streams(np.unique(session_ids[has_changed]))
+        _add_frames(self.totals, self.latest_tracks, tracked, is_owned, is_observed, self.time_s)
 
     def reserve_classes(self, class_count: int) -> None:
         if class_count > self._occupancies.shape[3]:
@@ -109,15 +168,18 @@ class StreamTable:
             self.summarize_streams(session_ids[self.totals["frame_count"][session_ids] > 0])
             self._occupancies = np.zeros((*self._occupancies.shape[:3], class_count), np.int32)
 
-    def add_occupants(self, session_ids: Indexes, zone_indexes: Indexes, class_indexes: Indexes) -> None:
-        """Add the objects of one frame per session."""
-        keys = np.ravel_multi_index((session_ids, zone_indexes, class_indexes), self._occupancies.shape[1:])
+    def add_occupants(self, session_ids: NDArray[np.integer], occupants: NDArray[np.void]) -> None:
+        """`session_ids` has the session of each frame that `occupants` refers to."""
+        *_, zone_count, class_count = self._occupancies.shape
+        series_count, frame_indexes = zone_count * class_count, occupants["frame_index"].astype(np.intp)
+        keys = (frame_indexes * zone_count + occupants["zone_index"]) * class_count + occupants["class_index"]
         keys, counts = np.unique(keys, return_counts=True)
-        sums, maxima = self._occupancies.reshape(2, -1)
-        sums[keys] += counts
-        maxima[keys] = np.maximum(maxima[keys], counts)
+        keys = session_ids[keys // series_count].astype(np.intp) * series_count + keys % series_count
+        (sums, maxima), counts = self._occupancies.reshape(2, -1), counts.astype(np.int32)
+        np.add.at(sums, keys, counts)
+        np.maximum.at(maxima, keys, counts)
 
-    def summarize_streams(self, session_ids: Indexes, *, is_closed: bool = False) -> None:
+    def summarize_streams(self, session_ids: NDArray[np.intp], *, is_closed: bool = False) -> None:
         if not len(session_ids):
             return
         sums, maxima = self._occupancies.take(session_ids, 1)
@@ -125,10 +187,13 @@ class StreamTable:
         keys = sums.nonzero()
         for index, *values in np.stack([*keys, sums[keys], maxima[keys]], 1).tolist():
             occupancies[index].append(Occupancy(*values))
-        columns = session_ids.tolist(), self.totals.take(session_ids).tolist(), self._view_states[session_ids].tolist()
         time_s, minute = self.time_s, self.minute
-        for session_id, totals, view_state, occupancy in zip(*columns, occupancies, strict=True):
-            start_s, frame_count, sequence, release_time_s, _, version, seconds, observed_count, has_track = totals
+        for session_id, totals, occupancy in zip(
+            session_ids.tolist(), self.totals.take(session_ids).tolist(), occupancies, strict=True
+        ):
+            start_s, frame_count, seconds, observed_count, sequence, state, _, _, release_time_s, *_, version, _ = (
+                totals
+            )
             stream = self.streams[session_id]
             summary = StreamSummary(
                 device_id=stream.device_id,
@@ -145,23 +210,15 @@ class StreamTable:
                 observed_seconds=seconds,
                 observed_frame_count=observed_count,
                 occupancies=occupancy,
-                view_state=VIEW_STATES[view_state],
-                has_moving_track=has_track,
+                view_state=SCENE_STATES[state],
+                has_moving_track=False,
                 idle_reason=self.idle_reasons.get(session_id, ""),
                 is_closed=is_closed,
                 camera=None if stream.is_described else stream.camera,
+                session_epoch=stream.epoch,
             )
             self.summaries.append(summary)
             stream.is_described = True
         self._occupancies[:, session_ids], self.totals["start_time_s"][session_ids] = 0, time_s
-        for name in ("frame_count", "observed_seconds", "observed_frame_count", "has_moving_track"):
+        for name in ("frame_count", "observed_seconds", "observed_frame_count"):
             self.totals[name][session_ids] = 0
-
-    def _is_continuous(self, session_ids: Indexes, time_s: float) -> NDArray[np.bool_]:
-        return time_s - self.totals["last_observed_time_s"][session_ids] <= self._silence_timeouts_s[session_ids]
-
-    def _mark_seconds(self, session_ids: Indexes, last_second: int, time_s: float) -> None:
-        """Mark `last_second` of the current minute, and those since the previous observed frame if that is recent."""
-        previous_seconds = (self.totals["last_observed_time_s"][session_ids] - 60 * self.minute).clip(0, last_second)
-        first_seconds = np.where(self._is_continuous(session_ids, time_s), previous_seconds, last_second)
-        self.totals["observed_seconds"][session_ids] |= (2 << last_second) - (1 << first_seconds.astype(np.int64))

@@ -1,52 +1,92 @@
-"""Collects every frame, and a recent picture, of the cameras that someone watches."""
-
-from collections.abc import Sequence
+"""Collects every frame, and the cells of a recent release, of the cameras that someone watches."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.edge.feed_exchange import build_feed_boxes, decode_mixed_replies, encode_parts
+from dpsplit.detector.replies import decode_reply
+from dpsplit.detector.spec import ModelSpec
+from dpsplit.edge.feed_exchange import Releases, build_feed_boxes, build_feed_tracks, encode_parts
 from dpsplit.edge.feed_streams import Stream
-from dpsplit.privacy.payload import PayloadLayout
+from dpsplit.privacy.accounting import COST_PER_EPSILON
+from dpsplit.privacy.cell_grid import compute_sizes
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.feed_messages import FeedTrack, ReleasePicture, ReportPart, TrackedFrame
-from dpsplit.tracking.matching import Indexes
-from dpsplit.tracking.release_picture import build_release_picture
+from dpsplit.protocol.feed_messages import ReleasePicture, ReportPart, TrackedFrame
+from dpsplit.tracking.records import TrackedFrames
+
+
+def _build_picture(spec: ModelSpec, payload: NDArray[np.uint8], sequence: int, cost: int) -> ReleasePicture:
+    layout = spec.layout
+    cells = layout.decode_payload(payload[: layout.get_level(cost).payload_size_bytes].tobytes())
+    states, anchors = layout.grid.decode_cells(cells, sequence)
+    centers, half_sizes = states[:, :2], compute_sizes(states[:, 2:]) / 2
+    columns = centers - half_sizes, centers + half_sizes, np.ones(len(cells)), layout.grid.class_indexes[anchors]
+    return ReleasePicture(build_feed_boxes(np.column_stack(columns), spec.class_names))
 
 
 class WatchedCameras:
-    def __init__(self, streams: dict[int, Stream], is_view_usable: NDArray[np.bool_]) -> None:
-        self.is_watched = np.zeros(len(is_view_usable), np.bool_)  # by session
-        self._streams, self._is_view_usable = streams, is_view_usable
+    def __init__(self, streams: dict[int, Stream], session_count: int) -> None:
+        self._streams = streams
+        self._is_watched = np.zeros(session_count, np.bool_)
+        # By session and sequence: the frames that wait for their tracks, each with its class names.
+        self._waiting_frames: dict[int, dict[int, tuple[TrackedFrame, tuple[str, ...]]]] = {}
         self._frames: list[TrackedFrame] = []
-        self._replies: list[tuple[bytes, Sequence[str]]] = []  # with class names, by frame; decoded together
         self._pictures: dict[str, ReleasePicture] = {}
 
-    def list_indexes(self, session_ids: Indexes) -> list[int]:
-        return np.flatnonzero(self.is_watched[session_ids]).tolist()
+    def set_watched(self, session_id: int, is_watched: bool) -> None:
+        self._is_watched[session_id] = is_watched
+        if is_watched:
+            self._waiting_frames.setdefault(session_id, {})
+        else:
+            self._waiting_frames.pop(session_id, None)
 
-    def add_frame(
-        self, session_id: int, header: Sequence[int], reply: bytes, class_names: Sequence[str], tracks: list[FeedTrack]
+    def add_releases(
+        self, releases: Releases, spec: ModelSpec, replies: NDArray[np.uint8], reply_sizes: NDArray[np.int64]
     ) -> None:
-        """`header` is the release's sequence, timestamp and model version."""
-        stream, (sequence, timestamp_ms, version) = self._streams[session_id], map(int, header)
-        self._replies.append((reply if self._is_view_usable[session_id] else b"", class_names))
-        self._frames.append(
-            TrackedFrame(stream.device_id, stream.incarnation, sequence, timestamp_ms, version, [], tracks)
-        )
+        for index in self._list_indexes(releases):
+            frame, cost = self._build_frame(releases, index), int(releases.costs[index])
+            reply = decode_reply(replies[index, : reply_sizes[index]].tobytes())
+            frame.boxes = build_feed_boxes(reply.boxes, spec.class_names)
+            self._waiting_frames[releases.session_ids[index]][frame.sequence] = frame, spec.class_names
+            if frame.device_id not in self._pictures:
+                self._pictures[frame.device_id] = _build_picture(spec, releases.payloads[index], frame.sequence, cost)
 
-    def add_payload(self, session_id: int, layout: PayloadLayout, payload: bytes, cost: int) -> None:
-        if (device_id := self._streams[session_id].device_id) not in self._pictures:
-            self._pictures[device_id] = build_release_picture(layout, payload, cost)
+    def add_untracked_releases(self, releases: Releases) -> None:
+        self._frames += [self._build_frame(releases, index) for index in self._list_indexes(releases)]
+
+    def add_tracks(self, tracked: TrackedFrames) -> None:
+        if not self._waiting_frames:
+            return
+        frames = tracked.frames[self._is_watched[tracked.frames["session_id"]]]
+        for session_id, sequence, start, count in frames[
+            ["session_id", "sequence", "track_start", "track_count"]
+        ].tolist():
+            if waiting := self._waiting_frames[session_id].pop(sequence, None):
+                (frame, class_names), tracks = waiting, tracked.tracks[start : start + count]
+                boxes = np.column_stack([tracks["box"], tracks["score"], tracks["class_index"]])
+                frame.tracks = build_feed_tracks(boxes, tracks["track_id"], class_names)
+                self._frames.append(frame)
 
     def take_parts(self) -> list[bytes]:
-        if self._frames:
-            frame_indexes, boxes = decode_mixed_replies([reply for reply, _ in self._replies])
-            frame_boxes = np.split(boxes, frame_indexes.searchsorted(range(1, len(self._frames))))
-            for frame, own_boxes, (_, class_names) in zip(self._frames, frame_boxes, self._replies, strict=True):
-                frame.boxes = build_feed_boxes(own_boxes, class_names)
         parts = encode_parts({}, "frames", self._frames)
         if self._pictures:
             parts.append(encode_message(ReportPart({}, pictures=self._pictures)))
-        self._frames, self._replies, self._pictures = [], [], {}
+        self._frames, self._pictures = [], {}
         return parts
+
+    def _list_indexes(self, releases: Releases) -> list[int]:
+        if not self._waiting_frames:
+            return []
+        return (self._is_watched[releases.session_ids] & releases.is_counted).nonzero()[0].tolist()
+
+    def _build_frame(self, releases: Releases, index: int) -> TrackedFrame:
+        stream = self._streams[releases.session_ids[index]]
+        return TrackedFrame(
+            device_id=stream.device_id,
+            incarnation=stream.incarnation,
+            sequence=int(releases.sequences[index]),
+            timestamp_ms=int(releases.timestamps_ms[index]),
+            model_version=int(releases.versions[index]),
+            boxes=[],
+            tracks=[],
+            epsilon=int(releases.costs[index]) / COST_PER_EPSILON,
+        )

@@ -14,9 +14,7 @@ from dpsplit.common.errors import (
 )
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.detector.frames import FRAME_HEIGHT
 from dpsplit.detector.model import Model
-from dpsplit.detector.spec import INPUT_SCALES
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.federation import EdgeFederation
@@ -25,7 +23,7 @@ from dpsplit.edge.metrics import EdgeCollector
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol import budget_messages, messages
-from dpsplit.protocol.datagrams import Status
+from dpsplit.protocol.datagrams import MIN_PROTOCOL_VERSION, Status
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, MAX_LISTED_IDLE_COUNT, EdgeStatus
 from dpsplit.protocol.health_messages import Problem
 from dpsplit.protocol.identity import Identity, Role
@@ -60,7 +58,6 @@ class _Edge:
         self._balancer = Balancer(
             runtime,
             pool,
-            policy=self._policy_dependency,
             models=self._models.dependency,
             get_version=lambda: self._models.latest_version,
         )
@@ -116,12 +113,10 @@ class _Edge:
             raise PermissionDeniedError(f"the certificate of {caller.role} {caller.name} is revoked")
 
     async def _open_session(self, caller: Identity, request: messages.OpenSessionRequest) -> messages.SessionTicket:
-        if len(request.camera.region_sizes) not in (
-            1,
-            row_count := FRAME_HEIGHT * INPUT_SCALES[request.camera.camera_type],
-        ):
+        if request.protocol_version < MIN_PROTOCOL_VERSION:
             raise InvalidInputError(
-                f"region_sizes must have 1 or {row_count} items, got {len(request.camera.region_sizes)}"
+                f"the device {caller.name} has protocol version {request.protocol_version}, and the edge "
+                f"{self._runtime.name} needs at least {MIN_PROTOCOL_VERSION}: upgrade dpsplit on the device"
             )
         self._models.check_version(request.minimum_version)
         if request.is_optional and self._balancer.is_outdated():
@@ -157,7 +152,7 @@ class _Edge:
         )
 
     async def _load_model(self, version: messages.ModelVersion, model: Model) -> None:
-        await self._pool.load_model(version.version, model.content)
+        await self._pool.load_model(version.version, model)
 
     async def _follow_policy(self) -> None:
         """The last known policy stays in force while no accountant answers."""

@@ -7,25 +7,24 @@ import signal
 import socket
 import sys
 import time
-from pathlib import Path
 
 import msgspec
 
 from dpsplit.common.errors import DpsplitError
-from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import parse_model
 from dpsplit.edge import admission, worker_messages
 from dpsplit.edge.detection import DetectionService
-from dpsplit.edge.inference import Inference
-from dpsplit.edge.load import MIN_BATCH_INTERVAL_S, compute_target_utilization
+from dpsplit.edge.load import MIN_STALL_DURATION_S, compute_batch_interval_s, compute_target_utilization
 from dpsplit.edge.secure_socket import SecureSocket
+from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
+from dpsplit.edge.warm_up import measure_head_duration_s
 from dpsplit.edge.worker_feed import WorkerFeed
 from dpsplit.edge.worker_messages import LENGTH_STRUCT, WorkerReport
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.signatures import Trust
 
-_SESSION_TIMEOUT_S = 5.0
+# An idle worker wakes this often, so that it notices its own stalls.
+_POLL_TIMEOUT_S = 0.02
 _MAX_COMMAND_COUNT = 256
 # A running control process collects a report twice a second. A hung one applies no policy and delivers no feed.
 _COMMAND_TIMEOUT_S = 6.0
@@ -57,20 +56,16 @@ class _ControlChannel:
 
 class Worker:
     def __init__(self, start: worker_messages.Start) -> None:
-        self._table = SessionTable()
-        self._inference = Inference(
-            load_graphs(Path(start.graph_directory) if start.graph_directory else None), self._table
-        )
-        secure_socket = SecureSocket(start.host, start.port, self._table.sessions)
+        self._table, self._models, self._feed = SessionTable(), ServedModels(), WorkerFeed()
+        self._socket = SecureSocket(start.host, start.port)
         trust = msgspec.json.decode(start.trust_json, type=Trust)
-        self._feed = WorkerFeed()
-        self.service = DetectionService(secure_socket, self._table, self._inference, trust, self._feed)
+        self.service = DetectionService(self._socket, self._table, self._models, trust, self._feed)
+        self.service.compile_kernels()
+        self.service.load.set_head_duration(measure_head_duration_s())
         self._closed_session_ids: list[int] = []
         self._unreached_session_count = 0
         self._window_start_s = self._last_command_s = time.monotonic()
-        self._frame_rate = 0.0
-        self._batch_interval_s = MIN_BATCH_INTERVAL_S
-        self.sockets = secure_socket.sockets
+        self.sockets = self._socket.sockets
 
     def serve_forever(self, channel: _ControlChannel) -> None:
         """Commands run before datagrams, so that a worker that was stopped first applies the revocations."""
@@ -78,8 +73,9 @@ class Worker:
         for readable_socket in (*self.sockets, channel.socket):
             poller.register(readable_socket, select.POLLIN)
         command_poller.register(channel.socket, select.POLLIN)
+        load, end_s, end_cpu_time_s = self.service.load, time.monotonic(), time.thread_time()
         while True:
-            poller.poll(admission.RATE_WINDOW_S * 1000)
+            poller.poll(_POLL_TIMEOUT_S * 1000)
             wake_time_s, wake_cpu_time_s = time.monotonic(), time.thread_time()
             for _ in range(_MAX_COMMAND_COUNT):
                 if not command_poller.poll(0):
@@ -89,64 +85,55 @@ class Worker:
                 except DpsplitError as error:
                     channel.write_answer(None, str(error))
             start_s = time.monotonic()
-            if is_new_window := start_s >= self._window_start_s + admission.RATE_WINDOW_S:
-                self._start_rate_window(start_s)
             self.service.serve_batch()
-            self.service.load.record_batch(time.monotonic() - wake_time_s, time.thread_time() - wake_cpu_time_s)
-            while self.service.flooding_session_ids:
-                self._close_session(self.service.flooding_session_ids.pop())
-            if is_new_window:
-                self._close_silent_sessions(start_s - _SESSION_TIMEOUT_S)
-                if start_s - self._last_command_s > _COMMAND_TIMEOUT_S:
-                    self._table.request_moves(1, start_s)
-            time.sleep(max(0.0, start_s + self._batch_interval_s - time.monotonic()))
+            if self.service.flooding_session_ids:
+                self._close_sessions(list(self.service.flooding_session_ids))
+                self.service.flooding_session_ids.clear()
+            if start_s >= self._window_start_s + admission.RATE_WINDOW_S:
+                self._end_rate_window(start_s)
+            now_s, cpu_time_s = time.monotonic(), time.thread_time()
+            load.record_batch(now_s - wake_time_s, cpu_time_s - wake_cpu_time_s)
+            if now_s - end_s - (cpu_time_s - end_cpu_time_s) > _POLL_TIMEOUT_S + MIN_STALL_DURATION_S:
+                load.record_stall(now_s)
+            end_s, end_cpu_time_s = now_s, cpu_time_s
+            time.sleep(max(0.0, start_s + compute_batch_interval_s(load.frame_rate) - now_s))
 
-    def _start_rate_window(self, now_s: float) -> None:
-        self._table.request_count[:] = 0
-        self._frame_rate = self.service.valid_release_count / (now_s - self._window_start_s)
-        self.service.valid_release_count, self._window_start_s = 0, now_s
-        active_ids, _ = self._table.split_by_activity(now_s)
-        self._batch_interval_s = self.service.load.compute_batch_interval_s(
-            self._frame_rate, self._table.remaining_ms[active_ids]
-        )
+    def _end_rate_window(self, now_s: float) -> None:
+        self.service.load.end_rate_window(now_s - self._window_start_s)
+        self._table.records["request_count"], self._window_start_s = 0, now_s
+        self._close_sessions(self._table.list_expired_ids(now_s).tolist())
+        if now_s - self._last_command_s > _COMMAND_TIMEOUT_S:
+            self._table.request_moves(1, now_s)
 
     def _compute_frame_rate(self, now_s: float) -> float:
-        return max(self._frame_rate, self._table.compute_reserved_frame_rate(now_s))
+        return max(self.service.load.frame_rate, self._table.compute_reserved_frame_rate(now_s))
 
     def _request_moves(self, max_frame_rate: float) -> None:
         frame_rate = self._compute_frame_rate(now_s := time.monotonic())
         kept_fraction = max_frame_rate / frame_rate if frame_rate > max_frame_rate else float(max_frame_rate > 0)
         self._table.request_moves(1 - kept_fraction, now_s)
 
-    def _close_silent_sessions(self, cutoff_s: float) -> None:
-        session_ids = self._table.list_session_ids()
-        for session_id in session_ids[self._table.last_seen_s[session_ids] < cutoff_s].tolist():
-            self._close_session(session_id)
-
-    def _close_session(self, session_id: int) -> None:
-        self._table.remove_session(session_id)
-        self._feed.close_session(session_id)
-        self._closed_session_ids.append(session_id)
-        self._unreached_session_count += not self._table.has_request[session_id]
+    def _close_sessions(self, session_ids: list[int]) -> None:
+        self._feed.close_sessions(session_ids)
+        self._closed_session_ids += session_ids
+        self._unreached_session_count += int((~self._table.records["has_request"][session_ids]).sum())
+        for session_id in session_ids:
+            self._table.remove_session(session_id)
+            self._socket.remove_key(session_id)
 
     def run_command(self, command: worker_messages.Start | worker_messages.Command) -> object:
         self._last_command_s = time.monotonic()
         match command:
             case worker_messages.AddSession():
                 self._table.add_session(command)
-                self._inference.prepare_session(command.session_id)
+                self._socket.add_key(command.session_id, command.key)
                 self._feed.open_session(command.session_id, command.device_id, command.incarnation, command.camera)
             case worker_messages.RemoveSessions():
-                for session_id in command.session_ids:
-                    if session_id in self._table.sessions:
-                        self._close_session(session_id)
+                self._close_sessions([index for index in command.session_ids if index in self._table.sessions])
             case worker_messages.SetInvitations():
-                self._table.invited_round[command.session_ids] = command.round_numbers
+                self._table.records["invited_round"][command.session_ids] = command.round_numbers
             case worker_messages.LoadModel():
-                is_first = not self._inference.heads
-                self._inference.add_model(command.version, parse_model(command.content))
-                if is_first:
-                    self.service.load.set_head_duration(self._inference.measure_frame_duration_s())
+                self._models.add_model(command)
             case worker_messages.SetAnnouncement():
                 self.service.latest_version, self.service.is_stopped = command.latest_version, command.is_stopped
             case worker_messages.RequestMoves():
@@ -165,19 +152,22 @@ class Worker:
         frame_rate = self._compute_frame_rate(now_s)
         report = WorkerReport(
             closed_session_ids=self._closed_session_ids,
+            promoted_session_ids=service.promoted_session_ids,
             unreached_session_count=self._unreached_session_count,
             missing_digest_prefixes=list(service.missing_digest_prefixes),
             status_counts=service.status_counts.tolist(),
             latency_counts=service.latency_counts.tolist(),
-            has_reached_session=bool(table.has_request[table.list_session_ids()].any()),
+            has_reached_session=bool(table.records["has_request"][table.list_session_ids()].any()),
             active_session_count=len(active_ids),
-            other_district_session_count=int(table.is_from_other_district[active_ids].sum()),
+            other_district_session_count=int(table.records["is_from_other_district"][active_ids].sum()),
             idle_reasons={table.sessions[index].device_id: table.get_idle_reason(index) for index in idle_ids.tolist()},
             frame_rate=frame_rate,
             max_frame_rate=1 / service.load.frame_duration_s,
             spare_frame_rate=service.load.compute_spare_frame_rate(frame_rate, now_s),
+            slowness=service.load.describe_slowness(now_s),
         )
         self._closed_session_ids, self._unreached_session_count, service.missing_digest_prefixes = [], 0, set()
+        service.promoted_session_ids = []
         service.status_counts[:] = service.latency_counts[:] = 0
         return report
 

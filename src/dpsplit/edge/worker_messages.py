@@ -4,6 +4,7 @@ import struct
 
 from msgspec import Struct
 
+from dpsplit.detector.spec import ModelSpec
 from dpsplit.protocol.messages import CameraDescription
 
 LENGTH_STRUCT = struct.Struct("<I")
@@ -12,7 +13,6 @@ LENGTH_STRUCT = struct.Struct("<I")
 class Start(Struct, tag=True):
     host: str
     port: int
-    graph_directory: str | None
     trust_json: bytes
 
 
@@ -25,6 +25,7 @@ class AddSession(Struct, tag=True):
     camera: CameraDescription
     is_from_other_district: bool
     invited_round: int
+    is_standby: bool = False
 
 
 class RemoveSessions(Struct, tag=True):
@@ -38,7 +39,8 @@ class SetInvitations(Struct, tag=True):
 
 class LoadModel(Struct, tag=True, frozen=True):
     version: int
-    content: bytes
+    digest_prefix: int
+    spec: ModelSpec
 
 
 class SetAnnouncement(Struct, tag=True):
@@ -78,6 +80,7 @@ Command = (
 class WorkerReport(Struct):
     # Since the last report.
     closed_session_ids: list[int] = []
+    promoted_session_ids: list[int] = []  # those that have received their epoch
     unreached_session_count: int = 0  # closed without any datagram
     missing_digest_prefixes: list[int] = []
     status_counts: list[int] = []
@@ -90,3 +93,4 @@ class WorkerReport(Struct):
     frame_rate: float = 0.0  # the reserved or the measured one, whichever is higher
     max_frame_rate: float = 0.0  # the capacity
     spare_frame_rate: float = 0.0  # negative if devices should move
+    slowness: str = ""  # why the worker is slow

@@ -12,22 +12,24 @@ from dpsplit.common.errors import DpsplitError, FencedError, InvalidInputError, 
 from dpsplit.common.parallel import count_cores
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import EdgeEndpoint
+from dpsplit.detector.model import Model, check_model_format
 from dpsplit.edge import worker_messages
 from dpsplit.edge.release_statistics import ReleaseStatistics
+from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.worker_client import WorkerClient, spawn_worker
 from dpsplit.edge.worker_messages import LoadModel
 from dpsplit.edge.worker_state import MAX_STALL_S, WorkerState
 from dpsplit.protocol.budget_messages import Grant
+from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import OpenSessionRequest, SessionTicket
 from dpsplit.transport.runtime import Runtime
 
 # A worker that has stalled for this long is killed and replaced.
 REPLACEMENT_STALL_S = 6.0
-_START_TIMEOUT_S = 120.0
+_START_TIMEOUT_S = 600.0  # the first start compiles the head
 _REPORT_INTERVAL_S = 0.5
 _RESTART_DELAY_S = 0.5
-_RELOADED_MODEL_COUNT = 2  # a new worker requests any older ones
 
 _logger = logging.getLogger(__name__)
 
@@ -55,7 +57,7 @@ class WorkerPool:
         self._workers: dict[int, WorkerState] = {}  # by index, while they run
         self._failures: dict[int, str] = {}  # by index: why the worker was last replaced
         self._assignments: dict[str, _Assignment] = {}
-        self._models: list[LoadModel] = []
+        self._models = ServedModels()
         self._model_lock = asyncio.Lock()
         self._announcement = worker_messages.SetAnnouncement(latest_version=0, is_stopped=False)
 
@@ -67,7 +69,8 @@ class WorkerPool:
         return [worker for worker in self._workers.values() if not worker.is_stalled]
 
     def get_online_devices(self) -> Collection[str]:
-        return self._assignments.keys()
+        assignments = self._assignments.items()
+        return {name for name, item in assignments if item.session_id not in item.worker.standby_session_ids}
 
     def list_problems(self) -> list[str]:
         problems = []
@@ -77,6 +80,8 @@ class WorkerPool:
                 problems.append(f"worker {index} {state}")
             elif worker.is_stalled:
                 problems.append(f"worker {index} does not answer")
+            elif worker.report.slowness:
+                problems.append(f"worker {index} is slow: {worker.report.slowness}")
             elif worker.is_unreachable:
                 problems.append(
                     f"worker {index} gets no datagram from the devices that open sessions: "
@@ -91,7 +96,8 @@ class WorkerPool:
         if previous and previous.incarnation > grant.incarnation:
             raise FencedError(f"incarnation {grant.incarnation} is older than the session's, {previous.incarnation}")
         worker = self._select_worker(request)
-        session_id, key = worker.allocate_session_id(device.name, request.camera.fps), secrets.token_bytes(32)
+        session_id = worker.allocate_session_id(device.name, request.camera.fps, is_standby=request.is_standby)
+        key = secrets.token_bytes(32)
         if previous:
             self._close_session(device.name)
         self._assignments[device.name] = _Assignment(worker, session_id, grant.incarnation, device.key_digest)
@@ -104,6 +110,7 @@ class WorkerPool:
             camera=request.camera,
             is_from_other_district=request.home_edge != self._runtime.name,
             invited_round=invited_round,
+            is_standby=request.is_standby,
         )
         try:
             await worker.client.run_command(command, max_stall_s=MAX_STALL_S)
@@ -121,13 +128,14 @@ class WorkerPool:
             round_numbers = [get_invited_round(device_id) for device_id in worker.device_ids.values()]
             worker.client.send_command(worker_messages.SetInvitations(list(worker.device_ids), round_numbers))
 
-    async def load_model(self, version: int, content: bytes) -> None:
+    async def load_model(self, version: int, model: Model) -> None:
         """Announce the version to devices only after every serving worker can run it."""
+        check_model_format(model)
         async with self._model_lock:
-            command = LoadModel(version, content)
+            command = LoadModel(version, get_digest_prefix(model.digest), model.spec)
             if not await self._broadcast_command(command, list(self._workers.values())):
                 raise UnavailableError(f"no worker has loaded version {version} yet")
-            self._models = sorted({*self._models, command}, key=lambda item: item.version)[-_RELOADED_MODEL_COUNT:]
+            self._models.add_model(command)
         self._update_announcement(latest_version=max(self._announcement.latest_version, version))
 
     def set_offloading_stopped(self, is_stopped: bool) -> None:
@@ -144,6 +152,8 @@ class WorkerPool:
     def _select_worker(self, request: OpenSessionRequest) -> WorkerState:
         if not (workers := self.list_serving_workers()):
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {'; '.join(self.list_problems())}")
+        if request.is_standby:
+            return min(workers, key=lambda item: (item.is_unreachable, len(item.standby_session_ids)))
         fps, is_from_other_district = request.camera.fps, request.home_edge != self._runtime.name
         spare_workers = [
             item for item in workers if item.has_capacity(fps, is_from_other_district=is_from_other_district)
@@ -186,17 +196,16 @@ class WorkerPool:
             await asyncio.sleep(_RESTART_DELAY_S)
 
     async def _start_worker(self, index: int, client: WorkerClient) -> WorkerState:
-        endpoint, graph_directory = self._endpoint, self._runtime.configuration.model.graph_directory
+        endpoint = self._endpoint
         first_port = endpoint.listen_datagram_port or endpoint.datagram_port
         start = worker_messages.Start(
             host=endpoint.bind_host,
             port=first_port + index if first_port else 0,
-            graph_directory=str(graph_directory) if graph_directory else None,
             trust_json=msgspec.json.encode(self._runtime.credentials.trust),
         )
         bound_port = await client.run_command(start, max_stall_s=_START_TIMEOUT_S)
         async with self._model_lock:
-            for command in self._models:
+            for command in self._models.commands.values():
                 await client.run_command(command, max_stall_s=REPLACEMENT_STALL_S)
             client.send_command(self._announcement)
             port = endpoint.datagram_port + index if endpoint.datagram_port else bound_port

@@ -24,8 +24,7 @@ class WorkerState:
         self.datagram_port = datagram_port
         self.report = WorkerReport()
         self.device_ids: dict[int, str] = {}  # by session identifier, until the worker reports the session closed
-        self.planned_frame_rate = 0.0
-        self._frame_rates: dict[int, float] = {}
+        self.standby_session_ids: set[int] = set()
         self._free_session_ids: list[int] = []
         self._unreported_frame_rate = 0.0  # of the sessions that were added after `report`
         self._unreached_times_s: collections.deque[float] = collections.deque(maxlen=_UNREACHED_SESSION_COUNT)
@@ -43,25 +42,31 @@ class WorkerState:
     def spare_frame_rate(self) -> float:
         return max(0.0, self.report.spare_frame_rate - self._unreported_frame_rate)
 
+    @property
+    def planned_frame_rate(self) -> float:
+        return self.report.frame_rate + self._unreported_frame_rate
+
     def has_capacity(self, fps: float, *, is_from_other_district: bool) -> bool:
         """Another district's device may have lost its edge, and a refusal costs a further handshake."""
         if is_from_other_district:
-            frame_rate = self.report.frame_rate + self._unreported_frame_rate + fps
-            return frame_rate <= MAX_TARGET_UTILIZATION * self.report.max_frame_rate
+            max_frame_rate = MAX_TARGET_UTILIZATION * self.report.max_frame_rate
+            return not self.report.slowness and self.planned_frame_rate + fps <= max_frame_rate
         return fps <= self.spare_frame_rate
 
-    def allocate_session_id(self, device_id: str, fps: float) -> int:
+    def allocate_session_id(self, device_id: str, fps: float, *, is_standby: bool) -> int:
         if len(self.device_ids) >= MAX_SESSION_COUNT:
             raise UnavailableError(f"the worker has reached its limit of {MAX_SESSION_COUNT} sessions")
         session_id = heapq.heappop(self._free_session_ids) if self._free_session_ids else len(self.device_ids)
-        self.device_ids[session_id], self._frame_rates[session_id] = device_id, fps
-        self.planned_frame_rate += fps
-        self._unreported_frame_rate += fps
+        self.device_ids[session_id] = device_id
+        if is_standby:
+            self.standby_session_ids.add(session_id)
+        else:
+            self._unreported_frame_rate += fps
         return session_id
 
     def release_session_id(self, session_id: int) -> str:
         heapq.heappush(self._free_session_ids, session_id)
-        self.planned_frame_rate -= self._frame_rates.pop(session_id)
+        self.standby_session_ids.discard(session_id)
         return self.device_ids.pop(session_id)
 
     async def collect_report(self, *, max_stall_s: float) -> WorkerReport:
@@ -73,6 +78,7 @@ class WorkerState:
 
     def apply_report(self, report: WorkerReport) -> None:
         self.report, now_s = report, time.monotonic()
+        self.standby_session_ids.difference_update(report.promoted_session_ids)
         self._unreached_times_s.extend([now_s] * report.unreached_session_count)
         if report.has_reached_session:
             self._unreached_times_s.clear()

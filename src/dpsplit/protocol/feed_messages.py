@@ -19,7 +19,7 @@ SmallCount = Annotated[int, Meta(ge=0, lt=2**31)]
 # These admit any clock, also a wrong one: a value out of range makes the service drop the whole part.
 UnixTime = Annotated[float, Meta(gt=-(2**40), lt=2**40)]
 Minute = Annotated[int, Meta(gt=-(2**40), lt=2**40)]
-ViewState = Literal["clear", "moved", "covered"]
+ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate"]
 
 
 class FeedBox(Struct, gc=False):
@@ -35,7 +35,7 @@ class FeedTrack(FeedBox, gc=False):
 
 
 class TrackedFrame(Struct):
-    """One release in the feed: the boxes of its reply, and the tracks from its lagged boxes."""
+    """One release in the feed: the boxes of its reply, and its smoothed tracks."""
 
     device_id: Name
     incarnation: Count
@@ -44,13 +44,13 @@ class TrackedFrame(Struct):
     model_version: Count
     boxes: list[FeedBox]
     tracks: list[FeedTrack]
+    epsilon: float
 
 
 class ReleasePicture(Struct):
-    """The noised values of one release as grey levels, row by row over the detector's frame."""
+    """One release as the boxes of its cells, most of which are decoys."""
 
-    column_count: Annotated[int, Meta(ge=1, le=512)]
-    levels: Annotated[bytes, Meta(max_length=2**16)]
+    cells: Annotated[list[FeedBox], Meta(max_length=1024)]
 
 
 class Crossing(Struct, array_like=True, gc=False):
@@ -69,6 +69,7 @@ class Crossing(Struct, array_like=True, gc=False):
     class_index: ClassIndex
     direction_index: Annotated[int, Meta(ge=0, le=1)]
     track_id: Count
+    session_epoch: Count = 0
 
 
 class Occupancy(Struct, array_like=True, gc=False):
@@ -100,6 +101,7 @@ class StreamSummary(Struct, array_like=True, gc=False):
     idle_reason: Annotated[str, Meta(max_length=32)]
     is_closed: bool
     camera: CameraDescription | None  # absent once the feed service has it
+    session_epoch: Count = 0
 
 
 class ReportPart(Struct):

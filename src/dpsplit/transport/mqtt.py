@@ -41,7 +41,6 @@ class FeedFrame(Struct):
     timestamp_ms: int
     boxes: list[FeedBox]
     model_version: int
-    camera_type: str
     tracked_sequence: int
     tracks: list[FeedTrack]
 
