@@ -28,6 +28,7 @@ _MIN_MEMBER_IOU = 0.45
 _OVERLAP_QUANTILES = (0.125, 0.375, 0.625, 0.875)
 _LOGISTIC_SLOPE = 1.702  # of the logistic function that is nearest to the normal distribution function
 _MIN_INFORMATION = 0.01
+_TYPICAL_INFORMATION = 0.35  # of one cell about an offset, where the jitter alone would leave 1
 
 
 class Evidence(NamedTuple):
@@ -92,6 +93,21 @@ def collect_evidence(
         np.concatenate([frame.estimates for frame in frames], 1)[:, rows],
         informations[rows],
     )
+
+
+def compute_separation(candidates: list[list[Boxes]], layout: ReleaseLayout, level: Level) -> float:
+    """Return the mean squared distance, in deviations of the noise, of an entry's releases from the mean of all.
+
+    `candidates` are by entry and frame. This draws no noise, and takes the information of a typical row.
+    """
+    total = 0.0
+    for rows in zip(*candidates, strict=True):
+        sources = _list_sources(list(rows), level)
+        features = _sum_features(sources, _find_objects(sources, len(rows)), len(rows), layout)
+        means, variances = features.mean(0)[:, STATE_SIZE:].clip(0, 1), features.var(0)
+        total += (variances[:, :STATE_SIZE].sum(1) * _TYPICAL_INFORMATION / means.sum(1).clip(1e-3)).sum()
+        total += (variances[:, STATE_SIZE:] / (means * (1 - means) + level.dropout_probability)).sum()
+    return total
 
 
 def release_cells(observation: Observation, layout: ReleaseLayout, cost: int, sequence: int) -> NDArray[np.intp]:

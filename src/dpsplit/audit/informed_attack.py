@@ -36,7 +36,7 @@ def find_subject_rows(evidence: Evidence, regions: NDArray[np.int64]) -> NDArray
     """Return the rows whose box, with a margin, holds the middle of the face or plate."""
     boxes, areas = compute_boxes(evidence.states), regions[evidence.frame_indexes] / INPUT_SCALE
     centers, margins = (areas[:, :2] + areas[:, 2:]) / 2, areas[:, 2:] - areas[:, :2]
-    return ((centers > boxes[:, :2] - margins) & (centers < boxes[:, 2:] + margins)).all(1)
+    return np.logical_and.reduce((centers > boxes[:, :2] - margins) & (centers < boxes[:, 2:] + margins), 1)
 
 
 def compute_signatures(evidence: Evidence, is_subject: NDArray[np.bool_]) -> Values:

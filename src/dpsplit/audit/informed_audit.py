@@ -11,14 +11,10 @@ from dpsplit.audit import informed_attack
 from dpsplit.audit.appearances import Appearance, compute_max_costs
 from dpsplit.audit.copies import COPIES, AuditTarget, Copy, detect_entries
 from dpsplit.audit.evidence import Evidence, collect_evidence
-from dpsplit.audit.galleries import Gallery, Subject, render_faces
 from dpsplit.audit.informed_attack import ATTACKERS, Attacker
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.detector.frames import Boxes
-from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import Model
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
-from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
 LONG_DURATIONS_S = {"face": 300, "plate": 3600}
 _TRIALS_PER_ENTRY = 4
@@ -36,11 +32,9 @@ def audit_appearances(
     target: AuditTarget,
     appearances: Sequence[Appearance],
     build_progress_callback: Callable[[str], ProgressCallback | None],
-    attackers: Sequence[Attacker] = ATTACKERS,
 ) -> dict[str, dict[str, dict[str, Any]]]:
     """Return the rates by attacker and scenario."""
-    copies = ("camera",) if set(attackers) == {"known_secret"} else COPIES
-    candidates = _detect_copies(target, appearances, copies, build_progress_callback("detections"))
+    candidates = _detect_copies(target, appearances, build_progress_callback("detections"))
 
     def build_evidence(job: tuple[bool, int]) -> Evidence:
         is_control, index = job
@@ -69,8 +63,8 @@ def audit_appearances(
             "control_rate": _attack_scenario(attacker, first.scenario, controls)[0],
         }
 
-    attacks = list(itertools.product(attackers, {entry.scenario: entry for entry in appearances}.values()))
-    report: dict[str, dict[str, dict[str, Any]]] = {attacker: {} for attacker in attackers}
+    attacks = list(itertools.product(ATTACKERS, {entry.scenario: entry for entry in appearances}.values()))
+    report: dict[str, dict[str, dict[str, Any]]] = {attacker: {} for attacker in ATTACKERS}
     results = map_in_processes(run_attacker, attacks, build_progress_callback("informed attacks"))
     for (attacker, appearance), result in zip(attacks, results, strict=True):
         report[attacker][appearance.scenario] = result
@@ -78,15 +72,15 @@ def audit_appearances(
 
 
 def _detect_copies(
-    target: AuditTarget, appearances: Sequence[Appearance], copies: Sequence[Copy], on_progress: ProgressCallback | None
+    target: AuditTarget, appearances: Sequence[Appearance], on_progress: ProgressCallback | None
 ) -> list[dict[Copy, list[list[Boxes]]]]:
     jobs = [
         (index, copy, range(len(target.galleries[appearance.subject]))[start : start + _ENTRIES_PER_JOB])
-        for (index, appearance), copy in itertools.product(enumerate(appearances), copies)
+        for (index, appearance), copy in itertools.product(enumerate(appearances), COPIES)
         for start in range(0, len(target.galleries[appearance.subject]), _ENTRIES_PER_JOB)
     ]
     results = map_in_processes(lambda job: detect_entries(target, appearances[job[0]], *job[1:]), jobs, on_progress)
-    candidates: list[dict[Copy, list[list[Boxes]]]] = [{copy: [] for copy in copies} for _ in appearances]
+    candidates: list[dict[Copy, list[list[Boxes]]]] = [{copy: [] for copy in COPIES} for _ in appearances]
     for (index, copy, _), entries in zip(jobs, results, strict=True):
         candidates[index][copy] += entries
     return candidates
@@ -127,17 +121,3 @@ def _attack_scenario(attacker: Attacker, scenario: str, cases: list[_Case]) -> t
     return informed_attack.compute_success_rate(short_scores), informed_attack.compute_success_rate(
         [np.sum(long_scores, 0)]
     )
-
-
-def measure_face_leak(graphs: Graphs, model: Model, appearances: Sequence[Appearance]) -> float:
-    """Return how often the strongest attacker identifies one of 25 faces in 10 s, at the default profile.
-
-    This is the quick audit that compares two models. Clips of 2 s give it a standard error of about 0.03.
-    """
-    galleries: dict[Subject, Gallery] = {"face": render_faces(_ENTRIES_PER_JOB)}
-    target = AuditTarget(
-        graphs=graphs, model=model, profile=get_profile(DEFAULT_PROFILE_NAME), galleries=galleries, seed=0
-    )
-    with_faces = [appearance for appearance in appearances if appearance.subject == "face"]
-    rows = audit_appearances(target, with_faces, lambda _: None, ["known_secret"])["known_secret"]
-    return float(np.mean([row["rate"] for row in rows.values()]))

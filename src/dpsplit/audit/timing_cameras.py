@@ -5,6 +5,7 @@ import dataclasses
 import gc
 import itertools
 import logging
+import os
 import threading
 import time
 from collections.abc import Callable, Generator
@@ -108,7 +109,7 @@ async def _run_pipeline(runtime: Runtime, camera: SecretCamera, on_result: Calla
         output_path=camera.output_path,
         duration_s=camera.duration_s,
     )
-    await VideoPipeline(runtime, job, on_result).run()
+    await VideoPipeline(runtime, job, on_result, warp_secret=os.urandom(32)).run()
 
 
 def _write_recording(camera: SecretCamera) -> Path:

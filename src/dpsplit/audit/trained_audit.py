@@ -8,11 +8,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
-import numpy as np
 from matplotlib.figure import Figure
 from numpy.typing import NDArray
 
-from dpsplit.audit.trained_attack import Guesses, run_attack
 from dpsplit.audit.copies import AuditTarget
 from dpsplit.audit.examples import (
     ACCESSES,
@@ -24,6 +22,7 @@ from dpsplit.audit.examples import (
 )
 from dpsplit.audit.galleries import SUBJECTS, Subject
 from dpsplit.audit.similarity import compute_ssim
+from dpsplit.audit.trained_attack import Guesses, run_attack
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 
 RATE_NAMES = {"face": "face_identification_rate", "plate": "plate_character_rate"}

@@ -156,7 +156,8 @@ def _replay_controller(history: DeviceHistory, run: ProcessRun, summary: Summary
     """A second controller, which is given only the releases, the replies and the budget, must choose the same costs."""
     controller, costs = NoiseController(compute_limits(history.run_record.profile, fps=history.run_record.fps)), []
     samples = {sample.sequence: sample for _, sample in run.events.list_events(ReleaseSampled)}
-    events = [entry for kind in (CostChosen, ScoresSampled, StatusObserved) for entry in run.events.list_events(kind)]
+    list_events = run.events.list_events
+    events = list_events(CostChosen) + list_events(ScoresSampled) + list_events(StatusObserved)
     for _, event in sorted(events, key=lambda entry: entry[0]):
         if isinstance(event, CostChosen):
             costs.append(controller.choose_cost(**event.arguments))
