@@ -5,10 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.accountant.client import Enrollment
-from dpsplit.accountant.ledger import create_account
-from dpsplit.accountant.summary import describe_account
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
-from dpsplit.configuration.privacy import FleetSettings
 from dpsplit.protocol.budget_messages import GET_FLEET_POLICY
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
@@ -55,7 +52,7 @@ async def test_bulk_changes_are_complete_and_logged_once_despite_lost_commits(de
         ("revoke", 40),
         ("stop_offloading", 0),
     ]
-    assert (actions[1].reason, actions[1].changes["car-7"]["feature_budget"]) == ("depot", 1000)
+    assert (actions[1].reason, actions[1].changes["car-7"]["feature_epsilon"]) == ("depot", "1")
 
 
 async def test_one_refused_device_leaves_every_account_and_the_log_unchanged(operator):
@@ -120,13 +117,3 @@ async def test_accountant_cannot_write_the_log_or_the_policy(deployment, operato
     async with open_store(deployment, Role.ACCOUNTANT) as store:
         with pytest.raises(PermissionDeniedError):
             await store.commit_transaction(Transaction({}, {key: b""}))
-
-
-def test_forecast_extrapolates_the_mean_spend_per_frame():
-    fleet = FleetSettings(fps=10, hours_per_day=10)
-    account = create_account("bus", bytes(32), replace(SMALL_PLAN, planned_frame_count=3_600_000))
-    row = describe_account(replace(account, feature_spend=400, earlier_frame_count=720_000), fleet)
-    assert (row["forecast_days_left"], row["planned_days_left"]) == (pytest.approx(3), 8)
-    assert describe_account(replace(account, feature_spend=400), fleet)["forecast_days_left"] is None
-    row = describe_account(replace(account, feature_spend=1000), fleet)
-    assert (row["state"], row["forecast_days_left"]) == ("exhausted", 0)

@@ -157,7 +157,7 @@ def test_maximum_counts_in_every_run_do_not_overflow_the_record():
 
 @pytest.mark.parametrize(
     ("value", "message"),
-    [(encode_message({"format_version": 3}), "format_version 3"), (b"\xc1", "has an unknown format")],
+    [(encode_message({"format_version": 4}), "format_version 4"), (b"\xc1", "has an unknown format")],
 )
 def test_unknown_record_format_is_an_error(value, message):
     with pytest.raises(DpsplitError, match=f"accounts/bus .*{message}"):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from dpsplit.accountant.change_log import append_change
 from dpsplit.accountant.client import Enrollment, open_operator_client
-from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, create_account
+from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, Usage, create_account
 from dpsplit.accountant.records import ACTION_PREFIX, read_revoked_key_digests
 from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.accountant.server import run_accountant
@@ -338,12 +338,15 @@ def test_charge_follows_the_account_and_stops_at_its_budget():
     def build_account(profile_name, frame_count=10**9):
         budget = get_profile(profile_name).cap // 2 * frame_count
         plan = BudgetPlan(
-            feature_budget=budget, training_budget=DEFAULT_TRAINING_BUDGET, planned_frame_count=frame_count
+            feature_budget=budget,
+            training_budget=DEFAULT_TRAINING_BUDGET,
+            planned_frame_count=frame_count,
+            usage=Usage(profile_name, 5, 1),
         )
         return create_account("a", b"", plan)
 
     file_reader = replace(build_account("balanced"), frame_limits={b"source": 5})
-    period = LostPeriod(elapsed_s=600, active_s=600, max_fps=5, round_count=2, last_round_number=9)
+    period = LostPeriod(elapsed_s=600, active_s=600, max_fps=5, round_count=2, max_update_cost=70, last_round_number=9)
     accounts = [
         replace(account, device_id=str(index))
         for index, account in enumerate(
@@ -355,9 +358,8 @@ def test_charge_follows_the_account_and_stops_at_its_budget():
     frame_count = 5 * (600 + 2 * FIRST_BLOCK_S + MAX_BLOCK_S)
     assert MAX_GRANT_S >= 2 * FIRST_BLOCK_S + MAX_BLOCK_S
     assert balanced.feature_spend >= frame_count * CAP
-    assert 2 * (CAP // 4) <= balanced.training_spend < DEFAULT_TRAINING_BUDGET
+    assert balanced.training_spend == 140
     assert accurate.feature_spend >= frame_count * get_profile("accurate").cap
-    assert accurate.training_spend == DEFAULT_TRAINING_BUDGET
     assert small.unreserved_budget == 0
     assert file_reader.feature_spend >= frame_count * MAX_FPS / 5 * CAP
     assert file_reader.frame_limits == {b"source": MAX_COUNT}

@@ -43,7 +43,8 @@ async def reserve_budget(directory, device_id, total):
     run = DeviceRun(Runtime(load_configuration(directory), Role.DEVICE, device_id))
     try:
         await run.open_incarnation()
-        return (await run.reserve_budget(total))[0]
+        await run.reserve_budget(total)
+        return (await run.reserve_budget(total, spent_total=total))[0]
     finally:
         await run.runtime.client.close()
 
@@ -52,7 +53,7 @@ async def test_device_is_enrolled_renewed_revoked_and_replaced_by_certificate_re
     board, new_board = create_host(operator_directory, "board"), create_host(operator_directory, "new-board")
     for directory, name in ((board, "bus-1"), (board, "unlisted"), (new_board, "bus-1")):
         await run_command_async(directory, "enroll", "request", name)
-    (operator_directory / "fleet.csv").write_text("device_id,feature_rho\nbus-1,10\n")
+    (operator_directory / "fleet.csv").write_text("device_id,feature_epsilon\nbus-1,10000\n")
     result = await run_command_async(operator_directory, "enroll", "sign", board, "--csv", "fleet.csv", "--json")
     assert result["changed"] == ["bus-1"] and not (operator_directory / "unlisted.bundle").exists()
     bundle_path = operator_directory / "bus-1.bundle"
@@ -103,8 +104,10 @@ async def test_server_on_another_host_gets_its_role_key_sealed(operator_director
 
 
 async def test_report_states_the_largest_budget_and_every_action(operator_directory):
-    await run_command_async(operator_directory, "enroll", "local", "bus-1", "bus-2", "--feature-rho", 10)
-    await run_command_async(operator_directory, "budget", "raise", "bus-2", "--feature-rho", 30, "--reason", "ticket 7")
+    await run_command_async(operator_directory, "enroll", "local", "bus-1", "bus-2", "--feature-epsilon", 10)
+    await run_command_async(
+        operator_directory, "budget", "raise", "bus-2", "--feature-epsilon", 30, "--reason", "ticket 7", "-y"
+    )
     await run_command_async(operator_directory, "rounds", "pause")
     await run_command_async(operator_directory, "offloading", "stop")
     await run_command_async(operator_directory, "offloading", "resume")
@@ -114,12 +117,16 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
         report = await run_command_async(operator_directory, "privacy-report", "--json")
         text = await run_command_async(operator_directory, "privacy-report")
         status = await run_command_async(operator_directory, "status", "--json", expected_status=1)
-    assert report["guarantees"]["lifetime"]["epsilon"] == compute_epsilon(rho=30)
-    assert report["max_spend"]["features"]["rho"] == 30
+    assert report["guarantees"]["lifetime"]["epsilon"] == compute_epsilon(rho=0.03)
+    assert report["max_spend"]["features"]["rho"] == 0.03
     expected_actions = ["enroll", "raise_budget", "pause_rounds", "stop_offloading", "resume_offloading"]
     assert [action["action"] for action in report["actions"]] == [*expected_actions, "rollback_model"]
-    assert report["actions"][1]["changes"] == {"bus-2": {"feature_budget": 30_000_000}}
-    assert "ticket 7" in text and "bus-2 (feature rho 30)" in text and "model (version 2, weights of version 1)" in text
+    assert report["actions"][1]["changes"] == {"bus-2": {"feature_epsilon": "30"}}
+    assert (
+        "ticket 7" in text
+        and "bus-2 (feature epsilon 30)" in text
+        and "model (version 2, weights of version 1)" in text
+    )
     assert [server["name"] for server in status["servers"] if server["error"]] == ["feed", "edge-0"]
     assert (status["is_training_paused"], status["is_offloading_stopped"]) == (True, False)
     rows = (await run_command_async(operator_directory, "budget", "show", "--json"))["devices"]
@@ -132,7 +139,7 @@ async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path
     assert 7.9 < epsilons["frame"] <= 8 and 240 < epsilons["appearance"] <= 249
     assert epsilons["frame"] < epsilons["plate"] < epsilons["whole_frame"] < epsilons["lifetime"]
     smaller_plan = await run_command_async(tmp_path, "budget", "plan", "--hours-per-day", 4, "--json")
-    assert smaller_plan["feature_rho"] == pytest.approx(plan["feature_rho"] / 6)
+    assert plan["feature_epsilon"] / 6 < smaller_plan["feature_epsilon"] < plan["feature_epsilon"] / 5  # with forfeits
     assert smaller_plan["monthly_bytes"]["releases"] == pytest.approx(plan["monthly_bytes"]["releases"] / 6)
 
 
@@ -141,6 +148,8 @@ async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path
     [
         (["budget", "raise", "bus-1", "--reason", "none"], "give a new total"),
         (["budget", "raise", "--lifetime-years", "5", "--reason", "upgrade"], "--csv and --all"),
+        (["enroll", "local", "bus-1", "--feature-rho", "3000"], "--feature-epsilon"),
+        (["budget", "raise", "--all", "--fps", "5", "--lifetime-years", "5", "--reason", "none"], "name the devices"),
         (["budget", "show", "ferry"], "device ferry is not enrolled"),
         (["enroll", "local", "bus-1", "--fps", "nan"], "fps = nan"),
         (["enroll", "request", "../bus"], "'../bus'"),

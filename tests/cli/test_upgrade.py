@@ -96,21 +96,23 @@ def test_deployment_of_the_first_release_keeps_every_charge_and_version(
         run_json_command("backup", "first.backup", **first_release)
         run_json_command("revoke", "stolen", **first_release)
         expected_accounts, expected_versions = read_state(**first_release)
+    expected_accounts[0][1] = "closed"
     assert expected_accounts[0][2] > 0 and expected_accounts[1][1] == "revoked" and len(expected_versions) == 2
 
     with run_servers(directory, convert_model):
         accounts, versions = read_state()
         assert accounts == expected_accounts and versions.items() >= expected_versions.items()
+        run_command("budget", "open", "--all", "--yes", cwd=directory)
         assert {result["reason"] for result in detect_frames(seen_video)} == {"repeated_frame"}
         results = detect_frames(new_video)
         assert {result["model_version"] for result in results if result["source"] == "offloaded"} == {max(versions)}
         run_command("feed", "init", cwd=directory)
 
     result = run_json_command("restore", "first.backup")
-    assert (result["device_count"], result["repeated_action_count"], result["max_training_charge"]) == (2, 1, 0)
+    assert (result["device_count"], result["repeated_action_count"], result["max_training_charge"]) == (2, 2, 0)
     (directory / "logs/edge-edge-0.log").unlink()
     with run_servers(directory, convert_model):
         accounts, versions = read_state()
         assert "aggregation_helper.public_keys" in run_command("status", "--json", cwd=directory).stdout
-    assert accounts[0][2] > expected_accounts[0][2] and accounts[1][1] == "revoked"
+    assert accounts[0][1:3] == ["active", expected_accounts[0][2]] and accounts[1][1] == "revoked"
     assert versions.items() >= expected_versions.items()

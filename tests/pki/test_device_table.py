@@ -45,14 +45,15 @@ def test_spreadsheet_exports_read_like_the_clean_file(tmp_path, content):
         pytest.param(b"device_id" + b"".join(b",c%d" % i for i in range(1000)), "1001 columns", id="columns"),
         pytest.param(b"device_id" + b',"\n"' * 2**16, "row 1 has 65537 values", id="row_length"),
         pytest.param(
-            b"device_id,feature_rho" + b"".join(b"\nb%d,%d" % (i, i) for i in range(50_001)),
+            b"device_id,feature_epsilon" + b"".join(b"\nb%d,%d" % (i, i) for i in range(50_001)),
             "distinct budget values",
             id="plans",
         ),
         (b"device_id,years\nbus-1,1\n", "rename it to lifetime_years"),
         (b"device_id,fps,FPS\nbus-1,1,2\n", "fps appears twice"),
-        (b'device_id,feature_rho\nbus-1,"1,500"\n', "feature_rho = '1,500' is ambiguous"),
-        (b"device_id;feature_rho\nbus-1;1.500\n", "feature_rho = '1.500' is ambiguous"),
+        (b'device_id,feature_epsilon\nbus-1,"1,500"\n', "feature_epsilon = '1,500' is ambiguous"),
+        (b"device_id,Feature Rho\nbus-1,10\n", "column feature_rho: .*feature_epsilon.*budget open"),
+        (b"device_id;feature_epsilon\nbus-1;1.500\n", "feature_epsilon = '1.500' is ambiguous"),
         (b'device_id,note\nbus-1,"open quote\nbus-2,x\n', "unexpected end of data"),
     ],
 )

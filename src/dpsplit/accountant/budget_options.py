@@ -1,20 +1,29 @@
 """From an operator's description of a device's use to its budgets."""
 
 import functools
+import math
 
 import pydantic
 from pydantic import Field
 
-from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.accountant.ledger import BudgetPlan, Usage
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.privacy import MAX_FPS, FleetSettings, PrivacySettings
 from dpsplit.configuration.settings import Settings, describe_validation_error
-from dpsplit.privacy.accounting import COST_PER_RHO
+from dpsplit.privacy.accounting import COST_PER_EPSILON, COST_PER_RHO
 from dpsplit.privacy.guarantees import compute_default_budget
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, Profile, ProfileName
+from dpsplit.protocol.budget_messages import MAX_GRANT_S
 
-_MAX_RHO = 1e12
+FEATURE_RHO_MESSAGE = (
+    "feature budgets are no longer in rho, and no value converts to epsilon; give the total with --feature-epsilon, "
+    "or in the column feature_epsilon (a release costs 8 to 64), and run `dpsplit budget open` for a camera that an "
+    "earlier release enrolled"
+)
+_MAX_RHO, _MAX_EPSILON = 1e12, 1e15
+# A run forfeits its unspent grant when it ends. A bus is switched off for its break, and at the end of its day.
+_PLANNED_RESTARTS_PER_DAY = 2
 
 
 class BudgetOptions(Settings):
@@ -24,8 +33,12 @@ class BudgetOptions(Settings):
     fps: float | None = Field(default=None, gt=0, le=MAX_FPS)
     hours_per_day: float | None = Field(default=None, gt=0, le=24)
     lifetime_years: float | None = Field(default=None, gt=0, le=50)
-    feature_rho: float | None = Field(default=None, ge=0, le=_MAX_RHO)
+    feature_epsilon: float | None = Field(default=None, ge=0, le=_MAX_EPSILON)
     training_rho: float | None = Field(default=None, ge=0, le=_MAX_RHO)
+
+    @property
+    def changes_usage(self) -> bool:
+        return bool(self.profile or self.fps or self.hours_per_day)
 
     def apply_defaults(self, defaults: "BudgetOptions") -> "BudgetOptions":
         return defaults.model_copy(update=self.model_dump(exclude_none=True))
@@ -34,29 +47,20 @@ class BudgetOptions(Settings):
         return defaults.model_copy(update=self.model_dump(include=set(FleetSettings.model_fields), exclude_none=True))
 
     def build_profile(self, defaults: PrivacySettings) -> Profile:
-        return _build_profile(defaults, self.profile or defaults.profile)
+        return get_cached_profile(defaults, self.profile or defaults.profile)
 
     def build_plan(self, privacy: PrivacySettings, fleet: FleetSettings) -> BudgetPlan:
-        """By default, a camera of either type can spend at its rate for its planned lifetime."""
+        """By default, a camera can spend at its rate for its planned lifetime."""
         fleet = self.build_fleet_settings(fleet)
-        frame_count = fleet.planned_frame_count
-        default_budget = compute_default_budget(self.build_profile(privacy), fps=fleet.fps, frame_count=frame_count)
-        return BudgetPlan(
-            feature_budget=_convert_rho(self.feature_rho, default_budget),
-            training_budget=_convert_rho(self.training_rho, DEFAULT_TRAINING_BUDGET),
-            planned_frame_count=frame_count,
+        usage = Usage(
+            self.profile or privacy.profile, fleet.fps, fleet.frames_per_day, self.feature_epsilon is not None
         )
-
-    def build_raised_plan(self, privacy: PrivacySettings, fleet: FleetSettings) -> BudgetPlan:
-        """Return the totals that these options name, and 0 for the others, so that nothing is raised by default."""
-        plan = self.build_plan(privacy, fleet)
-        has_lifetime = self.lifetime_years is not None
-        if not has_lifetime and (self.profile or self.fps or self.hours_per_day):
-            raise InvalidInputError("profile, fps and hours_per_day raise a budget only together with lifetime_years")
+        default_budget = compute_planned_budget(privacy, usage, fleet.planned_frame_count)
         return BudgetPlan(
-            feature_budget=_convert_rho(self.feature_rho, plan.feature_budget if has_lifetime else 0),
-            training_budget=_convert_rho(self.training_rho, 0),
-            planned_frame_count=plan.planned_frame_count if has_lifetime else 0,
+            feature_budget=convert_to_cost(self.feature_epsilon, COST_PER_EPSILON, default_budget),
+            training_budget=convert_to_cost(self.training_rho, COST_PER_RHO, DEFAULT_TRAINING_BUDGET),
+            planned_frame_count=fleet.planned_frame_count,
+            usage=usage,
         )
 
 
@@ -68,21 +72,24 @@ def parse_budget_options(*values: str | float | None) -> BudgetOptions:
         raise InvalidInputError(describe_validation_error(error)) from error
 
 
-def build_plans(
-    configuration: Configuration, options_by_device: dict[str, BudgetOptions], *, is_raise: bool = False
-) -> dict[str, BudgetPlan]:
-    build_plan = BudgetOptions.build_raised_plan if is_raise else BudgetOptions.build_plan
-    return {
-        device_id: build_plan(options, configuration.privacy, configuration.fleet)
-        for device_id, options in options_by_device.items()
-    }
+def build_plans(configuration: Configuration, options_by_device: dict[str, BudgetOptions]) -> dict[str, BudgetPlan]:
+    build_plan = functools.cache(lambda options: options.build_plan(configuration.privacy, configuration.fleet))
+    return {device_id: build_plan(options) for device_id, options in options_by_device.items()}
+
+
+def compute_planned_budget(privacy: PrivacySettings, usage: Usage, frame_count: int) -> int:
+    """Return the budget for `frame_count` frames at the profile's rate, and for the grants that restarts forfeit."""
+    profile, fps = get_cached_profile(privacy, usage.profile), usage.fps or FleetSettings().fps
+    forfeited_fraction = min(1, _PLANNED_RESTARTS_PER_DAY * MAX_GRANT_S * fps / usage.frames_per_day)
+    forfeited_budget = profile.cap * math.floor(frame_count * forfeited_fraction)
+    return compute_default_budget(profile, fps=fps, frame_count=frame_count) + forfeited_budget
 
 
 @functools.cache
-def _build_profile(settings: PrivacySettings, name: ProfileName) -> Profile:
-    """Cached, because the search for a cap takes milliseconds and a CSV file has thousands of rows."""
+def get_cached_profile(settings: PrivacySettings, name: str) -> Profile:
+    """Return the profile `name` with the token bucket of `settings`."""
     return settings.model_copy(update={"profile": name}).build_profile()
 
 
-def _convert_rho(rho: float | None, default_cost: int) -> int:
-    return default_cost if rho is None else round(rho * COST_PER_RHO)
+def convert_to_cost(value: float | None, cost_per_unit: int, default_cost: int) -> int:
+    return default_cost if value is None else round(value * cost_per_unit)

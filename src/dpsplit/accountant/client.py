@@ -19,6 +19,7 @@ from dpsplit.accountant.change_log import Confirmation, append_change, list_chan
 from dpsplit.accountant.ledger import Account, BudgetPlan
 from dpsplit.common.errors import ConflictError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
+from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.client import connect_store
@@ -35,7 +36,7 @@ _MIN_SCAN_DEVICE_COUNT = 500
 _MAX_SHOWN_ERROR_COUNT = 5
 # Each device takes its account's key and at most one revoked key; the log entry and the marker take two more.
 _BATCH_DEVICE_COUNT = (MAX_TRANSACTION_KEY_COUNT - 2) // 2
-_LOGGED_FIELDS = ("key_digest", "is_revoked", "feature_budget", "training_budget", "planned_frame_count")
+_LOGGED_FIELDS = ("key_digest", "is_revoked", "training_budget", "planned_frame_count")
 
 ResultT = TypeVar("ResultT")
 _Transition = Callable[[str, Account | None], Account]
@@ -163,6 +164,13 @@ class OperatorClient:
             self.build_action("revoke", reason),
         )
 
+    async def open_budgets(self, plans: Mapping[str, BudgetPlan], *, reason: str = "") -> list[str]:
+        return await self._update_accounts(
+            plans,
+            lambda device_id, account: ledger.open_budget(_require_account(device_id, account), plans[device_id]),
+            self.build_action("open_budget", reason),
+        )
+
     async def raise_budgets(self, plans: Mapping[str, BudgetPlan], *, reason: str = "") -> list[str]:
         """Raise each device's totals to those of its plan. A total that is higher already stays."""
         return await self._update_accounts(
@@ -278,6 +286,8 @@ def _build_transaction(
             for name in _LOGGED_FIELDS
             if (value := getattr(new_account, name)) != getattr(account, name, None)
         }
+        if not account or new_account.feature_budget != account.feature_budget:  # `feature_budget` in a log is in rho
+            changes[device_id]["feature_epsilon"] = f"{new_account.feature_budget / COST_PER_EPSILON:,.15g}"
         if account and (new_account.is_revoked or new_account.key_digest != account.key_digest):
             puts[records.REVOKED_KEY_PREFIX + account.key_digest.hex()] = account.key_digest
             puts[records.REVOCATION_MARKER_KEY] = secrets.token_bytes(16)

@@ -38,8 +38,10 @@ class FleetReader:
         else:
             after_key = records.get_account_key(request.after_device_id)
             entries, is_last = await self._store.read_page(records.ACCOUNT_PREFIX, after_key)
-        fleet = self._runtime.configuration.fleet
-        return DevicePage([build_device_record(account, fleet) for account in records.decode_entries(entries)], is_last)
+        configuration = self._runtime.configuration
+        return DevicePage(
+            [build_device_record(account, configuration) for account in records.decode_entries(entries)], is_last
+        )
 
     async def get_fleet_summary(self, caller: Identity, request: Empty) -> SummaryResponse:
         if self._scan is None or (self._scan.done() and time.monotonic() > self._summary_expires_at_s):

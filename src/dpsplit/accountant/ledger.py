@@ -16,7 +16,7 @@ from dpsplit.common.errors import (
     InvalidInputError,
     PermissionDeniedError,
 )
-from dpsplit.protocol.account_messages import CameraSettings
+from dpsplit.protocol.account_messages import CameraSettings, FrozenLedger
 from dpsplit.protocol.budget_messages import (
     MAX_SOURCE_COUNT,
     Grant,
@@ -25,19 +25,30 @@ from dpsplit.protocol.budget_messages import (
     ReserveBudgetRequest,
 )
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MAX_COUNT = 2**63 - 1
+PLAN_TOTAL_NAMES = ("feature_budget", "training_budget", "planned_frame_count")
+
+
+class Usage(Struct, frozen=True, array_like=True):
+    """What a feature budget was sized for."""
+
+    profile: str
+    fps: float | None  # None if an earlier release did not record it
+    frames_per_day: float
+    is_custom: bool = False  # an operator chose the total, so no command for the whole fleet changes it
 
 
 class BudgetPlan(Struct, frozen=True, kw_only=True):
-    """Two budgets in cost units, which protect different units and are never summed, and a lifetime in frames."""
+    """Thousandths of epsilon for features, millionths of rho for training, and a lifetime in frames."""
 
     feature_budget: int
     training_budget: int
     planned_frame_count: int
+    usage: Usage | None = None
 
     def __post_init__(self) -> None:
-        for name in self.__struct_fields__:
+        for name in PLAN_TOTAL_NAMES:
             value = getattr(self, name)
             if not isinstance(value, int) or not 0 <= value <= MAX_COUNT:
                 raise InvalidInputError(f"{name} must be an integer between 0 and {MAX_COUNT}, got {value!r}")
@@ -55,10 +66,14 @@ class Account(Struct, frozen=True, kw_only=True):
     training_budget: int
     training_spend: int = 0
     planned_frame_count: int
+    usage: Usage | None = None
+    frozen: FrozenLedger | None = None  # of a device that an earlier release enrolled
+    closed_frame_count: int = 0  # captured before `open_budget`
     earlier_frame_count: int = 0  # captured by all fenced runs
     incarnation: int = 0
     nonce: bytes = b""
     incarnation_total: int = 0
+    incarnation_spend: int = 0  # the part of `incarnation_total` that the run has reported as used
     incarnation_frame_count: int = 0
     frame_limits: Mapping[bytes, int] = {}  # by the keyed identifier of a recorded source
     last_round_number: int = 0
@@ -76,6 +91,14 @@ class Account(Struct, frozen=True, kw_only=True):
         return self.feature_budget - self.feature_spend
 
     @property
+    def unspent_grant(self) -> int:
+        return self.incarnation_total - self.incarnation_spend if self.nonce else 0
+
+    @property
+    def is_closed(self) -> bool:
+        return self.frozen is not None and self.usage is None
+
+    @property
     def remaining_training_budget(self) -> int:
         return self.training_budget - self.training_spend
 
@@ -91,6 +114,7 @@ def create_account(device_id: str, key_digest: bytes, plan: BudgetPlan) -> Accou
         feature_budget=plan.feature_budget,
         training_budget=plan.training_budget,
         planned_frame_count=plan.planned_frame_count,
+        usage=plan.usage,
     )
 
 
@@ -108,15 +132,10 @@ def fence_incarnation(account: Account, *, increment: int = 1) -> Account:
         incarnation=account.incarnation + increment,
         nonce=b"",
         incarnation_total=0,
+        incarnation_spend=0,
         earlier_frame_count=account.captured_frame_count,
         incarnation_frame_count=0,
     )
-
-
-def migrate_account(account: Account) -> Account:
-    """Convert an account of format version 1, whose runs reported no settings."""
-    has_spent = account.feature_spend + account.training_spend > 0
-    return replace(account, format_version=FORMAT_VERSION, has_unreported_runs=has_spent)
 
 
 def is_leased(account: Account, request: OpenIncarnationRequest) -> bool:
@@ -165,7 +184,6 @@ def merge_weakest_settings(earlier: CameraSettings | None, later: CameraSettings
         max(later, earlier, key=lambda settings: settings.max_frame_cost),
         max_window_cost=max(earlier.max_window_cost, later.max_window_cost),
         fps=max(earlier.fps, later.fps),
-        region=min(later.region, earlier.region, key=lambda region: region.min_size / region.frame_width),
     )
 
 
@@ -194,6 +212,7 @@ def reserve_budget(account: Account, request: ReserveBudgetRequest, *, is_offloa
         account,
         feature_spend=account.feature_spend + charge,
         incarnation_total=account.incarnation_total + charge,
+        incarnation_spend=max(account.incarnation_spend, min(request.spent_total, account.incarnation_total)),
         incarnation_frame_count=max(account.incarnation_frame_count, frame_count),
         frame_limits=frame_limits,
         has_unreported_runs=account.has_unreported_runs or (charge > 0 and account.settings is None),
@@ -224,13 +243,24 @@ def charge_update(account: Account, receipt: Receipt, *, cost: int) -> Account:
     )
 
 
+def open_budget(account: Account, plan: BudgetPlan) -> Account:
+    """Give a closed account its first feature budget. Any other account stays as it is."""
+    if not account.is_closed:
+        return account
+    return raise_budget(replace(account, usage=plan.usage, closed_frame_count=account.captured_frame_count), plan)
+
+
 def raise_budget(account: Account, plan: BudgetPlan) -> Account:
-    """Raise each total that is below the plan's. The others stay."""
+    """Raise each total that is below the plan's. The others stay, and a closed feature budget stays closed."""
+    account = replace(account, training_budget=max(account.training_budget, plan.training_budget))
+    is_raised = plan.feature_budget > account.feature_budget or plan.planned_frame_count > account.planned_frame_count
+    if account.is_closed or not is_raised:
+        return account
     return replace(
         account,
         feature_budget=max(account.feature_budget, plan.feature_budget),
-        training_budget=max(account.training_budget, plan.training_budget),
         planned_frame_count=max(account.planned_frame_count, plan.planned_frame_count),
+        usage=plan.usage or account.usage,
     )
 
 

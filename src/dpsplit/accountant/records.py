@@ -9,7 +9,8 @@ from typing import NamedTuple, TypeVar, cast
 
 import msgspec
 
-from dpsplit.accountant.ledger import FORMAT_VERSION, Account, migrate_account
+from dpsplit.accountant.frozen_ledger import EarlierAccount, freeze_account
+from dpsplit.accountant.ledger import FORMAT_VERSION, Account
 from dpsplit.common.errors import DpsplitError
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.store import records as store_records
@@ -46,17 +47,20 @@ def get_revision(entry: Entry | None) -> int:
     return entry.revision if entry else ABSENT_REVISION
 
 
+def read_format_version(key: str, value: bytes) -> int:
+    return store_records.decode_record(key, value, RecordHeader).format_version
+
+
 def decode_record(key: str, value: bytes, record_type: type[RecordT]) -> RecordT:
-    format_version = store_records.decode_record(key, value, RecordHeader).format_version
+    format_version = read_format_version(key, value)
     max_version = FORMAT_VERSION if record_type is Account else 1
     if not 1 <= format_version <= max_version:
         raise DpsplitError(
             f"the store's record {key} has format_version {format_version}; this release reads up to {max_version}"
         )
-    record = store_records.decode_record(key, value, record_type)
-    if isinstance(record, Account) and format_version == 1:
-        return cast(RecordT, migrate_account(record))
-    return record
+    if record_type is Account and format_version < FORMAT_VERSION:
+        return cast(RecordT, freeze_account(store_records.decode_record(key, value, EarlierAccount)))
+    return store_records.decode_record(key, value, record_type)
 
 
 def decode_entries(entries: Mapping[str, Entry]) -> list[Account]:

@@ -9,24 +9,23 @@ from msgspec.structs import replace
 
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.change_log import Change
+from dpsplit.accountant.frozen_ledger import charge_frozen_ledger, list_default_profiles
 from dpsplit.accountant.ledger import Account
-from dpsplit.configuration.privacy import PrivacySettings
-from dpsplit.privacy.accounting import compute_max_update_cost
+from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.privacy.guarantees import compute_max_feature_spend
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
 
-# Just below the fraction of the cap per frame for which release 0.1 sized a budget by default.
-_MIN_DEFAULT_RATE_FRACTION = 0.49
 # Several times the rate at which one account can commit.
 _INCARNATIONS_PER_S = 10_000
 _COUNTER_NAMES = (
-    *ledger.BudgetPlan.__struct_fields__,
+    *ledger.PLAN_TOTAL_NAMES,
     "feature_spend",
     "training_spend",
     "incarnation",
     "earlier_frame_count",
+    "closed_frame_count",
 )
 
 
@@ -38,6 +37,7 @@ class LostPeriod:
     active_s: float
     max_fps: float
     round_count: int
+    max_update_cost: int  # that a coordinator can have planned for one round
     last_round_number: int
 
 
@@ -47,12 +47,22 @@ class AccountSnapshot:
 
     account: Account
     covered_period: LostPeriod | None = None
+    is_migrated: bool = True  # False if it was stored in an earlier format, whose feature ledger could still grow
 
 
 def decode_accounts(values: Mapping[str, bytes]) -> list[Account]:
     return [
         records.decode_record(key, values[key], Account) for key in values if key.startswith(records.ACCOUNT_PREFIX)
     ]
+
+
+def decode_snapshots(values: Mapping[str, bytes], covered_period: LostPeriod | None = None) -> list[AccountSnapshot]:
+    snapshots = []
+    for account in decode_accounts(values):
+        key = records.get_account_key(account.device_id)
+        is_migrated = records.read_format_version(key, values[key]) == ledger.FORMAT_VERSION
+        snapshots.append(AccountSnapshot(account, covered_period, is_migrated))
+    return snapshots
 
 
 def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dict[str, bytes]:
@@ -85,26 +95,32 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
 def restore_accounts(
     accounts: Iterable[Account], snapshots: Iterable[AccountSnapshot], period: LostPeriod, privacy: PrivacySettings
 ) -> list[Account]:
-    """Fence each account, and charge every frame at the cap and every round at the most that a device accepts.
+    """Fence each account, and charge every frame at the cap and every round at the most that it can have cost.
 
     Each of an account's `snapshots` gives a bound: its spend, plus the charge for the rest of `period`. The largest
     counts. The profile is the weakest that is configured, that the device has run, or that its budget was sized for.
     """
     profiles = {name: get_profile(name) for name in PROFILE_EPSILONS}
-    rate_fraction = min(_MIN_DEFAULT_RATE_FRACTION, 0.99 * privacy.rate_fraction)
     snapshots_by_device = defaultdict(list)
     for snapshot in snapshots:
         snapshots_by_device[snapshot.account.device_id].append(snapshot)
     restored_accounts = []
     for account in accounts:
         own_snapshots = snapshots_by_device[account.device_id]
-        rate = max(item.account.feature_budget / max(item.account.planned_frame_count, 1) for item in own_snapshots)
-        reports = (item.account.weakest_settings for item in own_snapshots)
-        names = {privacy.profile, *(settings.profile for settings in reports if settings)}
-        candidates = (item for name, item in profiles.items() if name in names or rate >= rate_fraction * item.cap)
-        profile = max(candidates, key=lambda candidate: candidate.cap)
-        restored_accounts.append(_restore_account(account, own_snapshots, period, profile))
+        names = {privacy.profile}.union(*(_list_profile_names(item.account, privacy) for item in own_snapshots))
+        name = max(names & profiles.keys(), key=lambda name: profiles[name].cap)
+        if account.frozen and not any(item.is_migrated for item in own_snapshots):
+            frozen = charge_frozen_ledger(account.frozen, profile_name=name, duration_s=period.active_s)
+            account = replace(account, frozen=frozen)
+        restored_accounts.append(_restore_account(account, own_snapshots, period, profiles[name]))
     return restored_accounts
+
+
+def _list_profile_names(account: Account, privacy: PrivacySettings) -> list[str]:
+    frozen = account.frozen
+    sources = (account.usage, account.weakest_settings, frozen.weakest_settings if frozen else None)
+    names = [source.profile for source in sources if source]
+    return names + (list_default_profiles(frozen, rate_fraction=privacy.rate_fraction) if frozen else [])
 
 
 def _compute_charges(period: LostPeriod | None, account: Account, profile: Profile) -> tuple[int, int]:
@@ -113,9 +129,14 @@ def _compute_charges(period: LostPeriod | None, account: Account, profile: Profi
         return 0, 0
     max_fps = max(period.max_fps, account.weakest_settings.fps if account.weakest_settings else 0)
     if account.frame_limits:  # `fleet.fps` does not limit a file
-        max_fps = math.inf
-    feature_charge = compute_max_feature_spend(profile, max_fps=max_fps, duration_s=period.active_s + MAX_GRANT_S)
-    return feature_charge, compute_max_update_cost(max_frame_cost=profile.cap) * period.round_count
+        max_fps = max(max_fps, MAX_FPS)
+    # A file's frames can arrive faster than its timestamps advance, and only those fill the token bucket.
+    duration_s = period.active_s + MAX_GRANT_S
+    feature_charge = max(
+        compute_max_feature_spend(profile, max_fps=max_fps, duration_s=duration_s),
+        math.ceil(profile.cap * max_fps * duration_s),
+    )
+    return feature_charge, period.max_update_cost * period.round_count
 
 
 def _restore_account(
@@ -144,8 +165,11 @@ def _merge_accounts(earlier: Account, later: Account, revoked_key_digests: Conta
     """The operator may have read `later` before the backup's snapshot, so each counter takes the larger value."""
     counters = {name: max(getattr(earlier, name), getattr(later, name)) for name in _COUNTER_NAMES}
     key_digest = earlier.key_digest if later.key_digest in revoked_key_digests else later.key_digest
+    frozen_ledgers = filter(None, (later.frozen, earlier.frozen))
     return replace(
         later,
+        usage=later.usage or earlier.usage,
+        frozen=max(frozen_ledgers, key=lambda item: (item.feature_budget, item.feature_spend), default=None),
         key_digest=key_digest,
         is_revoked=key_digest in revoked_key_digests,
         frame_limits={**earlier.frame_limits, **later.frame_limits},

@@ -154,6 +154,7 @@ class _Accountant:
             grant=self._signer.sign_statement(grant),
             unreserved_budget=account.unreserved_budget,
             remaining_frame_count=max(0, account.planned_frame_count - frame_count),
+            is_closed=account.is_closed,
             revoked_key_digests=frozenset(self._runtime.credentials.revoked_key_digests),
         )
 

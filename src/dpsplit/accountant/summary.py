@@ -5,16 +5,21 @@ import heapq
 import statistics
 import time
 from collections.abc import Collection, Iterable
-from typing import Any
+from typing import Any, Literal
 
+from dpsplit.accountant.budget_options import get_cached_profile
 from dpsplit.accountant.ledger import Account
+from dpsplit.accountant.plan_changes import infer_usage
 from dpsplit.accountant.records import Switches
-from dpsplit.configuration.privacy import FleetSettings
-from dpsplit.privacy.accounting import convert_cost_to_rho
+from dpsplit.configuration.deployment import Configuration
+from dpsplit.privacy.accounting import COST_PER_EPSILON, convert_cost_to_rho
+from dpsplit.privacy.profiles import PROFILE_EPSILONS
 from dpsplit.protocol.account_messages import BudgetTotals, DeviceRecord, FleetSummary
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 
-_MIN_FORECAST_DURATION_S = 3600
+# A forecast starts from the plan, which weighs as much as this many seconds of observed frames.
+_PLAN_WEIGHT_S = 3600
+_MIN_RELEASE_COST = min(PROFILE_EPSILONS.values()) * COST_PER_EPSILON
 _MAX_NAMED_DEVICE_COUNT = 10
 
 
@@ -24,15 +29,14 @@ class _SpendDistribution:
         self._max_spend = 0
         self._exhausted_count = 0
 
-    def add_spend(self, spend: int, budget: int) -> None:
+    def add_spend(self, spend: int, budget: int, *, is_exhausted: bool) -> None:
         self._fractions.append(spend / budget if budget else 1.0)
         self._max_spend = max(self._max_spend, spend)
-        self._exhausted_count += spend == budget
+        self._exhausted_count += is_exhausted
 
     def build_totals(self) -> BudgetTotals:
         fractions = self._fractions or [0.0]
-        max_spent_rho = convert_cost_to_rho(self._max_spend)
-        return BudgetTotals(self._exhausted_count, max_spent_rho, statistics.median(fractions), max(fractions))
+        return BudgetTotals(self._exhausted_count, self._max_spend, statistics.median(fractions), max(fractions))
 
 
 class SummaryBuilder:
@@ -41,7 +45,7 @@ class SummaryBuilder:
     def __init__(self, *, now_s: float) -> None:
         self._warning_time_s = now_s + EXPIRY_WARNING_DAYS * 86400
         self._features, self._training = _SpendDistribution(), _SpendDistribution()
-        self._device_count = self._revoked_count = self._expiring_count = 0
+        self._device_count = self._revoked_count = self._expiring_count = self._closed_count = 0
         self._max_frame_cost = self._max_window_cost = 0
         self._first_expiries: list[tuple[int, str]] = []
 
@@ -54,8 +58,12 @@ class SummaryBuilder:
                 self._revoked_count += 1
                 continue
             self._device_count += 1
-            self._features.add_spend(account.feature_spend, account.feature_budget)
-            self._training.add_spend(account.training_spend, account.training_budget)
+            self._closed_count += account.is_closed
+            if not account.is_closed:
+                is_exhausted = get_account_state(account) == "exhausted"
+                self._features.add_spend(account.feature_spend, account.feature_budget, is_exhausted=is_exhausted)
+            is_exhausted = not account.remaining_training_budget
+            self._training.add_spend(account.training_spend, account.training_budget, is_exhausted=is_exhausted)
             if 0 < account.certificate_expires_at_s <= self._warning_time_s:
                 self._expiring_count += 1
                 self._first_expiries.append((account.certificate_expires_at_s, account.device_id))
@@ -71,6 +79,7 @@ class SummaryBuilder:
             is_training_paused=switches.is_training_paused,
             max_frame_cost=self._max_frame_cost,
             max_window_cost=self._max_window_cost,
+            closed_count=self._closed_count,
             expiring_count=self._expiring_count,
             expiring_device_ids=[device_id for _, device_id in self._first_expiries],
         )
@@ -82,29 +91,48 @@ def summarize_fleet(accounts: Collection[Account], switches: Switches) -> FleetS
     return builder.build_summary(switches)
 
 
-def build_device_record(account: Account, fleet: FleetSettings) -> DeviceRecord:
-    """Return an account with a forecast in operating days, at the camera's frame rate and the fleet's hours.
+def get_account_state(account: Account) -> Literal["active", "closed", "exhausted", "revoked"]:
+    if account.is_revoked:
+        return "revoked"
+    if account.is_closed:
+        return "closed"
+    return "active" if account.unreserved_budget or account.unspent_grant >= _MIN_RELEASE_COST else "exhausted"
 
-    The forecast extrapolates the mean spend per captured frame. It needs an hour of frames, because the spend includes
-    the block that is reserved ahead.
+
+def estimate_frame_cost(account: Account, *, fps: float, cap: int) -> float:
+    """Return the mean cost of the coming frames, forfeited grants included.
+
+    A device paces its spend to last for the planned frames, but a release never costs less than the lowest level.
     """
-    fps = account.settings.fps if account.settings else fleet.fps
-    frames_per_day, frame_count = fps * 3600 * fleet.hours_per_day, account.captured_frame_count
-    forecast_days = None
-    if account.unreserved_budget == 0:
-        forecast_days = 0.0
-    elif account.feature_spend and frame_count >= fps * _MIN_FORECAST_DURATION_S:
-        forecast_days = account.unreserved_budget * frame_count / account.feature_spend / frames_per_day
+    remaining_budget = account.unreserved_budget + account.unspent_grant
+    remaining_frame_count = max(account.planned_frame_count - account.captured_frame_count, 1)
+    paced_cost = max(remaining_budget / remaining_frame_count, _MIN_RELEASE_COST)
+    plan_frame_count = _PLAN_WEIGHT_S * fps
+    spend = account.feature_spend - account.unspent_grant + min(paced_cost, cap) * plan_frame_count
+    return min(paced_cost, spend / (account.captured_frame_count - account.closed_frame_count + plan_frame_count))
+
+
+def build_device_record(account: Account, configuration: Configuration) -> DeviceRecord:
+    """Return an account with a forecast in days, from the device's own plan, frame rate and spend."""
+    usage, settings, state = infer_usage(configuration, account), account.settings, get_account_state(account)
+    fps = settings.fps if settings else usage.fps or configuration.fleet.fps
+    cap = settings.max_frame_cost if settings else get_cached_profile(configuration.privacy, usage.profile).cap
+    cap, frames_per_day = max(cap, 1), usage.frames_per_day * fps / (usage.fps or fps)
+    frame_count = account.captured_frame_count
+    remaining_budget = account.unreserved_budget + account.unspent_grant if state == "active" else 0
+    forecast_days = remaining_budget / estimate_frame_cost(account, fps=fps, cap=cap) / frames_per_day
     return DeviceRecord(
         device_id=account.device_id,
-        state="revoked" if account.is_revoked else "active" if account.unreserved_budget else "exhausted",
+        state=state,
         feature_spend=account.feature_spend,
         feature_budget=account.feature_budget,
         training_spend=account.training_spend,
         training_budget=account.training_budget,
         captured_frame_count=frame_count,
         planned_days_left=max(0, account.planned_frame_count - frame_count) / frames_per_day,
-        forecast_days_left=forecast_days,
+        forecast_days_left=None if state in ("closed", "revoked") else forecast_days,
+        remaining_hours=remaining_budget / (cap * fps * 3600),
+        frozen=account.frozen,
         certificate_expires_at_s=account.certificate_expires_at_s or None,
         settings=account.settings,
         weakest_settings=account.weakest_settings,
@@ -112,14 +140,17 @@ def build_device_record(account: Account, fleet: FleetSettings) -> DeviceRecord:
     )
 
 
-def describe_account(account: Account, fleet: FleetSettings) -> dict[str, Any]:
-    """Return the row of `dpsplit budget show`, in units of rho."""
-    record = build_device_record(account, fleet)
+def describe_account(account: Account, configuration: Configuration) -> dict[str, Any]:
+    """Return the row of `dpsplit budget show`. Its `feature_rho` values are those of the frozen ledger."""
+    record, frozen = build_device_record(account, configuration), account.frozen
     return {
         "device_id": record.device_id,
         "state": record.state,
-        "feature_rho_spent": convert_cost_to_rho(record.feature_spend),
-        "feature_rho": convert_cost_to_rho(record.feature_budget),
+        "feature_epsilon_spent": record.feature_spend / COST_PER_EPSILON,
+        "feature_epsilon": record.feature_budget / COST_PER_EPSILON,
+        "remaining_hours": record.remaining_hours,
+        "feature_rho_spent": convert_cost_to_rho(frozen.feature_spend) if frozen else None,
+        "feature_rho": convert_cost_to_rho(frozen.feature_budget) if frozen else None,
         "training_rho_spent": convert_cost_to_rho(record.training_spend),
         "training_rho": convert_cost_to_rho(record.training_budget),
         "captured_frame_count": record.captured_frame_count,

@@ -10,7 +10,13 @@ from pathlib import Path
 from dpsplit.accountant import records
 from dpsplit.accountant.change_log import append_change
 from dpsplit.accountant.client import OperatorClient, build_log_put, open_operator_client, retry_unavailable
-from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, decode_accounts, merge_changes, restore_accounts
+from dpsplit.accountant.restoration import (
+    LostPeriod,
+    decode_accounts,
+    decode_snapshots,
+    merge_changes,
+    restore_accounts,
+)
 from dpsplit.backup.backup_file import read_pages, write_backup
 from dpsplit.backup.fenced_writer import start_fenced_writer
 from dpsplit.backup.restore_plan import (
@@ -21,15 +27,16 @@ from dpsplit.backup.restore_plan import (
     is_copied_key,
     plan_restore,
 )
-from dpsplit.backup.round_restoration import build_restore_marker, count_rounds
+from dpsplit.backup.round_restoration import build_restore_marker, compute_max_planned_cost, count_rounds
 from dpsplit.common.errors import ConflictError
 from dpsplit.common.events import Event
 from dpsplit.common.files import create_private_directory
 from dpsplit.configuration.deployment import Configuration, get_deployment_directory
 from dpsplit.configuration.endpoints import LOOPBACK_HOST
-from dpsplit.coordinator.round_log import ROUND_KEY
+from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.launcher.processes import LOG_DIRECTORY_NAME, Launcher, wait_until_all_ready
 from dpsplit.launcher.roles import ServerProgram
+from dpsplit.privacy.accounting import compute_max_update_cost
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
@@ -52,6 +59,7 @@ class RestoreResult:
     max_training_charge: int
     feature_exhausted_count: int
     training_exhausted_count: int
+    closed_count: int
     repeated_action_count: int
     lost_model_count: int  # imports and rollbacks that stay in the log, but whose versions the backup lacks
     first_version: int
@@ -114,7 +122,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     writer = await start_fenced_writer(store)
     for page in read_pages(plan.path, plan.copied_page_indexes):
         await writer.write_values({key: value for key, value in page.items() if is_copied_key(key)})
-    snapshots = [AccountSnapshot(account) for account in decode_accounts(plan.values)]
+    snapshots = decode_snapshots(plan.values)
     values = merge_changes({key: plan.values[key] for key in plan.values if not key.startswith("store/")}, plan.changes)
     earlier_accounts = decode_accounts(values)
     runtime.emit_event(BackupLoaded())
@@ -124,7 +132,18 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     intervals = [*plan.earlier_intervals, (plan.header.started_at_s - CLOCK_MARGIN_S, now_s)]
     elapsed_s = sum(end_s - start_s for start_s, end_s in intervals)
     marker, marker_values = await build_restore_marker(store, elapsed_s=elapsed_s)
-    has_round = await store.get_entry(ROUND_KEY) is not None
+    stored_round = await RoundLog(store).read_round()
+    has_round, ordinal = stored_round is not None, stored_round.record.ordinal if stored_round else 0
+    # The stored round may still be open, and was planned from the budgets before its own charge.
+    finished_round_counts = range(
+        max(0, ordinal - 1), ordinal + count_rounds(elapsed_s, configuration.rounds.interval_s)
+    )
+    max_update_cost = min(
+        compute_max_planned_cost(
+            configuration.rounds, [item.training_budget for item in earlier_accounts], finished_round_counts
+        ),
+        compute_max_update_cost(max_frame_cost=configuration.privacy.build_profile().cap),
+    )
     could_open_rounds = _could_open_rounds(configuration, plan, len(earlier_accounts), has_round=has_round)
 
     def build_period(until_s: float) -> LostPeriod:
@@ -135,12 +154,13 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
             active_s=active_s,
             max_fps=plan.options.max_fps,
             round_count=count_rounds(active_s, configuration.rounds.interval_s) if could_open_rounds else has_round,
+            max_update_cost=max_update_cost,
             last_round_number=marker.min_round_number - 1,
         )
 
     for change in plan.changes:
         covered_period = build_period(min(change.time_s, end_s))
-        snapshots += [AccountSnapshot(account, covered_period) for account in decode_accounts(change.puts)]
+        snapshots += decode_snapshots(change.puts, covered_period)
     accounts = restore_accounts(earlier_accounts, snapshots, period := build_period(end_s), configuration.privacy)
     values |= {records.get_account_key(account.device_id): encode_message(account) for account in accounts}
     await writer.write_values(values | marker_values)
@@ -151,7 +171,8 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         device_count=len(accounts),
         max_feature_charge=max((new.feature_spend - old.feature_spend for new, old in pairs), default=0),
         max_training_charge=max((new.training_spend - old.training_spend for new, old in pairs), default=0),
-        feature_exhausted_count=sum(not account.unreserved_budget for account in accounts),
+        feature_exhausted_count=sum(not (account.unreserved_budget or account.is_closed) for account in accounts),
+        closed_count=sum(account.is_closed and not account.is_revoked for account in accounts),
         training_exhausted_count=sum(not account.remaining_training_budget for account in accounts),
         repeated_action_count=_count_new_actions(plan.values, values, records.ACTION_PREFIX),
         lost_model_count=_count_new_actions(plan.values, values, records.MODEL_ACTION_PREFIX),

@@ -1,7 +1,10 @@
 """Moves the round and version numbers of a restored store past any that were used after its backup."""
 
 import math
+from collections.abc import Sequence
 
+from dpsplit.configuration.rounds import RoundSettings
+from dpsplit.coordinator.planning import MIN_UPDATE_COST, estimate_remaining_uploads
 from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.interface import MIN_VERSION_KEY, Store
@@ -15,6 +18,16 @@ _NUMBERS_PER_S = 1
 def count_rounds(duration_s: float, interval_s: float) -> int:
     """Return the most rounds that are open during `duration_s`. Each closes at its own multiple of `interval_s`."""
     return math.ceil(duration_s / interval_s) + 1
+
+
+def compute_max_planned_cost(settings: RoundSettings, budgets: Sequence[int], finished_round_counts: range) -> int:
+    """Return the largest charge that a coordinator plans, if no device's training budget is above `budgets`."""
+    invited_fraction = min(1, settings.max_invited_count / max(len(budgets), 1))
+    # The number of remaining uploads is least at the first count, or at the last one before the planned end.
+    first_count, last_count = finished_round_counts[0], finished_round_counts[-1]
+    counts = (first_count, max(first_count, min(last_count, (settings.planned_round_count or 0) - 1)))
+    upload_count = min(estimate_remaining_uploads(settings, count, invited_fraction) for count in counts)
+    return max(MIN_UPDATE_COST, int(max(budgets, default=0) / upload_count))
 
 
 async def build_restore_marker(store: Store, *, elapsed_s: float) -> tuple[RestoreMarker, dict[str, bytes]]:

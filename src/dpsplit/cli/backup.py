@@ -145,20 +145,30 @@ def _run_restore(
 
 
 def _print_result(result: "RestoreResult", as_json: bool) -> None:
-    from dpsplit.privacy.accounting import convert_cost_to_rho
+    from dpsplit.privacy.accounting import COST_PER_EPSILON, convert_cost_to_rho
 
     if as_json:
         print_json(dataclasses.asdict(result))
         return
     print(f"Restored {result.device_count:,} accounts, and repeated {result.repeated_action_count:,} later actions.")
     for name, charge, exhausted_count in (
-        ("Feature", result.max_feature_charge, result.feature_exhausted_count),
-        ("Training", result.max_training_charge, result.training_exhausted_count),
+        (
+            "Feature",
+            f"epsilon {format_number(result.max_feature_charge / COST_PER_EPSILON)}",
+            result.feature_exhausted_count,
+        ),
+        (
+            "Training",
+            f"rho {format_number(convert_cost_to_rho(result.max_training_charge))}",
+            result.training_exhausted_count,
+        ),
     ):
         print(
-            f"{name} budgets were charged up to rho {format_number(convert_cost_to_rho(charge))} for "
+            f"{name} budgets were charged up to {charge} for "
             f"{result.charged_duration_s:,.0f} s; {exhausted_count:,} are exhausted."
         )
+    if result.closed_count:
+        print(f"{result.closed_count:,} cameras of an earlier release give local results until `dpsplit budget open`.")
     print(f"The backup's model becomes version {result.first_version}. Start any stopped server.")
     if result.lost_model_count:
         print(f"Repeat the {result.lost_model_count} later model imports or rollbacks in `dpsplit privacy-report`.")

@@ -39,14 +39,17 @@ def build_budget_options(
     lifetime_years: Annotated[
         float | None, typer.Option(help="The total lifetime. [default for a new account: fleet.lifetime_years]")
     ] = None,
-    feature_rho: Annotated[
+    feature_epsilon: Annotated[
         float | None, typer.Option(help="The total feature budget, instead of the derived one.")
     ] = None,
     training_rho: Annotated[float | None, typer.Option(help="The total training budget.")] = None,
+    feature_rho: Annotated[str | None, typer.Option(hidden=True)] = None,
 ) -> "BudgetOptions":
-    from dpsplit.accountant.budget_options import parse_budget_options
+    from dpsplit.accountant.budget_options import FEATURE_RHO_MESSAGE, parse_budget_options
 
-    return parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_rho, training_rho)
+    if feature_rho is not None:
+        raise InvalidInputError(f"--feature-rho {feature_rho}: {FEATURE_RHO_MESSAGE}")
+    return parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_epsilon, training_rho)
 
 
 def build_operator_runtime(

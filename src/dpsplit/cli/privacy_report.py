@@ -63,7 +63,6 @@ def print_privacy_report(
 
 
 def _print_text(report: dict[str, Any]) -> None:
-    from dpsplit.monitoring.privacy_report import describe_region
 
     fleet = report["fleet"]
     print(f"Privacy report, {format_time(report['created_at_s'])}, model version {report['model_version']}")
@@ -71,13 +70,12 @@ def _print_text(report: dict[str, Any]) -> None:
     print_guarantees(report["guarantees"])
     print("\nCAMERAS (each under its weakest settings so far, the worst first)")
     print_table(
-        ["Camera", "Profile", "Type", "Frames/s", "Epsilon, one frame", "Epsilon, 10 s", "Protected region"],
+        ["Camera", "Profile", "Frames/s", "Epsilon, one frame", "Epsilon, 10 s"],
         (
             [
                 camera["device_id"],
-                *(group["profile"], group["camera_type"], f"{group['fps']:g}"),
+                *(group["profile"], f"{group['fps']:g}"),
                 *(format_epsilon(group["frame_epsilon"]), format_epsilon(group["appearance_epsilon"])),
-                describe_region(camera["region"]),
             ]
             for group in report["camera_groups"]
             for camera in group["cameras"]

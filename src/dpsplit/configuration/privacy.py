@@ -8,6 +8,7 @@ from dpsplit.configuration.settings import Keyword, Settings
 from dpsplit.privacy import profiles
 
 MAX_FPS = 60
+DAYS_PER_YEAR = 365
 
 
 class PrivacySettings(Settings):
@@ -29,5 +30,9 @@ class FleetSettings(Settings):
     hours_per_day: float = Field(default=24, gt=0, le=24)
 
     @property
+    def frames_per_day(self) -> float:
+        return self.fps * 3600 * self.hours_per_day
+
+    @property
     def planned_frame_count(self) -> int:
-        return round(self.fps * 3600 * self.hours_per_day * 365 * self.lifetime_years)
+        return round(self.frames_per_day * DAYS_PER_YEAR * self.lifetime_years)

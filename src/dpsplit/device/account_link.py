@@ -153,6 +153,10 @@ class AccountLink:
         lease_ends_at_s = sent_at_s + budget_messages.LEASE_S
         self._handle_input(transitions.GrantReceived(request, response, grant.cumulative_total, lease_ends_at_s))
         self.has_grant.set()
+        if response.is_closed:
+            self._problems.log_problem(
+                f"results are local until an operator runs `dpsplit budget open {self._runtime.name}`"
+            )
         if not credentials.revoked_key_digests.issuperset(response.revoked_key_digests):
             credentials.revoked_key_digests.update(response.revoked_key_digests)
             self._on_revocation()

@@ -29,6 +29,7 @@ class Budget:
         self.next_frame_index = 0
         self.first_frame_index = 0
         self.incarnation = 0
+        self.is_closed = False  # until an operator runs `dpsplit budget open`
         self.forfeit_grant()
 
     @property
@@ -45,7 +46,7 @@ class Budget:
 
     @property
     def is_exhausted(self) -> bool:
-        return self.grant is not None and self.remaining_budget < self.limits.levels[0]
+        return self.grant is not None and not self.is_closed and self.remaining_budget < self.limits.levels[0]
 
     @property
     def reserved_indexes(self) -> range | None:
@@ -87,14 +88,16 @@ class Budget:
             spent_total=self.spent_total, first_block=self._block_frame_count * self.limits.cap
         )
         frame_limit = self.next_frame_index + 2 * self._block_frame_count if self._is_recorded else 0
-        return ReserveBudgetRequest(self.incarnation, total, self.frame_count, source_id, frame_limit)
+        return ReserveBudgetRequest(
+            self.incarnation, total, self.frame_count, source_id, frame_limit, spent_total=self.spent_total
+        )
 
     def accept_grant(self, received: GrantReceived) -> bool:
         """Return whether the grant replaces the one that is held."""
         request, response = received.request, received.response
         self._frame_limit = max(self._frame_limit, request.frame_limit)
         self.lease_ends_at_s = max(self.lease_ends_at_s, received.lease_ends_at_s)
-        self.unreserved_budget = response.unreserved_budget
+        self.unreserved_budget, self.is_closed = response.unreserved_budget, response.is_closed
         self._planned_frame_count = request.frame_count + response.remaining_frame_count
         if self.grant is not None and received.granted_total <= self.granted_total:
             return False

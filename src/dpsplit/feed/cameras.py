@@ -240,9 +240,7 @@ def _matches_word(device_id: str, camera: Camera, word: str) -> bool:
 def _describe_camera(device_id: str, camera: Camera, now_s: float) -> CameraStatus:
     record, account = camera.record, camera.account
     settings = account.settings if account else None
-    days_left = None
-    if account and account.state != "revoked":
-        days_left = account.planned_days_left if account.forecast_days_left is None else account.forecast_days_left
+    days_left = account.forecast_days_left if account else None
     return CameraStatus(
         device_id=device_id,
         state=camera.state,
@@ -254,7 +252,7 @@ def _describe_camera(device_id: str, camera: Camera, now_s: float) -> CameraStat
         model_version=record.model_version or None,
         software_version=settings.software_version if settings else None,
         profile=settings.profile if settings else None,
-        camera_type=settings.camera_type if settings else record.camera_type,
+        camera_type=record.camera_type,
         aspect_ratio=record.aspect_ratio,
         certificate_expires_at_s=account.certificate_expires_at_s if account else None,
         feature_rho_spent=convert_cost_to_rho(account.feature_spend) if account else None,

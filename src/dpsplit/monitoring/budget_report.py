@@ -8,7 +8,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.guarantees import compute_camera_guarantees, list_uniform_views
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.model_delta import estimate_delta_size
-from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_rho
+from dpsplit.privacy.accounting import COST_PER_EPSILON, DEFAULT_DELTA, convert_cost_to_rho
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol import datagrams
 
@@ -44,7 +44,8 @@ def describe_plan(configuration: Configuration, options: BudgetOptions, region_s
         "profile": profile_name,
         **fleet.model_dump(),
         "planned_frame_count": plan.planned_frame_count,
-        "feature_rho": convert_cost_to_rho(plan.feature_budget),
+        "feature_epsilon": plan.feature_budget / COST_PER_EPSILON,
+        "feature_hours": plan.feature_budget / (profile.cap * fleet.fps * 3600),
         "training_rho": convert_cost_to_rho(plan.training_budget),
         "delta": DEFAULT_DELTA,
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},

@@ -5,12 +5,9 @@ import dataclasses
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-import msgspec
-
 from dpsplit.privacy.accounting import compute_epsilon, convert_cost_to_rho
 from dpsplit.privacy.guarantees import Guarantee, build_guarantee, compute_face_guarantees, compute_limits
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
-from dpsplit.privacy.spending import CameraType
 from dpsplit.protocol.account_messages import DeviceRecord
 
 # These guarantees are multiples of another, by a factor that depends on the model.
@@ -21,23 +18,19 @@ class _GroupKey(NamedTuple):
     max_frame_cost: int
     max_window_cost: int
     profile: str
-    camera_type: CameraType
     fps: float
 
 
 def group_cameras(records: Iterable[DeviceRecord]) -> list[dict[str, Any]]:
-    """Return the groups, the worst first. Within a group, the camera with the smallest region comes first."""
+    """Return the groups, the worst first."""
     groups = []
     for key, members in sorted(_group_records(records).items(), reverse=True):
-        regions = [(record.device_id, record.weakest_settings.region) for record in members if record.weakest_settings]
-        regions.sort(key=lambda item: (item[1].min_size / item[1].frame_width, item[0]))
         group = {
             "profile": key.profile,
-            "camera_type": key.camera_type,
             "fps": key.fps,
             "frame_epsilon": compute_epsilon(rho=convert_cost_to_rho(key.max_frame_cost)),
             "appearance_epsilon": compute_epsilon(rho=convert_cost_to_rho(key.max_window_cost)),
-            "cameras": [{"device_id": name, "region": msgspec.structs.asdict(region)} for name, region in regions],
+            "cameras": [{"device_id": record.device_id} for record in members],
         }
         groups.append(group)
     return groups
@@ -47,7 +40,7 @@ def weaken_guarantees(configured: dict[str, Guarantee], records: Iterable[Device
     """Return the guarantees of the operator's configuration, each raised to that of the worst camera."""
     weakest = dict(configured)
     for key in _group_records(records):
-        limits = compute_limits(_infer_profile(key), key.camera_type, fps=key.fps)
+        limits = compute_limits(_infer_profile(key), "fixed", fps=key.fps)
         guarantees = compute_face_guarantees(limits, feature_budget=0)
         for name, cost in (("frame", key.max_frame_cost), ("appearance", key.max_window_cost)):
             guarantees[name] = build_guarantee(cost, guarantees[name].unit)
@@ -68,6 +61,6 @@ def _group_records(records: Iterable[DeviceRecord]) -> dict[_GroupKey, list[Devi
     groups = collections.defaultdict(list)
     for record in records:
         if item := record.weakest_settings:
-            key = _GroupKey(item.max_frame_cost, item.max_window_cost, item.profile, item.camera_type, item.fps)
+            key = _GroupKey(item.max_frame_cost, item.max_window_cost, item.profile, item.fps)
             groups[key].append(record)
     return groups

@@ -12,7 +12,7 @@ from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
 from dpsplit.evaluation.pipeline import CameraPipeline, SplitDetector
-from dpsplit.monitoring.privacy_report import describe_change, describe_region
+from dpsplit.monitoring.privacy_report import describe_change
 from dpsplit.privacy.accounting import format_epsilon
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
@@ -36,7 +36,6 @@ def render_privacy_page(report: dict[str, Any], graphs: Graphs, model: Model) ->
         "time": lambda time_s: f"{datetime.datetime.fromtimestamp(time_s, datetime.UTC):%Y-%m-%d %H:%M:%S}",
         "count": "{:,.0f}".format,
         "group_changes": _group_changes,
-        "describe_region": describe_region,
     }
     profile_name = report["profile"] if report["profile"] in PROFILE_EPSILONS else report["configured_profile"]
     return environment.get_template("privacy_report.html").render(

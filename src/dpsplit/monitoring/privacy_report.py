@@ -48,7 +48,7 @@ async def build_privacy_report(client: OperatorClient, region_size: int | None) 
     """Return the report and the latest model. Revoked cameras count: what they released stays released."""
     configuration, registry = client.runtime.configuration, RegistryClient(client.runtime)
     accounts = (await client.read_accounts()).values()
-    records = [build_device_record(account, configuration.fleet) for account in accounts]
+    records = [build_device_record(account, configuration) for account in accounts]
     versions = await registry.list_versions()
     latest_version = await registry.get_version()
     model = parse_model(await registry.get_content(latest_version))
@@ -111,8 +111,3 @@ def describe_change(fields: dict[str, Any]) -> str:
         for name, value in fields.items()
         if not name.endswith(("digest", "layout")) and (value or name.endswith("_budget"))
     )
-
-
-def describe_region(region: dict[str, float]) -> str:
-    sizes = " to ".join(dict.fromkeys(str(int(region[name])) for name in ("min_size", "max_size")))
-    return f"{sizes} pixels of {region['frame_width']} x {region['frame_height']}"

@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
-from dpsplit.accountant.budget_options import BudgetOptions, parse_budget_options
+from dpsplit.accountant.budget_options import FEATURE_RHO_MESSAGE, BudgetOptions, parse_budget_options
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_bounded_file
 from dpsplit.pki.enrollment import check_name
@@ -108,6 +108,8 @@ def _check_header(header: list[str]) -> None:
             if header.count(column) > 1:
                 raise InvalidInputError(f"the column {column} appears twice")
             continue
+        if column == "feature_rho":
+            raise InvalidInputError(f"column {column}: {FEATURE_RHO_MESSAGE}")
         words = set(column.split("_"))
         matches = difflib.get_close_matches(column, missing_columns, cutoff=0.75) or [
             name for name in missing_columns if words & set(name.split("_")) - {"per", "day"}

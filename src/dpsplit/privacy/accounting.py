@@ -7,6 +7,7 @@ when each cost is chosen from earlier outputs. Epsilon is computed for display o
 import math
 from fractions import Fraction
 
+COST_PER_EPSILON = 1000
 COST_PER_RHO = 1_000_000
 DEFAULT_DELTA = 1e-6
 _TRAINING_FRAME_COST_FACTOR = 4

@@ -30,15 +30,6 @@ class OperatorAction(Struct, frozen=True, kw_only=True):
     changes: dict[str, dict[str, bool | int | str]] = {}
 
 
-class RegionSummary(Struct, frozen=True, array_like=True):
-    """The smallest and largest side of the protected region, and the size of the frame, in source pixels."""
-
-    min_size: _Size
-    max_size: _Size
-    frame_width: Annotated[int, Meta(ge=1, le=2**20)]
-    frame_height: Annotated[int, Meta(ge=1, le=2**20)]
-
-
 class CameraSettings(Struct, frozen=True, array_like=True):
     """The configuration that determines a device's guarantee. The costs bound one frame, and the worst 10 s."""
 
@@ -46,27 +37,51 @@ class CameraSettings(Struct, frozen=True, array_like=True):
     max_frame_cost: Count
     max_window_cost: Count
     fps: _Size
-    camera_type: Literal["fixed", "moving"]
-    region: RegionSummary
     software_version: _ShortText
 
 
+class FrozenSettings(Struct, frozen=True, array_like=True):
+    """The settings that a device of release 0.2 reported. The costs are for a face-sized region."""
+
+    profile: str
+    max_frame_cost: int
+    max_window_cost: int
+    fps: float
+    camera_type: str
+    # The smallest and largest side of the protected region, and the frame's width and height, in source pixels.
+    region: tuple[float, float, int, int]
+    software_version: str
+
+
+class FrozenLedger(Struct, frozen=True, kw_only=True, array_like=True):
+    """The feature ledger of release 0.1 or 0.2, in millionths of rho. Nothing is granted from it."""
+
+    feature_budget: int
+    feature_spend: int
+    planned_frame_count: int
+    settings: FrozenSettings | None
+    weakest_settings: FrozenSettings | None
+    has_unreported_runs: bool
+
+
 class DeviceRecord(Struct, frozen=True, kw_only=True, array_like=True):
-    """An account as monitors see it. Spend and budgets are in cost units."""
+    """An account as monitors see it. Features are in thousandths of epsilon, and training in millionths of rho."""
 
     device_id: str
-    state: Literal["active", "exhausted", "revoked"]
+    state: Literal["active", "closed", "exhausted", "revoked"]
     feature_spend: int
     feature_budget: int
     training_spend: int
     training_budget: int
     captured_frame_count: int
     planned_days_left: float
-    forecast_days_left: float | None  # None before an hour of frames
+    forecast_days_left: float | None  # None if the account is closed or revoked
     certificate_expires_at_s: int | None
     settings: CameraSettings | None  # of the latest run
-    weakest_settings: CameraSettings | None  # the largest costs and frame rate, and the smallest region, of any run
-    has_unreported_runs: bool  # release 0.1 spent budget, or a restore lost the settings of some runs
+    weakest_settings: CameraSettings | None  # the largest costs and frame rate of any run
+    has_unreported_runs: bool  # a restore lost the settings of some runs
+    remaining_hours: float = 0.0  # of releasing every frame at the cap
+    frozen: FrozenLedger | None = None
 
 
 class ListDevicesRequest(Struct, frozen=True):
@@ -85,7 +100,7 @@ class BudgetTotals(Struct, frozen=True):
     """The spend of one kind of budget over the devices that are not revoked. Fractions are of each device's budget."""
 
     exhausted_count: int
-    max_spent_rho: float
+    max_spend: int
     median_spent_fraction: float
     max_spent_fraction: float
 
@@ -101,6 +116,7 @@ class FleetSummary(Struct, frozen=True):
     max_window_cost: int
     expiring_count: int  # devices whose certificate has expired or is about to
     expiring_device_ids: list[str]  # the first few to expire
+    closed_count: int = 0  # devices that wait for `dpsplit budget open`
     age_s: float = 0.0  # since the scan of the accounts started
 
 

@@ -2,7 +2,7 @@
 
 from typing import Annotated, ClassVar
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.identity import Role
@@ -20,6 +20,8 @@ MAX_BLOCK_S = 60
 # For how long a device can go on spending after its last reservation.
 MAX_GRANT_S = max(LEASE_S, 2 * FIRST_BLOCK_S + MAX_BLOCK_S)
 MAX_SOURCE_COUNT = 1000  # recorded sources per account
+# The name of a total on the wire states its unit, so a program that counts in another unit cannot decode the message.
+_TOTAL_FIELD_NAME = "total_milliepsilon"
 
 
 class Grant(Statement, frozen=True):
@@ -28,7 +30,7 @@ class Grant(Statement, frozen=True):
     signer: ClassVar[Role] = Role.ACCOUNTANT
     device_id: Name
     incarnation: Count
-    cumulative_total: Count
+    cumulative_total: Count = field(name=_TOTAL_FIELD_NAME)
     restore_version: Count = 0  # the first model version after the store's latest restore, or 0
 
 
@@ -77,11 +79,12 @@ class ReserveBudgetRequest(Struct, frozen=True):
     """Every number is cumulative within the incarnation, and the accountant only ever raises its record of each."""
 
     incarnation: Count
-    cumulative_total: Count
+    cumulative_total: Count = field(name=_TOTAL_FIELD_NAME)
     frame_count: Count  # frames captured so far, which the planned lifetime is counted in
     source_id: Digest | None = None
     frame_limit: Count = 0  # this run releases only frames of the source below this index
     held_grant: Signed | None = None
+    spent_total: Count = 0  # the part of the earlier grants that the run has used, for forecasts only
 
 
 class ReserveBudgetResponse(Struct, frozen=True):
@@ -90,6 +93,7 @@ class ReserveBudgetResponse(Struct, frozen=True):
     grant: Signed
     unreserved_budget: Count
     remaining_frame_count: Count  # the rest of the planned lifetime, as of the request's `frame_count`
+    is_closed: bool = False  # the budget waits for `dpsplit budget open`
     revoked_key_digests: frozenset[bytes] = frozenset()  # of every role but the devices
 
 
