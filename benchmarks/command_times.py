@@ -119,7 +119,7 @@ def time_fleet(timer: Timer, device_count: int) -> None:
     fill_history(get_database_path(configuration), CLASS_NAMES)
     with timer.run_servers("up .", "the page is at"):
         timer.time_commands("budget show", "budget show --json", f"budget show {device_id}", "status")
-        timer.time_commands("budget raise --all --lifetime-years 20 --reason test", "lines export", "sign-in")
+        timer.time_commands("budget raise --all --lifetime-years 20 --reason test -y", "lines export", "sign-in")
         timer.time_commands("privacy-report", "privacy-report --output report.html", f"acknowledge {device_id}")
         timer.time_commands("devices", "devices --json", "devices --alerts", "devices --search depot3")
         time_page(timer, configuration.feed_service.page_port, device_id)

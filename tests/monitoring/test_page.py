@@ -17,7 +17,7 @@ from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.status_page import run_status_page
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol import control_room_messages as messages
-from dpsplit.protocol.account_messages import CameraSettings, RegionSummary
+from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.budget_messages import OPEN_INCARNATION, OpenIncarnationRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
@@ -186,11 +186,9 @@ async def test_every_edge_kill_leaves_a_lasting_entry_in_plain_words(tmp_path):
 async def test_the_privacy_report_leads_with_the_worst_camera(tmp_path):
     async with ControlRoom(tmp_path).run_servers((*DEFAULT_ROLES, Role.COORDINATOR)) as room:
         await room.enroll_devices("bus-1", "gate-2")
-        for device_id, profile_name, region in (("bus-1", "balanced", (40, 40)), ("gate-2", "accurate", (11, 33))):
+        for device_id, profile_name in (("bus-1", "balanced"), ("gate-2", "accurate")):
             profile = get_profile(profile_name)
-            settings = CameraSettings(
-                profile_name, profile.cap, profile.appearance_cap, 15, "fixed", RegionSummary(*region, 768, 576), "1.0"
-            )
+            settings = CameraSettings(profile_name, profile.cap, profile.appearance_cap, 15, "1.0")
             request = OpenIncarnationRequest(0, bytes(32), settings=settings)
             await room.build_runtime(Role.DEVICE, device_id).client.call_method(
                 room.configuration.accountants[0], OPEN_INCARNATION, request
@@ -201,7 +199,7 @@ async def test_the_privacy_report_leads_with_the_worst_camera(tmp_path):
         text = await room.run_command("privacy-report")
     epsilons = {name: item["epsilon"] for name, item in report["guarantees"].items()}
     assert epsilons["frame"] == pytest.approx(64, abs=0.01) and epsilons["plate"] > 64 and epsilons["minute"] > 10_000
-    assert re.search(r"gate-2 +accurate.* 64.00 .*11 to 33 pixels.*\nbus-1 +balanced.* 8.00 .*40 pixels", text)
+    assert re.search(r"gate-2 +accurate.* 64.00 .*\nbus-1 +balanced.* 8.00 ", text)
     assert "The feed service did not answer" in text
     async with open_page((tmp_path / "report.html").as_uri(), viewport=PHONE_VIEWPORT) as page:
         await expect(page.locator(".summary")).to_contain_text("epsilon 64.00")
