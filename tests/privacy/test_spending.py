@@ -47,6 +47,8 @@ def test_bucket_refuses_more_than_it_holds_and_a_decreasing_timestamp():
 @pytest.mark.parametrize(("name", "epsilon"), [("strict", 8), ("balanced", 32), ("accurate", 64)])
 @pytest.mark.parametrize("fps", [0.01, 0.5, 1, 7, 15, 29.97, 60, 1000])
 def test_no_frame_rate_spends_more_than_15_caps_per_second(name, epsilon, fps):
-    guarantees = compute_guarantees(compute_limits(get_profile(name), fps=fps), feature_budget=0, training_budget=0)
-    assert guarantees["frame"][:2] == (epsilon, 0)
-    assert guarantees["appearance"].epsilon <= 152.02 * epsilon
+    for rate_fraction, burst_frame_count in [(1, 2), (0.5, 75), (1, 10_000), (0.125, 0)]:
+        profile = get_profile(name, rate_fraction=rate_fraction, burst_frame_count=burst_frame_count)
+        guarantees = compute_guarantees(compute_limits(profile, fps=fps), feature_budget=0, training_budget=0)
+        assert guarantees["frame"][:2] == (epsilon, 0)
+        assert guarantees["appearance"].epsilon <= 152.02 * epsilon

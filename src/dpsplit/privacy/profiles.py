@@ -16,6 +16,8 @@ DEFAULT_BURST_FRAME_COUNT = 2
 _TRAINING_FRAME_EPSILONS = {"strict": 2, "balanced": 8, "accurate": 64}
 # Replacing a frame moves an update by up to twice the clip norm, which costs four times the update's own charge.
 _TRAINING_FRAME_COST_FACTOR = 4
+# The frames of 10 s. A camera with a lower rate may save as many caps as keep its spend in that time at the default's.
+_APPEARANCE_FRAME_COUNT = 150
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -36,9 +38,10 @@ def get_profile(
 ) -> Profile:
     if name not in PROFILE_EPSILONS:
         raise ValueError(f"profile must be one of {', '.join(PROFILE_EPSILONS)}, got {name!r}")
+    max_burst_count = DEFAULT_BURST_FRAME_COUNT + int(_APPEARANCE_FRAME_COUNT * (1 - rate_fraction))
     return Profile(
         cap=PROFILE_EPSILONS[name] * COST_PER_EPSILON,
         max_update_cost=compute_max_cost(epsilon=_TRAINING_FRAME_EPSILONS[name]) // _TRAINING_FRAME_COST_FACTOR,
         rate_fraction=rate_fraction,
-        burst_frame_count=burst_frame_count,
+        burst_frame_count=min(burst_frame_count, max_burst_count),
     )
