@@ -56,17 +56,9 @@ def measure_decoding_ms(path: Path) -> float:
         return 1000 * (time.process_time() - start_s) / (3 * FPS)
 
 
-def measure_camera(directory: Path, url: str, camera_type: str, arguments: argparse.Namespace) -> dict[str, object]:
-    output_path = directory / f"{camera_type}.jsonl"
-    options = (
-        "--config",
-        directory,
-        "--face-size",
-        24,
-        "--output",
-        output_path,
-        *["--fixed"] * (camera_type == "fixed"),
-    )
+def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> dict[str, object]:
+    output_path = directory / "results.jsonl"
+    options = ("--config", directory, "--output", output_path)
     with start_command("serve", "device", url, *options, log_path=directory / "device.log") as process:
         os.sched_setaffinity(process.pid, CORES[-1:])  # its threads and its link process inherit this
         wait_for_text(output_path, '"offloaded"', count=2 * FPS)
@@ -96,12 +88,9 @@ async def run_benchmark(path: Path, arguments: argparse.Namespace) -> dict[str, 
     run_ffmpeg(*source, "-t", arguments.duration_s + 30, "-r", FPS, "-s", arguments.size, *encoding, path)
     report = {"decoding_ms_per_frame": round(measure_decoding_ms(path), 2)}
     with RtspServer(path) as server:
-        async with open_device_runtime(None, None) as runtime:
+        async with open_device_runtime(None, None) as (runtime, _):
             directory = runtime.configuration.credentials_directory.parent
-            for camera_type in ("fixed", "moving"):
-                report[camera_type] = await asyncio.to_thread(
-                    measure_camera, directory, server.url, camera_type, arguments
-                )
+            report |= await asyncio.to_thread(measure_camera, directory, server.url, arguments)
     return report | {"load_average": os.getloadavg()[0]}
 
 

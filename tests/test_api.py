@@ -6,12 +6,12 @@ import pytest
 
 from dpsplit.api import Calibration, Detector, DpsplitError, InvalidInputError
 
-CALIBRATION = Calibration(source_width=640, source_height=360, face_size_pixels=30)
+CALIBRATION = Calibration(source_width=640, source_height=360)
 
 
 def test_each_image_gets_one_labelled_result_and_no_process_remains():
     image, earlier_children = np.zeros((360, 640, 3), np.uint8), psutil.Process().children(recursive=True)
-    with Detector(CALIBRATION) as detector:
+    with Detector() as detector:
         results = [detector.detect_frame(image) for _ in range(60)]
         for invalid_image in (image[:180, :320], image.astype(np.float32), image[..., 0], None):
             with pytest.raises(InvalidInputError):
@@ -22,6 +22,13 @@ def test_each_image_gets_one_labelled_result_and_no_process_remains():
     assert set(psutil.Process().children(recursive=True)) <= set(earlier_children)
     with pytest.raises(DpsplitError, match="`with` block"):
         detector.detect_frame(image)
+
+
+def test_detector_that_gets_no_image_ends():
+    earlier_children = psutil.Process().children(recursive=True)
+    with Detector():
+        assert set(psutil.Process().children(recursive=True)) - set(earlier_children)
+    assert set(psutil.Process().children(recursive=True)) <= set(earlier_children)
 
 
 def test_start_error_reaches_the_caller(tmp_path):

@@ -1,7 +1,5 @@
 import numpy as np
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 from PIL import Image
 
 from dpsplit.detector.frames import Letterbox
@@ -36,12 +34,3 @@ def test_source_column_reaches_only_input_columns_that_it_overlaps(width, input_
         for index in np.flatnonzero(letterbox.resize_image(image, input_scale)[95 * input_scale, :, 0]):
             assert column * input_width < (index + 1) * width
             assert index * width < (column + 1) * input_width
-
-
-@given(st.integers(1, 1100), st.integers(1, 800), st.sampled_from([1, 2]), st.integers(1, 40), st.integers(0, 10**6))
-def test_square_influences_no_more_input_pixels_than_its_region(width, height, input_scale, size, position):
-    image, letterbox = np.zeros((height, width, 3), np.uint8), Letterbox(width, height)
-    empty_frame = letterbox.resize_image(image, input_scale)
-    image[position % height :, position % width :][:size, :size] = 255
-    for indexes in (letterbox.resize_image(image, input_scale) != empty_frame).any(2).nonzero():
-        assert not len(indexes) or np.ptp(indexes) < letterbox.scale_region_size(size, input_scale)

@@ -13,6 +13,7 @@ import pytest
 from dpsplit.camera.calibration import Calibration
 from dpsplit.camera.video import parse_source, probe_source
 from dpsplit.common.errors import DpsplitError
+from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.camera_device import CameraDevice, CameraOptions
 from dpsplit.device.frames import Camera, Frame, Reason
@@ -23,7 +24,7 @@ from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
 from tests.support.video import OFFLOADED_DURATION_S, run_ffmpeg, write_test_pattern
 
-CALIBRATION = Calibration(source_width=320, source_height=180, face_size_pixels=30)
+CALIBRATION = Calibration(source_width=320, source_height=180)
 
 
 @pytest.fixture
@@ -35,7 +36,8 @@ async def cluster(tmp_path):
 async def detect_file(cluster, path, on_result=lambda result: None, **options):
     source, results = parse_source(str(path)), []
     job = VideoJob(source, probe_source(source), CALIBRATION, **{"is_service": False, "min_score": 0.25} | options)
-    await VideoPipeline(await cluster.enroll_device(), job, lambda item: (results.append(item), on_result(item))).run()
+    runtime = await cluster.enroll_device()
+    await VideoPipeline(runtime, job, lambda item: (results.append(item), on_result(item)), warp_secret=b"a").run()
     return results
 
 
@@ -44,13 +46,13 @@ async def run_live_camera(cluster):
     """Yield the list of results, and the task that runs the device."""
 
     async def produce_frames():
-        start_s, pixels = time.monotonic(), np.zeros(camera.view.frame_shape, np.uint8)
+        start_s, pixels = time.monotonic(), np.zeros(INPUT_SHAPE, np.uint8)
         for index in itertools.count():
             result = await device.submit_frame(Frame(index, index / 15, time.monotonic(), pixels))
             result.add_done_callback(lambda future: future.cancelled() or results.append(future.result()))
             await asyncio.sleep(start_s + (index + 1) / 15 - time.monotonic())
 
-    camera, results = Camera(view=CALIBRATION.build_view(15), letterbox=CALIBRATION.letterbox), []
+    camera, results = Camera(view=CALIBRATION.build_view(fps=15, warp_secret=b"a")), []
     device = CameraDevice(await cluster.enroll_device(), CameraOptions(camera=camera))
     task = asyncio.create_task(device.run_with_producer(produce_frames()))
     try:
@@ -93,15 +95,15 @@ async def test_service_offloads_without_a_writable_disk_and_logs_why(cluster, tm
     data_directory.parent.mkdir(parents=True)
     data_directory.touch()
     (output_path := tmp_path / "results.jsonl").symlink_to("/dev/full")
-    path = write_test_pattern(tmp_path / "street.mp4", duration_s=OFFLOADED_DURATION_S)
+    path = write_test_pattern(tmp_path / "street.mp4", duration_s=8)
     results = await detect_file(cluster, path, is_service=True, output_path=output_path)
-    assert len(results) == 15 * OFFLOADED_DURATION_S and any(result.source == "offloaded" for result in results)
+    assert len(results) == 15 * 8 and any(result.source == "offloaded" for result in results)
     assert "without a data directory" in caplog.text and "No space left on device" in caplog.text
     assert (await cluster.read_account()).incarnation <= 2  # opened once, and closed
 
 
 async def test_live_camera_follows_a_new_version_and_outlasts_a_pause_of_its_link(cluster):
-    model = load_packaged_model("balanced")
+    model = load_packaged_model()
     model = model.replace_trainable_vector(model.get_trainable_vector() * 0.99)
     async with run_live_camera(cluster) as (results, _):
         await RegistryClient(cluster.deployment.build_runtime(Role.OPERATOR)).commit_model(content=model.content)

@@ -16,7 +16,6 @@ from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.common.errors import ConflictError, PermissionDeniedError, UnavailableError
 from dpsplit.common.version import get_software_version
 from dpsplit.configuration.endpoints import EdgeEndpoint
-from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import budget
 from dpsplit.device.edge_link import rank_edges
 from dpsplit.device.frames import Reason
@@ -33,8 +32,7 @@ from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
 
 PROFILE = get_profile("balanced")
-CAMERA_TYPE = load_packaged_model("balanced").spec.get_network("fixed").camera_type
-LIMITS = compute_limits(PROFILE, CAMERA_TYPE, fps=15)
+LIMITS = compute_limits(PROFILE, fps=15)
 
 
 @pytest.fixture
@@ -144,7 +142,7 @@ async def test_unreachable_accountant_is_not_exhaustion_and_costs_nothing_within
         await running.detect_until_offloaded()
         await cluster.stop_server("accountant-0")
         await running.detect_until(lambda result: result.reason == Reason.BUDGET_UNAVAILABLE)
-        min_cost = compute_limits(PROFILE, CAMERA_TYPE, fps=0.2).levels[0]
+        min_cost = compute_limits(PROFILE, fps=0.2).levels[0]
         recorded_spend = (await cluster.read_account()).feature_spend
         assert 0 <= recorded_spend - running.network.transmissions[-1][1].cumulative_spend < min_cost
         await cluster.start_server(Role.ACCOUNTANT, "accountant-0")
@@ -298,7 +296,7 @@ async def test_fenced_device_opens_a_new_incarnation_unless_a_later_run_exists(c
 async def test_frames_of_an_earlier_run_of_a_recording_add_no_tokens(cluster):
     """The earlier run may have ended with its whole burst, so the next must begin with an empty bucket."""
     plan = BudgetPlan(feature_budget=10**15, training_budget=0, planned_frame_count=1)  # spends all that the bucket has
-    first_frame_index, limits = 0, compute_limits(PROFILE, CAMERA_TYPE, fps=1)
+    first_frame_index, limits = 0, compute_limits(PROFILE, fps=1)
     for _ in range(2):
         async with cluster.run_device(
             await cluster.enroll_device(plan=plan), source_digest=bytes(32), fps=1
@@ -401,8 +399,7 @@ async def test_device_reports_its_settings_to_the_accountant(cluster):
         await running.device.wait_until_online()
     settings = (await cluster.read_account()).settings
     assert (settings.profile, settings.fps, settings.software_version) == ("balanced", 5, get_software_version())
-    assert (settings.region.min_size, settings.region.frame_width) == (13, 256)
-    assert 0.9 * PROFILE.cap < settings.max_frame_cost <= PROFILE.cap
+    assert settings.max_frame_cost == PROFILE.cap
 
 
 async def test_second_board_with_the_same_key_releases_nothing_until_the_first_has_stopped(

@@ -55,7 +55,7 @@ async def test_1080p_camera_contributes_a_nonzero_update_to_a_committed_version(
             await cluster.start_server(Role.AGGREGATION_HELPER, "helper-0")
             await cluster.enroll_device()
             device_ids = await rounds.connect_devices(199)
-            arguments = (server.url, "--config", tmp_path, "--face-size", 60)
+            arguments = (server.url, "--config", tmp_path)
             (tmp_path / "sitecustomize.py").write_text(COUNT_HOOK)
             monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
             with start_command("serve", "device", *arguments, log_path=log_path):

@@ -12,7 +12,7 @@ from PIL import Image
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import Letterbox
-from dpsplit.detector.replies import ReplyLayout, encode_replies
+from dpsplit.detector.replies import Reply, encode_reply
 from dpsplit.device.annotated_video import compute_class_color, draw_result, open_video_writer
 from dpsplit.device.child_process import compute_in_child
 from dpsplit.device.frames import DetectionResult
@@ -70,8 +70,8 @@ def test_annotated_video_starts_at_zero_and_states_its_color_matrix(tmp_path):
 
 def test_device_boxes_are_solid_and_feed_boxes_dashed_in_the_color_of_their_class():
     feed_boxes = np.array([[150, 60, 200, 160, 0.9, 1], [10, 170, 20, 180, 0.9, 99]], np.float32)
-    reply = encode_replies(ReplyLayout(4), 1, np.zeros(2, np.intp), feed_boxes).tobytes()
-    boxes = np.array([[50, 60, 100, 160, 0.9, 0]], np.float32)
+    reply = encode_reply(Reply(feed_boxes, np.arange(2), 2))
+    boxes = np.array([[50, 60, 100, 160, 0.9, 0, 7]], np.float32)
     result = DetectionResult(0, 0, "offloaded", None, 1, b"", 1, boxes, 1, reply, 1, ("pedestrian", "cyclist"))
     image = draw_result(result, np.zeros((192, 256, 3), np.uint8), ResultFormat("camera", Letterbox(256, 192), 0.25))
     colors = [{color for _, color in image.crop((x - 2, 80, x + 3, 140)).getcolors()} for x in (50, 150)]

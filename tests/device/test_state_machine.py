@@ -1,7 +1,6 @@
 """The device's state machine on a mock clock, against a modelled accountant and a hostile network."""
 
 import collections
-import dataclasses
 import itertools
 import math
 
@@ -16,21 +15,23 @@ from dpsplit.common.events import Event
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import transitions
 from dpsplit.device.edge_session import MAX_UNSERVED_S
-from dpsplit.device.events import ReleaseCreated
+from dpsplit.device.events import ReleaseCreated, StatusObserved
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import MAX_TRANSMISSION_COUNT, RELEASE_OFFSET_S, REPLY_TIMEOUT_S
-from dpsplit.device.state_machine import MAX_CONTEXT_AGE_S, DeviceStateMachine
-from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
+from dpsplit.device.state_machine import DeviceStateMachine
+from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.layout import STATUS_INTERVAL
+from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.budget_messages import LEASE_S, ReserveBudgetResponse
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
 from dpsplit.protocol.signatures import Signed
 
 FPS = 15
-LIMITS = compute_limits(get_profile("balanced"), "moving", fps=FPS)
-LAYOUT = load_packaged_model("balanced").spec.get_network("moving").payload
-MODEL = transitions.ModelLoaded(1, bytes(32), LAYOUT, LIMITS, 3, 1)
-CLEAN_VALUES = np.full(LAYOUT.value_count, 1000, np.int64)
+LIMITS = compute_limits(get_profile("balanced"), fps=FPS)
+LAYOUT = load_packaged_model().spec.layout
+MODEL = transitions.ModelLoaded(1, bytes(32), LAYOUT)
+CLEAN_CELLS = np.arange(1000, 1000 + MAX_CELL_COUNT, dtype=np.int32)
 
 
 def parse_datagram(action):
@@ -47,7 +48,10 @@ def describe_public_part(action):
 
 
 class World:
-    """Runs a machine and checks each action. Its twin gets the same inputs, but never a frame's values."""
+    """Runs a machine and checks each action. Its twin gets the same inputs, but never a frame's values.
+
+    Both get the same payloads, since a later cost may depend on an earlier release.
+    """
 
     def __init__(self, *, is_recorded=False):
         self.now_s, self.is_recorded = 1000.0, is_recorded
@@ -58,7 +62,7 @@ class World:
 
     def restart_process(self):
         self.machine, self.twin = (
-            DeviceStateMachine(MODEL, fps=FPS, is_recorded=self.is_recorded, now_s=self.now_s) for _ in range(2)
+            DeviceStateMachine(MODEL, LIMITS, is_recorded=self.is_recorded, now_s=self.now_s) for _ in range(2)
         )
         self.ticks, self.orders, self.outcomes, self.requests, self.actions = [], [], [], [], []
         self.releases, self.transmission_counts, self.answers = {}, collections.Counter(), set()
@@ -95,7 +99,7 @@ class World:
         self.frame_index += 1
         self.give_input(self.ticks[-1])
         if is_encoded:
-            self.give_input(transitions.FrameEncoded(self.orders[-1].tick_number, CLEAN_VALUES))
+            self.give_input(transitions.FrameEncoded(self.orders[-1].tick_number, CLEAN_CELLS))
 
     def answer_request(self, request, status=Status.OK, body=b"\0"):
         session_number, header, _ = request
@@ -139,6 +143,8 @@ class World:
             twin_actions = self.twin.handle_input(event, self.now_s + clock_error_s)
             assert list(map(describe_public_part, actions)) == list(map(describe_public_part, twin_actions))
         assert self.machine.timer_s == self.twin.timer_s
+        for tick, twin_tick in zip(self.machine._status_ticks, self.twin._status_ticks, strict=True):
+            twin_tick.release = tick.release
         self.actions += actions
         for action in actions:
             match action:
@@ -155,7 +161,7 @@ class World:
 
     def check_order(self, order):
         self.orders.append(order)
-        if cost := order.release_cost + order.training_cost:
+        if cost := order.release_cost:
             tick = self.ticks[-1]
             assert tick.frame_index not in self.frame_costs
             assert cost <= LIMITS.cap and self.now_s < self.lease_ends_at_s
@@ -186,7 +192,7 @@ class World:
         if outcome.reason is None:
             assert (outcome.sequence, outcome.reply) in self.answers
             assert self.releases[outcome.sequence].frame_index == tick.frame_index
-            assert self.releases[outcome.sequence].clean_values is not None
+            assert self.releases[outcome.sequence].clean_cells is not None
 
 
 class DeviceRules(RuleBasedStateMachine):
@@ -206,7 +212,7 @@ class DeviceRules(RuleBasedStateMachine):
 
     @rule(age=st.integers(0, 3))
     def encode_frame_late_or_again(self, age):
-        self.world.give_input(transitions.FrameEncoded(len(self.world.ticks) - age, -CLEAN_VALUES))
+        self.world.give_input(transitions.FrameEncoded(len(self.world.ticks) - age, -CLEAN_CELLS))
 
     @rule(duration_s=st.sampled_from([0.001, 0.02, 0.07, 0.5, 3]))
     def advance_clock(self, duration_s):
@@ -265,9 +271,9 @@ class DeviceRules(RuleBasedStateMachine):
     def change_model(self, version):
         self.world.give_input(msgspec.structs.replace(MODEL, version=version, digest=bytes([version or 0]) * 32))
 
-    @rule(frame_cost=st.sampled_from([1, LIMITS.cap]))
-    def request_training_frames(self, frame_cost):
-        self.world.give_input(transitions.TrainingFramesRequested(4, frame_cost, 1.0))
+    @rule()
+    def request_training_frames(self):
+        self.world.give_input(transitions.TrainingFramesRequested(4, 1.0))
 
     def teardown(self):
         if hasattr(self, "world"):
@@ -279,7 +285,7 @@ TestDeviceRules = DeviceRules.TestCase
 TestDeviceRules.settings = settings(settings.get_profile("seeded"), max_examples=150, stateful_step_count=60)
 
 
-def test_missed_tick_sends_a_charged_release_of_zeros_on_time_and_gives_a_local_result():
+def test_missed_tick_sends_a_charged_release_of_decoys_on_time_and_gives_a_local_result():
     world = World().go_online()
     world.run_frames(3)
     world.capture_frame(is_encoded=False)
@@ -289,18 +295,20 @@ def test_missed_tick_sends_a_charged_release_of_zeros_on_time_and_gives_a_local_
     world.advance_clock(2e-6)
     header = world.requests[-1][1]
     assert header.cumulative_spend == spent_total + header.cost > spent_total
-    assert world.releases[header.sequence].clean_values is None
+    assert world.releases[header.sequence].clean_cells is None
     world.answer_request(world.requests[-1])
     assert world.outcomes[-1].reason == Reason.DEVICE_OVERLOADED
 
 
-def test_context_of_a_reply_expires_during_an_outage():
+def test_status_is_read_only_after_its_release_has_left():
     world = World().go_online()
-    world.run_frames(4)
-    world.run_frames(1, status=None)
-    assert world.orders[-1].previous_reply is not None
-    world.run_frames(round(MAX_CONTEXT_AGE_S * FPS), status=None)
-    assert world.orders[-1].previous_reply is None
+    for _ in range(2 * STATUS_INTERVAL):
+        world.capture_frame(age_s=-1)
+        world.now_s += 1 / FPS / 2
+    assert STATUS_INTERVAL in world.releases and not world.list_actions(StatusObserved)
+    world.advance_clock(1.1)
+    world.capture_frame()
+    assert world.list_actions(StatusObserved)[0].sequence == STATUS_INTERVAL
 
 
 @pytest.mark.parametrize("round_trip_s", [0.085, 0.115, 0.145, 0.4])
@@ -328,15 +336,22 @@ def test_silent_edge_is_closed_within_two_seconds():
     assert not world.has_session
 
 
-def test_no_frame_is_used_after_the_lease_until_it_is_renewed():
+def test_no_frame_is_released_after_the_lease_until_it_is_renewed():
     world = World().go_online()
     world.now_s += LEASE_S
-    world.give_input(transitions.TrainingFramesRequested(4, 1, 1.0))
     world.run_frames(3)
     assert {outcome.reason for outcome in world.outcomes} == {Reason.BUDGET_UNAVAILABLE}
     world.receive_grant(world.reserve_budget())
     world.run_frames(FPS)
-    assert collections.Counter(outcome.reason for outcome in world.outcomes[3:]) == {Reason.TRAINING: 4, None: 11}
+    assert [outcome.reason for outcome in world.outcomes[3:]] == [None] * FPS
+
+
+def test_training_frames_are_spread_over_their_duration_and_are_released_too():
+    world = World().go_online()
+    world.give_input(transitions.TrainingFramesRequested(4, 0.9))
+    world.run_frames(FPS)
+    assert [index for index, order in enumerate(world.orders) if order.is_training_frame] == [0, 4, 7, 11]
+    assert all(order.release_cost for order in world.orders)
 
 
 def test_edge_is_told_that_the_video_has_stopped():
@@ -347,12 +362,3 @@ def test_edge_is_told_that_the_video_has_stopped():
         world.advance_clock(0.5)
         world.answer_request(world.requests[-1])
     assert {body for _, header, body in world.requests if header.kind == Kind.IDLE_REASON} == {b"no_video"}
-
-
-def test_no_appearance_is_released_under_both_mechanisms():
-    world = World().go_online()
-    world.run_frames(5)
-    world.give_input(msgspec.structs.replace(MODEL, limits=dataclasses.replace(LIMITS, camera_type="fixed")))
-    world.run_frames((APPEARANCE_DURATION_S + 1) * FPS)
-    timestamps_s = [timestamp_s for timestamp_s, _ in world.frame_costs.values()]
-    assert timestamps_s[5] - timestamps_s[4] > APPEARANCE_DURATION_S

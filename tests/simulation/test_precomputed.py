@@ -4,12 +4,11 @@ import pytest
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.privacy.profiles import get_profile
+from dpsplit.detector.view import CameraView
 from dpsplit.scenes.frame_bank import CameraKind, FrameBank, build_frame_bank
 from dpsplit.simulation.fleet import Fleet
-from dpsplit.simulation.precomputed import PrecomputedDetector, encode_clip
+from dpsplit.simulation.precomputed import PrecomputedDetector, observe_clip
 from dpsplit.simulation.scenario import Scenario
-from dpsplit.simulation.simulated_camera import build_scene_view, get_scene_index
 
 
 def test_precomputed_devices_share_processes_and_a_fault_selects_its_fraction_of_both_kinds():
@@ -27,25 +26,17 @@ def test_precomputed_devices_share_processes_and_a_fault_selects_its_fraction_of
     assert sum(not device.is_precomputed for device in targets) == pytest.approx(15, abs=4)
 
 
-def test_precomputed_values_follow_those_of_a_full_device_at_a_lower_cost(tmp_path):
-    build_frame_bank(tmp_path / "bank", [CameraKind()], seed=0, frame_count=60)
-    scene, graphs, model = (
-        FrameBank(tmp_path / "bank").open_camera(0, 0),
-        load_graphs(),
-        load_packaged_model("balanced"),
+def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):
+    build_frame_bank(tmp_path / "bank", [CameraKind()], seed=0, frame_count=150)
+    scene = FrameBank(tmp_path / "bank").open_camera(0, 0)
+    arguments = (load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=b"a"))
+    precomputed = PrecomputedDetector(observe_clip(CameraDetector(*arguments), scene), scene, *arguments)
+    full_masses, precomputed_masses = (
+        [
+            detector.observe_frame(scene.get_frame(index), timestamp_s=index / 15).emissions.probabilities.sum()
+            for index in range(300)
+        ][150:]
+        for detector in (CameraDetector(*arguments), precomputed)
     )
-    view = build_scene_view(scene, is_moving=False, fps=5)
-    clip = encode_clip(CameraDetector(graphs, model, view), scene, get_profile("balanced"))
-    full_values, precomputed_values = (
-        np.concatenate(
-            [
-                detector.encode_frame(
-                    scene.get_frame(get_scene_index(time_s)), timestamp_s=time_s, cost=clip.cost // 4, reply=None
-                ).clean_values
-                for time_s in np.arange(190) / 5
-            ][150:]
-        )
-        for detector in (CameraDetector(graphs, model, view), PrecomputedDetector(clip, scene, graphs, model, view))
-    )
-    assert np.corrcoef(full_values, precomputed_values)[0, 1] > 0.8
-    assert np.linalg.norm(precomputed_values) == pytest.approx(np.linalg.norm(full_values), rel=0.2)
+    assert np.corrcoef(full_masses, precomputed_masses)[0, 1] > 0.8
+    assert sum(precomputed_masses) == pytest.approx(sum(full_masses), rel=0.2)

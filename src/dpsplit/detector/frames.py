@@ -68,14 +68,6 @@ class Letterbox:
         width, height = self.content_size
         return (FRAME_WIDTH - width) // 2, (FRAME_HEIGHT - height) // 2
 
-    def scale_region_size(self, source_size_pixels: float, input_scale: int = 1) -> int:
-        """Return how many input pixels, per axis, a source region of this size can influence at any position."""
-        width, height = (size * input_scale for size in self.content_size)
-        if (width, height) == (self.source_width, self.source_height):
-            return int(np.ceil(source_size_pixels))
-        axis_scale = max(width / self.source_width, height / self.source_height)
-        return int(np.ceil(source_size_pixels * axis_scale)) + 1
-
     def resize_image(self, image: Pixels | Image.Image, input_scale: int = 1) -> Pixels:
         """Return the input frame of an RGB `image`. An input pixel reads only source pixels that overlap it."""
         width, height, left, top = (size * input_scale for size in (*self.content_size, *self.offset))

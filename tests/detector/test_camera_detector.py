@@ -1,0 +1,81 @@
+import hashlib
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.frames import INPUT_SCALE, INPUT_SHAPE, PADDING_VALUE, Letterbox
+from dpsplit.detector.fusion import NO_TRACK, compute_local_boxes, fuse_reply
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.replies import Reply, encode_reply
+from dpsplit.detector.view import CameraView
+from dpsplit.detector.warp import SecretWarp, derive_field
+from dpsplit.scenes.clips import SceneSettings, render_clip
+
+FRAMES = render_clip(SceneSettings(seed=2**41, frame_count=40)).frames
+LOCAL_BOXES = np.array([[10, 10, 30, 60, 0.8, 0], [100, 50, 160, 90, 0.6, 2], [14, 10, 34, 60, 0.3, 0]], np.float32)
+
+
+def build_warp(secret, **view_fields):
+    return SecretWarp(CameraView(fps=15, warp_secret=secret, **view_fields))
+
+
+def detect_last_frame(frames, **view_fields):
+    detector = CameraDetector(load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=b"a", **view_fields))
+    return [detector.observe_frame(frame, timestamp_s=index / 15) for index, frame in enumerate(frames)][-1]
+
+
+def test_masked_pixels_reach_no_layer():
+    other_frames, masks = FRAMES.copy(), ((100, 0, 256, 192),)
+    other_frames[:, :, 100:] = ~FRAMES[:, :, 100:]
+    masked, other_masked = (detect_last_frame(frames, masks=masks) for frames in (FRAMES, other_frames))
+    assert masked.candidates.tolist() == other_masked.candidates.tolist()
+    assert detect_last_frame(FRAMES).candidates.tolist() != detect_last_frame(other_frames).candidates.tolist()
+
+
+@pytest.mark.parametrize("secret", [None, b"a"])
+def test_input_is_gray_exactly_in_the_masks_and_the_padding(secret):
+    warp = build_warp(secret, letterbox=Letterbox(640, 360), masks=((5, 40, 9, 41),))
+    is_gray = np.zeros(INPUT_SHAPE, bool)
+    is_gray[:48] = is_gray[-48:] = is_gray[80:82, 10:18] = True
+    np.testing.assert_array_equal(warp.transform_frame(np.zeros(INPUT_SHAPE, np.uint8)), is_gray * PADDING_VALUE)
+
+
+def test_warp_is_a_function_of_the_secret_alone():
+    first, again, other = (build_warp(secret).transform_frame(FRAMES[0]) for secret in (b"a", b"a", b"b"))
+    assert (first == again).all() and (first != other).mean() > 0.5
+    # An upgrade that changed this digest would give every camera a new warp.
+    signs = derive_field(b"a", "rows", 4)[::32, ::32] > 0
+    assert hashlib.sha256(signs.tobytes()).hexdigest()[:16] == "f3b9a219c49a1d49"
+
+
+def test_warp_shifts_by_about_half_a_pixel_and_changes_the_brightness_by_4_percent():
+    warp, stripes = build_warp(b"a"), np.broadcast_to((np.arange(512) % 16 * 12 + 20)[:, None], INPUT_SHAPE)
+    gains = warp.transform_frame(np.full(INPUT_SHAPE, 200, np.uint8)) / 200
+    shifts = ((warp.transform_frame(stripes.astype(np.uint8)) / gains - stripes) / 12 / INPUT_SCALE)[:, 8::16]
+    assert (gains.std(), shifts.std()) == pytest.approx((0.04, 0.5), rel=0.15)
+    assert warp.transform_frame(np.full(INPUT_SHAPE, 255, np.uint8)).min() > 200  # a bright pixel saturates
+
+
+def test_each_track_names_the_one_local_box_that_fits_it_best():
+    tracks = np.array([[11, 12, 31, 58, 0.9, 0], [100, 50, 160, 90, 0.9, 1], [200, 9, 220, 40, 1, 0]], np.float32)
+    boxes = fuse_reply(LOCAL_BOXES, encode_reply(Reply(tracks, np.array([0, 8, 9]), 3)))
+    assert boxes[:, 6].tolist() == [0, NO_TRACK, NO_TRACK]
+    assert boxes[0, 4] > LOCAL_BOXES[0, 4] and (boxes[1:, :6] == LOCAL_BOXES[1:]).all()
+
+
+@given(st.binary(max_size=8) | st.binary(min_size=200, max_size=1200))
+def test_no_reply_moves_removes_or_lowers_a_local_box(reply):
+    boxes = fuse_reply(LOCAL_BOXES, reply)
+    boxes, expected = (rows[rows[:, 0].argsort()] for rows in (boxes, LOCAL_BOXES))
+    assert (boxes[:, [0, 1, 2, 3, 5]] == expected[:, [0, 1, 2, 3, 5]]).all()
+    assert ((expected[:, 4] <= boxes[:, 4]) & (boxes[:, 4] <= 1)).all()
+
+
+@given(arrays(np.float32, (6, 6), elements=st.sampled_from([np.nan, np.inf, -np.inf, 0, -1, 0.5, 1, 40, 1e6])))
+def test_any_candidates_give_finite_boxes(candidates):
+    assert np.isfinite(fuse_reply(compute_local_boxes(candidates), b"\x08" + bytes([200, 0, 9, 9, 99, 99, 1, 0]))).all()

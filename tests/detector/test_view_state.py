@@ -1,0 +1,87 @@
+import functools
+
+import numpy as np
+import pytest
+
+from dpsplit.detector.frames import INPUT_SHAPE, Letterbox
+from dpsplit.detector.view import CameraView, expand_frame
+from dpsplit.detector.view_state import ViewMonitor
+from dpsplit.scenes.clips import SceneSettings, render_clip
+
+INTERVAL_S = 4 / 15
+NOISE = np.random.default_rng(0).normal(0, 4, (400, 512, 1)).astype(np.float32)
+
+
+@functools.cache
+def render_frames(*, is_moving):
+    frames = render_clip(SceneSettings(seed=3, frame_count=120, is_moving=is_moving)).frames[::4]
+    return [expand_frame(frame) for frame in (*frames, *frames[::-1])]
+
+
+def add_noise(levels, index):
+    return np.broadcast_to((levels + NOISE[index % 16 :][:384]).clip(0, 255).astype(np.uint8), INPUT_SHAPE)
+
+
+def switch_to_night(frame, index):
+    return add_noise(8 + 90 * (frame @ np.float32([[0.7], [0.2], [0.1]]) / 255) ** 1.5, index)
+
+
+def cover_lens(frame, index):
+    return add_noise(np.linspace(70, 150, 512)[:, None], index)
+
+
+def turn_camera(frame, index):
+    return np.roll(frame, (24, 30), (0, 1))
+
+
+def shake_camera(frame, index):
+    return np.roll(frame, (index * 5 % 7 - 3, index * 3 % 7 - 3), (0, 1))
+
+
+def park_truck(frame, index):
+    return np.concatenate([turn_camera(frame, index)[:, :250], frame[:, 250:]], 1)
+
+
+def keep_frame(frame, index):
+    return frame
+
+
+def observe_stages(*stages, is_moving=False, **view_fields):
+    """Return rows of (covered, moved) for each stage, which is a duration and a function of a frame and its index."""
+    monitor = ViewMonitor(CameraView(fps=15, warp_secret=None, **view_fields))
+    frames, indexes, results = render_frames(is_moving=is_moving), iter(range(10**6)), []
+    for duration_s, change_frame in stages:
+        rows = []
+        for _, index in zip(range(round(duration_s / INTERVAL_S)), indexes, strict=False):
+            monitor.observe_frame(change_frame(frames[index % len(frames)], index), index * INTERVAL_S)
+            rows.append((monitor.covered_probability, monitor.moved_probability))
+        results.append(np.array(rows))
+    return results
+
+
+@pytest.mark.parametrize("change_frame", [switch_to_night, shake_camera, park_truck])
+def test_night_mode_wind_and_traffic_give_no_alert(change_frame):
+    assert not np.concatenate(observe_stages((20, keep_frame), (30, change_frame), (10, keep_frame))).any()
+
+
+def test_covered_camera_is_reported_for_as_long_as_it_is_covered_and_is_not_moved_afterwards():
+    _, covered, uncovered = observe_stages((20, keep_frame), (100, cover_lens), (10, keep_frame))
+    assert (covered[20:] == (1, 0)).all() and not uncovered.any()
+    assert (observe_stages((10, cover_lens))[0][20:] == (1, 0)).all()
+
+
+def test_turned_camera_is_reported_for_a_minute_and_its_new_view_then_counts():
+    _, turned = observe_stages((20, keep_frame), (90, turn_camera))
+    assert (turned[30:220] == (0, 1)).all() and not turned[-40:].any()
+    assert np.abs(np.diff(turned[:100, 1])).max() < 0.2
+
+
+def test_bus_is_not_moved_when_it_leaves_a_long_stop_or_reaches_the_next():
+    frames = render_frames(is_moving=True)
+    stages = [(60, lambda *_: frames[0]), (25, keep_frame), (30, lambda *_: frames[15]), (5, keep_frame)]
+    assert not np.concatenate(observe_stages(*stages, (30, lambda *_: frames[25]), is_moving=True)).any()
+
+
+@pytest.mark.parametrize("view_fields", [{"masks": ((0, 0, 256, 192),)}, {"letterbox": Letterbox(704, 2)}])
+def test_camera_without_a_visible_tile_has_no_state(view_fields):
+    assert not observe_stages((6, cover_lens), **view_fields)[0].any()

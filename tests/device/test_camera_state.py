@@ -1,0 +1,133 @@
+"""A camera's queues and its frame processor, on a mock clock."""
+
+import time
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from dpsplit.detector.frames import PADDING_VALUE
+from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.view import CameraView
+from dpsplit.device.camera_state import CameraStateMachine, SourceKind
+from dpsplit.device.frame_processor import FrameProcessor
+from dpsplit.device.frames import Frame, Reason
+from dpsplit.device.link_messages import TicksPaused
+from dpsplit.device.pacing import Pacing
+from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
+from dpsplit.privacy.emission import Observation
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
+from dpsplit.privacy.levels import MAX_CELL_COUNT
+from dpsplit.privacy.profiles import get_profile
+
+PROFILE = get_profile("balanced")
+LIMITS = compute_limits(PROFILE, fps=15)
+
+
+class ConstantDetector:
+    def __init__(self, candidates):
+        self.view = CameraView(fps=15, warp_secret=None, masks=((0, 0, 1, 1),))
+        self.model, self.candidates = load_packaged_model(), np.array(candidates, np.float32)
+
+    def observe_frame(self, pixels, *, timestamp_s):
+        return Observation(self.candidates)
+
+    def decode_result(self, observation, reply):
+        return fuse_reply(compute_local_boxes(observation.candidates), reply)
+
+
+class Camera:
+    def __init__(self, source_kind=SourceKind.FILE, candidates=((9, 9, 30, 60, 0.9, 0),)):
+        self.now_s, self.results, self.messages = time.monotonic(), [], []
+        self.frame_count = self.tick_count = self.outcome_count = 0
+        self.processor = FrameProcessor(ConstantDetector(candidates), PROFILE, self.results.append)
+        options = {"send_message": self.messages.append, "get_time_s": lambda: self.now_s}
+        self.machine = CameraStateMachine(self.processor, Pacing(period_s=1 / 15, lead_s=0.04), source_kind, **options)
+
+    def submit_frame(self, fps=15):
+        pixels = np.full((192, 256, 3), self.frame_count % 256, np.uint8)
+        self.machine.submit_frame(Frame(self.frame_count, self.frame_count / fps, self.now_s, pixels))
+        self.frame_count += 1
+
+    def issue_order(self, cost=LIMITS.levels[0], *, is_training_frame=False, reserved_indexes=None):
+        self.tick_count = number = self.tick_count + 1
+        order = EncodeFrame(number, self.now_s + 0.04, cost, number, is_training_frame, reserved_indexes)
+        self.machine.handle_message(order)
+
+    def deliver_outcome(self):
+        if self.outcome_count < self.tick_count:
+            self.outcome_count += 1
+            self.machine.handle_message(
+                DeliverResult(self.outcome_count, Reason.TIMEOUT, None, 1, self.outcome_count, 1)
+            )
+
+    def list_answers(self):
+        return [message for message in self.messages if isinstance(message, FrameEncoded)]
+
+
+@given(st.sampled_from(SourceKind), st.lists(st.sampled_from("fffooodddwWps"), max_size=80))
+def test_each_frame_has_one_result_in_order_and_at_most_one_tick_in_any_interleaving(source_kind, steps):
+    camera = Camera(source_kind)
+    for step in steps:
+        camera.now_s += {"w": 0.03, "W": 0.5}.get(step, 0)
+        if action := {"f": camera.submit_frame, "o": camera.issue_order, "d": camera.deliver_outcome}.get(step):
+            action()
+        elif step == "p":
+            camera.machine.handle_message(TicksPaused())
+        elif step == "s":
+            camera.machine.handle_silence(has_link_ended=False)
+    camera.machine.handle_silence(has_link_ended=True)
+    assert [result.frame_index for result in camera.results] == list(range(camera.frame_count))
+    for numbers in ([each.tick_number for each in camera.list_answers()], [each.sequence for each in camera.results]):
+        assert (np.diff(list(filter(None, numbers))) > 0).all()
+
+
+def test_live_frame_skips_an_expired_tick_and_a_recorded_frame_does_not():
+    for source_kind, expected_tick_number in ((SourceKind.LIVE, 2), (SourceKind.FILE, 1)):
+        camera = Camera(source_kind)
+        camera.issue_order()
+        camera.now_s += 1 / 15
+        camera.issue_order()
+        camera.submit_frame()
+        assert [answer.tick_number for answer in camera.list_answers()] == [expected_tick_number]
+
+
+def test_bound_holds_in_source_time_when_a_growing_delay_puts_180_ticks_on_ten_seconds():
+    camera = Camera()
+    for _ in range(180):
+        camera.issue_order(LIMITS.cap)
+        camera.submit_frame(fps=18)
+    spend = LIMITS.cap * sum(answer.clean_cells is not None for answer in camera.list_answers())
+    assert 0.95 < spend / LIMITS.compute_max_spend(APPEARANCE_DURATION_S) <= 1
+
+
+def test_only_reserved_frames_are_released():
+    camera = Camera()
+    for _ in range(4):
+        camera.issue_order(reserved_indexes=range(1, 3))
+        camera.submit_frame()
+    assert [answer.clean_cells is not None for answer in camera.list_answers()] == [False, True, True, False]
+
+
+def test_training_frame_is_masked_and_comes_with_its_predecessor():
+    camera = Camera()
+    for index in range(4):
+        camera.issue_order(is_training_frame=index == 3)
+        camera.submit_frame()
+    [frame] = camera.processor.take_training_frames()
+    assert [set(np.unique(pixels)) for pixels in frame[:2]] == [{2, PADDING_VALUE}, {3, PADDING_VALUE}]
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 0, 1e30])
+@pytest.mark.parametrize("column", range(6))
+def test_any_output_of_the_network_gives_cells_of_one_size_and_a_result(value, column):
+    candidates = np.tile([9, 9, 30, 60, 0.9, 0], (192, 1))
+    candidates[:, column] = value
+    camera = Camera(candidates=candidates)
+    camera.issue_order()
+    camera.submit_frame()
+    camera.deliver_outcome()
+    assert camera.list_answers()[0].clean_cells.shape == (MAX_CELL_COUNT,)
+    assert np.isfinite(camera.results[0].boxes).all()

@@ -1,0 +1,35 @@
+import pytest
+
+from dpsplit.common.errors import InvalidInputError
+from dpsplit.device.warp_secret import derive_warp_secret, load_temporary_warp_secret
+from dpsplit.protocol.identity import Role
+from tests.support.command import run_command
+
+
+def test_secret_of_an_enrolled_device_follows_its_key_and_not_the_bytes_of_its_file(deployment):
+    paths = [deployment.build_runtime(Role.DEVICE, name).credentials.key_path for name in ("first", "second")]
+    secret = derive_warp_secret(paths[0])
+    paths[0].write_bytes(paths[0].read_bytes().replace(b"\n", b"\r\n"))
+    assert secret == derive_warp_secret(paths[0]) != derive_warp_secret(paths[1])
+
+
+def test_renewal_keeps_the_secret(tmp_path):
+    run_command("init", tmp_path)
+    certificate_path = next(tmp_path.glob("credentials/edge/*/certificate.pem"))
+    certificate, secret = certificate_path.read_bytes(), derive_warp_secret(certificate_path.with_name("key.pem"))
+    run_command("enroll", "renew", "--config", tmp_path)
+    assert certificate_path.read_bytes() != certificate
+    assert derive_warp_secret(certificate_path.with_name("key.pem")) == secret
+
+
+def test_temporary_clusters_share_one_private_secret_and_never_replace_a_damaged_one(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    assert load_temporary_warp_secret() == load_temporary_warp_secret()
+    [path] = (tmp_path / "dpsplit").iterdir()
+    assert path.stat().st_mode & 0o077 == 0
+    path.write_bytes(b"short")
+    with pytest.raises(InvalidInputError, match="32 bytes, got 5"):
+        load_temporary_warp_secret()
+    monkeypatch.setenv("XDG_STATE_HOME", str(path))
+    with pytest.raises(InvalidInputError, match="set XDG_STATE_HOME"):
+        load_temporary_warp_secret()
