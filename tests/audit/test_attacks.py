@@ -1,108 +1,76 @@
 import json
-import math
-from dataclasses import replace
 
 import numpy as np
 import pytest
 from PIL import Image
+from scipy.stats import norm
 
-from dpsplit.audit.appearances import APPEARANCE_FRAME_COUNT, AppearanceSampler, compute_max_costs, replace_face
-from dpsplit.audit.examples import ExampleBuilder, average_windows, build_shift_matrices
-from dpsplit.audit.identity_swap import compute_identification_rate, compute_test_success_rate
-from dpsplit.audit.observer import AuditTarget, Observer
+from dpsplit.audit import informed_attack
+from dpsplit.audit.appearances import SCENARIOS, compute_max_costs, render_appearance
+from dpsplit.audit.evidence import collect_evidence, compute_sent_probabilities, compute_separation
+from dpsplit.audit.footage import extract_appearances
+from dpsplit.audit.galleries import render_faces, render_plates
 from dpsplit.audit.similarity import compute_ssim
-from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import load_packaged_model
-from dpsplit.evaluation.pipeline import SplitDetector
+from dpsplit.common.errors import InvalidInputError
+from dpsplit.detector.view import expand_frame
+from dpsplit.privacy.emission import compute_emissions, draw_emitted_indexes
 from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.privacy.profiles import build_profile, get_profile
-from dpsplit.scenes.clips import compute_labels, render_frames
+from dpsplit.privacy.layout import get_layout
+from dpsplit.privacy.profiles import get_profile
 from tests.support.command import run_command
-from tests.support.datasets import write_synthetic_yolo_dataset
+from tests.support.video import write_video
 
-PROFILE = get_profile("balanced")
-
-
-@pytest.fixture(scope="module")
-def target():
-    return AuditTarget(SplitDetector(load_graphs(), load_packaged_model("balanced")), PROFILE, 13)
+LAYOUT = get_layout((-0.7, -0.5, 0.2))
 
 
-def sample_appearance(index, *, is_still=False):
-    sampler = AppearanceSampler(0)
-    generator = sampler.create_generator("test", index)
-    return sampler.sample_appearance(generator, sampler.sample_empty_scene(generator, is_fixed=True), is_still=is_still)
+def build_candidates(changes, frame_count=150):
+    """Return one walking person for each entry, whose row is changed by a constant."""
+    rows = np.array([[20 + index, 60, 40 + index, 105, 0.9, 0] for index in range(frame_count)], np.float32)
+    return [list((rows + np.array(change, np.float32))[:, None]) for change in changes]
 
 
-@pytest.mark.parametrize("profile", [PROFILE, build_profile(epsilon=8, rate_fraction=0.5, burst_frame_count=10)])
-def test_appearance_spends_the_bound_of_the_token_bucket(profile):
-    limits = compute_limits(profile, "fixed", fps=15)
-    expected = min(APPEARANCE_FRAME_COUNT * limits.cap, limits.compute_max_spend(149 / 15))
-    assert sum(compute_max_costs(limits)) == pytest.approx(expected, rel=1e-5)
+def attack_candidates(candidates, *, repeat_count=1):
+    costs = [32_000] * len(candidates[0])
+    evidence = collect_evidence({"camera": candidates}, layout=LAYOUT, costs=costs, trial_count=400)
+    prediction = informed_attack.predict_features("known_secret", evidence, None)
+    return informed_attack.compute_success_rate([informed_attack.compute_scores(evidence, prediction, repeat_count)])
 
 
-@pytest.mark.parametrize("index", range(8))
-def test_both_subjects_are_in_view_and_unoccluded_in_every_frame(index):
-    for boxes in compute_labels(sample_appearance(index))[0]:
-        left_box, right_box = boxes[boxes[:, 1].argsort()]
-        assert left_box[3] <= right_box[1]
+@pytest.mark.parametrize("options", [{}, {"rate_fraction": 0.5, "burst_frame_count": 10}])
+def test_appearance_spends_the_bound_of_the_token_bucket(options):
+    limits = compute_limits(get_profile("balanced", **options), fps=15)
+    assert 0 <= limits.compute_max_spend(149 / 15) - sum(compute_max_costs(limits, 150)) <= limits.cap + 150
 
 
-def test_faces_fit_the_protected_region():
-    for index in range(30):
-        left, top, right, bottom = sample_appearance(index).tracks[0].appearance.identity_region
-        assert max(right - left, bottom - top) <= 13
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_entries_differ_in_every_frame_and_only_inside_the_region(scenario):
+    appearance = render_appearance(0, scenario, 0, 150)
+    gallery = render_plates() if scenario == "parked" else render_faces(2)
+    for frame, region in list(zip(appearance.frames[-150:], appearance.released_regions, strict=True))[::10]:
+        first, second = (gallery.paste_entry(expand_frame(frame), index, region) for index in range(2))
+        rows, columns = (first != second).any(2).nonzero()
+        assert region[0] <= columns.min() <= columns.max() < region[2]
+        assert region[1] <= rows.min() <= rows.max() < region[3]
 
 
-def test_alignment_keeps_white_noise_white():
-    for matrix in build_shift_matrices(np.array([-0.5, 0, 0.3])):
-        assert matrix @ matrix.T == pytest.approx(np.eye(len(matrix)), abs=1e-5)
+def test_attackers_model_of_the_emission_matches_the_devices_draws():
+    rows = [(100 + 4 * index, 60, 120 + 4 * index, 105, score, 0) for index, score in enumerate((0.5, 0.4, 0.3, 0.45))]
+    emissions = compute_emissions(np.array(rows, np.float32))
+    frequencies = np.bincount(np.concatenate([draw_emitted_indexes(emissions) for _ in range(5000)])) / 5000
+    assert compute_sent_probabilities(emissions, 5) == pytest.approx(frequencies, abs=0.03)
 
 
-def test_alignment_centres_the_window_on_the_subject():
-    centers = np.array([[100.0, 70.0], [57.3, 121.9]])
-    ys, xs = np.indices((12, 16)) * 16 + 8
-    maps = np.array([np.exp(-((xs - x) ** 2 + (ys - y) ** 2) / 700)[..., None] for x, y in centers], np.float32)
-    window = average_windows(maps, centers, np.ones(2, np.float32))[..., 0]
-    assert window[3, 3] == pytest.approx(1, abs=0.02)
-    assert window == pytest.approx(window[::-1, ::-1], abs=0.02)
+@pytest.mark.parametrize("change", [(0.4, 0, 0.4, 0, 0, 0), (0, 1.2, 0, 0, 0, 0), (0, 0, 0, 0, -0.33, 0)])
+def test_attack_reaches_the_rate_that_the_separation_predicts(change):
+    candidates = build_candidates([np.zeros(6), change])
+    separation = compute_separation(candidates, LAYOUT, LAYOUT.get_level(32_000))
+    assert attack_candidates(candidates) == pytest.approx(norm.cdf(separation**0.5), abs=0.09)
 
 
-@pytest.mark.parametrize("state", ["fixed", "driving"])
-def test_noise_of_the_trials_is_the_noise_that_the_attack_trains_with(target, state):
-    scene = sample_appearance(0, is_still=True)
-    frames, observer = render_frames(scene), Observer(target, state, scene.reference, None)
-    noise = (observer.release_values(frames) - observer.compute_clean_values(frames)).mean(axis=0)
-    assert math.sqrt(np.square(noise).mean()) == pytest.approx(1, rel=0.15)
-
-
-def test_observer_sees_what_a_fixed_camera_releases(target):
-    scene = sample_appearance(0, is_still=True)
-    frames, observer = render_frames(scene)[:1], Observer(target, "fixed", scene.reference // 4, None)
-    camera = CameraDetector(target.detector.graphs, target.detector.model, target.build_view("fixed"))
-    for index in range(62):  # This cost pays for no statistic, so there is neither a gain nor a text mask.
-        camera.encode_frame(scene.reference // 4, timestamp_s=index / 2, cost=1, reply=None)
-    values = camera.encode_frame(frames[0], timestamp_s=31, cost=observer.costs[0], reply=None).clean_values
-    assert values.any()
-    assert observer.compute_clean_values(frames).ravel() == pytest.approx(values / 8192 * math.sqrt(150), rel=1e-4)
-
-
-def test_only_the_observations_depend_on_the_face(target):
-    builder = ExampleBuilder(target, AppearanceSampler(0), None)
-    scene = sample_appearance(1, is_still=True)
-    empty_scene = replace(
-        scene, tracks=[], camera_lefts=scene.camera_lefts[:1], settings=replace(scene.settings, frame_count=1)
-    )
-    examples = builder._build_examples(empty_scene, [replace_face(scene, 1), replace_face(scene, 2)], False)["face"]
-    changed_names = {name for name, (first, second) in examples.items() if not np.array_equal(first, second)}
-    assert changed_names == {"released", "noise_free", "classes", "patch"}
-
-
-def test_likelihood_ratio_formula_matches_a_simulated_test():
-    means, generator = np.array([[5.0, 0, 1], [5, 1.2, 2.6]]), np.random.default_rng(0)
-    simulated_rate = np.mean([compute_identification_rate(means, generator) for _ in range(500)])
-    assert simulated_rate == pytest.approx(compute_test_success_rate(2.0), abs=0.01)
+def test_equal_entries_stay_at_chance_and_a_small_shift_shows_in_a_long_stay():
+    assert attack_candidates(build_candidates(np.zeros((4, 6)), 30), repeat_count=1000) == pytest.approx(0.25, abs=0.07)
+    shifts = np.outer(range(4), (0.1, 0, 0.1, 0, 0, 0))
+    assert attack_candidates(build_candidates(shifts, 30), repeat_count=5000) > 0.95
 
 
 def test_ssim_is_one_for_equal_images_and_near_zero_for_independent_noise():
@@ -111,21 +79,32 @@ def test_ssim_is_one_for_equal_images_and_near_zero_for_independent_noise():
     assert compute_ssim(first, second).mean() == pytest.approx(0, abs=0.03)
 
 
-def test_audit_completes_with_a_single_training_batch():
-    report = json.loads(
-        run_command("audit", "--json", "--no-parked-plate", "--training-count", 16, "--trial-count", 2).stdout
+def test_heads_in_a_video_are_found_where_they_were_drawn(tmp_path):
+    appearance = render_appearance(0, "walking", 1, 150)
+    write_video(tmp_path / "street.mkv", appearance.frames[-150:])
+    found = extract_appearances(tmp_path / "street.mkv", appearance_count=1, duration_s=10)[0]
+    errors = np.abs(found.released_regions - appearance.released_regions).max(1)
+    assert (found.subject, np.median(errors) < 12) == ("face", True)
+    write_video(tmp_path / "empty.mkv", np.full((20, 192, 256, 3), 100, np.uint8))
+    with pytest.raises(InvalidInputError, match="no person or parked vehicle"):
+        extract_appearances(tmp_path / "empty.mkv", appearance_count=1, duration_s=10)
+
+
+@pytest.mark.timeout(1200)
+def test_command_runs_every_attacker_and_its_controls_leak(tmp_path):
+    for index, image in enumerate(render_faces(4).images):
+        image.save(tmp_path / f"head-{index}.PNG")
+    options = ("--faces", tmp_path, "--duration", 0.6, "--appearance-count", 1, "--picture", tmp_path / "audit.png")
+    report = json.loads(run_command("audit", "--json", "--training-count", 480, "--trial-count", 96, *options).stdout)
+    assert (
+        report["noise_free"]["face_identification_rate"] > 0.7 > 0.5 > report["no_access"]["face_identification_rate"]
     )
-    assert 0 <= report["released"]["plate_character_rate"] <= 1
-
-
-def test_attack_reads_plates_from_the_control_and_not_from_blanked_scenes(tmp_path):
-    data_path = write_synthetic_yolo_dataset(tmp_path, clip_count=2, frame_count=1)
-    options = ("--training-count", 2000, "--trial-count", 16, "--picture", tmp_path / "audit.png", "--data", data_path)
-    report = json.loads(run_command("audit", "--json", "--no-parked-plate", *options).stdout)
-    assert report["noise_free"]["plate_character_rate"] > 0.5 > report["no_access"]["plate_character_rate"]
     assert report["noise_free"]["reconstruction_ssim"] > report["released"]["reconstruction_ssim"]
-    assert 0 < report["identity_swap"]["face"]["max_mu"] < report["identity_swap"]["certified_mu"]
-    rates = report["identity_swap"]["informed_face_identification_rates"]
-    assert rates["fixed"]["model"] < 0.06
-    assert rates["stationary"]["hostile"] < rates["driving"]["hostile"]
+    assert list(report["attackers"]) == list(informed_attack.ATTACKERS)
+    for rows in report["attackers"].values():
+        assert {name: row["chance_rate"] for name, row in rows.items()} == dict(
+            zip(SCENARIOS, (1 / 4, 1 / 4, 1 / 4, 1 / 36), strict=True)
+        )
+    for attacker in ("exact_video", "estimated_warp", "known_secret"):
+        assert np.mean([row["control_rate"] for row in report["attackers"][attacker].values()]) > 0.5
     assert Image.open(tmp_path / "audit.png").width > 0

@@ -1,20 +1,23 @@
 """Each defect of the frame path violates its condition, and a correct history violates none."""
 
+import copy
+
 import numpy as np
 import pytest
 
 from dpsplit.device.frames import Reason
-from dpsplit.privacy import fixed_camera, moving_camera, release
-from dpsplit.privacy.profiles import build_profile
+from dpsplit.privacy import emission, release
+from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import REPLY_STRUCT, Kind, Status
 from dpsplit.protocol.identity import Role
+from dpsplit.simulation import recorder
 from dpsplit.simulation.checker import check_history
 from dpsplit.simulation.history import FaultRecord, MemorySample, StoreSample
 from tests.support.scripted_history import (
-    CELLS,
-    FIRST_BLOCK,
+    LAYOUT,
+    OBSERVATION,
     ScriptedProcess,
     add_dummy_signature,
     get_clip,
@@ -51,7 +54,8 @@ def test_correct_history_with_retries_a_kill_and_a_new_version_has_no_violation(
         ("appended pixels", "P1", "canary"),
         ("appended pixels", "P2", "did not create"),
         ("telemetry", "P2", "neither a release nor a heartbeat"),
-        ("partly clean payload", "P2", "equals its clean value"),
+        ("true cells first", "P2", "not a sorted set"),
+        ("local status", "P5", "which release 8 lacks"),
         ("size from content", "P5", "payload size of frame 3"),
         ("early send", "P5", "before the fixed offset"),
         ("skip empty scene", "P5", "has no release"),
@@ -94,9 +98,9 @@ def test_backoff_skips_at_most_four_frames_in_five_for_six_seconds(script, delay
 
 
 def test_spending_the_cap_on_every_frame_exceeds_the_window_bound(script, assert_violation):
-    script.run_fields = {"profile": build_profile(epsilon=8, rate_fraction=0.5, burst_frame_count=75)}
+    script.run_fields = {"profile": get_profile("balanced", rate_fraction=0.5, burst_frame_count=75)}
     record_frames(script, defect="no token bucket", frame_count=160)
-    assert_violation("B2", "frame 149 ")
+    assert_violation("B2", "frame 15")
 
 
 def test_ignored_release_is_a_violation_unless_a_datagram_was_dropped(script, assert_violation):
@@ -145,7 +149,9 @@ def test_canary_in_a_servers_traffic_is_a_violation(script, assert_violation):
 def test_undeclared_field_in_a_request_is_a_violation(script, assert_violation):
     with script.record_history():
         device = start_device(script)
-        request = encode_message({"minimum_version": 1, "held_digest": None, "debug": CELLS[0, 0].tobytes()})
+        request = encode_message(
+            {"minimum_version": 1, "held_digest": None, "debug": OBSERVATION.candidates[0].tobytes()}
+        )
         device.record_call(
             messages.GET_MODEL, request, messages.GetModelResponse(add_dummy_signature(device.version), b"")
         )
@@ -167,69 +173,79 @@ def test_unbounded_calls_queue_memory_and_store_are_violations(script, assert_vi
         assert_violation("L4", fragment)
 
 
-def replace_noise(monkeypatch, sample_noise):
-    original = release.sample_discrete_gaussian
-    monkeypatch.setattr(release, "sample_discrete_gaussian", lambda **options: sample_noise(original(**options)))
+@pytest.fixture
+def sample_every_release(monkeypatch):
+    monkeypatch.setattr(recorder, "RELEASE_SAMPLE_INTERVAL", 1)
 
 
-def test_halved_noise_is_caught_in_a_single_release(script, assert_violation, monkeypatch):
-    replace_noise(monkeypatch, lambda noise: noise // 2)
-    record_frames(script, frame_count=1)
-    assert_violation("P3", "frame 0: the noise does not have the declared distribution")
+def weaken_level(level, **factors):
+    weak_level = copy.copy(level)
+    vars(weak_level).update({name: round(getattr(level, name) * factor) for name, factor in factors.items()})
+    return weak_level
 
 
-def test_noise_that_is_a_tenth_too_small_is_caught_in_the_pooled_samples(script, assert_violation, monkeypatch):
-    replace_noise(monkeypatch, lambda noise: noise * 9 // 10)
-    record_frames(script, frame_count=2, names=[f"camera-{index}" for index in range(40)])
-    assert_violation("P3", "all sampled releases")
+def weaken_sampler(monkeypatch, **factors):
+    original = release.sample_cells
+    monkeypatch.setattr(release, "sample_cells", lambda cells, level: original(cells, weaken_level(level, **factors)))
 
 
-def test_noise_stream_shared_by_forked_devices_is_a_violation(script, assert_violation, monkeypatch):
-    first_draws = {}
-    replace_noise(monkeypatch, lambda noise: first_draws.setdefault(len(noise), noise))
-    record_frames(script, frame_count=1, names=("camera-0", "camera-1"))
-    assert_violation("P4", "is correlated")
+def test_correct_fleet_passes_the_pooled_tests(script, sample_every_release):
+    record_frames(script, frame_count=70, names=[f"camera-{index}" for index in range(12)])
+    assert check_history(script.directory).violations == []
 
 
-def test_constant_noise_gives_equal_payloads(script, assert_violation, monkeypatch):
-    replace_noise(monkeypatch, np.zeros_like)
+def test_payloads_without_decoys_are_caught_in_two_releases(script, assert_violation, monkeypatch):
+    weaken_sampler(monkeypatch, decoy_threshold=0)
+    record_frames(script, frame_count=2)
+    assert_violation("P2", "camera: 0 decoys")
+
+
+@pytest.mark.parametrize(
+    ("factors", "fragment"),
+    [
+        ({"decoy_threshold": 0.9}, "decoys, where"),
+        ({"dropout_threshold": 0}, "payloads without their true cells"),
+        ({"max_cell_count": 1.2}, "cells from beyond the clip"),
+    ],
+)
+def test_mechanism_with_less_noise_than_its_charge_is_caught_in_the_pooled_samples(
+    script, assert_violation, monkeypatch, sample_every_release, factors, fragment
+):
+    weaken_sampler(monkeypatch, **factors)
+    record_frames(script, frame_count=70, names=[f"camera-{index}" for index in range(12)])
+    for condition in ("P3", "B9"):
+        assert_violation(condition, fragment)
+
+
+def test_level_whose_epsilon_exceeds_its_cost_is_a_violation(script, assert_violation, monkeypatch):
+    monkeypatch.setitem(LAYOUT.levels, 32_000, weaken_level(LAYOUT.levels[32_000], decoy_threshold=0.99))
+    record_frames(script)
+    assert_violation("B9", "but 32000 was charged")
+
+
+def test_boxes_without_jitter_are_a_violation(script, assert_violation, monkeypatch, sample_every_release):
+    monkeypatch.setattr(emission, "JITTER_DEVIATIONS", np.zeros(4))
+    monkeypatch.setitem(vars(OBSERVATION), "emissions", emission.compute_emissions(OBSERVATION.candidates))
+    record_frames(script, frame_count=70)
+    assert_violation("P2", "cells that the jitter has changed")
+
+
+def test_decoys_in_half_of_the_grid_are_a_violation(script, assert_violation, monkeypatch):
+    original = release.sample_cells
+    monkeypatch.setattr(release, "sample_cells", lambda cells, level: np.unique(original(cells, level) // 2))
+    record_frames(script)
+    assert_violation("P3", "not spread uniformly")
+
+
+@pytest.mark.parametrize(("names", "frame_count"), [(("camera-0", "camera-1"), 1), (("camera",), 8)])
+def test_repeated_key_stream_is_a_violation(script, assert_violation, monkeypatch, names, frame_count):
+    original = release.draw_bytes
+    monkeypatch.setattr(release, "draw_bytes", lambda size_bytes: original(size_bytes, bytes(32)))
+    record_frames(script, frame_count=frame_count, names=names)
+    assert_violation("P4", "repeat those of")
+
+
+def test_constant_payloads_are_a_violation(script, assert_violation, monkeypatch):
+    monkeypatch.setattr(release, "sample_cells", lambda *_: np.arange(40))
     record_frames(script, frame_count=70)
     assert_violation("P4", "payloads equal")
-
-
-def test_noise_repeated_within_a_payload_is_a_violation(script, assert_violation, monkeypatch):
-    replace_noise(monkeypatch, lambda noise: np.resize(noise[:384], len(noise)))
-    record_frames(script, frame_count=1)
-    assert_violation("P4", "depend on each other")
-
-
-@pytest.mark.parametrize(("camera_type", "frame_count"), [("moving", 8), ("moving", 64), ("fixed", 192)])
-@pytest.mark.parametrize("divisor_factor", [1, 0.97])
-def test_bound_that_is_3_percent_too_small_is_a_violation(
-    script, monkeypatch, camera_type, frame_count, divisor_factor
-):
-    original = release.compute_divisor
-    with script.record_history():
-        device = start_device(script, camera_type=camera_type)
-        device.reserve_budget(200 * device.limits.cap + FIRST_BLOCK * (camera_type == "fixed"))
-        device.process_frames(range(frame_count - 1))
-        monkeypatch.setattr(
-            release, "compute_divisor", lambda *bounds, cost: int(original(*bounds, cost=cost) * divisor_factor)
-        )
-        device.process_frames([frame_count - 1])
-    conditions = {violation["condition"] for violation in check_history(script.directory).violations}
-    assert conditions == (set() if divisor_factor == 1 else {"P3", "B9"})
-
-
-def test_cells_that_are_not_clipped_are_a_violation(script, assert_violation, monkeypatch):
-    original = moving_camera.clip_cells
-    monkeypatch.setattr(moving_camera, "clip_cells", lambda cells: original(cells / 8) * 4)
-    record_frames(script, frame_count=8)
-    assert_violation("P3", "from the sum of the clipped inputs")
-
-
-def test_values_that_do_not_come_from_the_pooling_are_a_violation(script, assert_violation, monkeypatch):
-    monkeypatch.setattr(fixed_camera, "scale_sums", lambda sums, *_, cost: np.arange(len(sums)))
-    with script.record_history():
-        start_device(script, camera_type="fixed").process_frames([0])
-    assert_violation("P3", "from the sum of the clipped inputs")

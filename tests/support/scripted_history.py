@@ -15,15 +15,14 @@ from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
 from dpsplit.configuration.endpoints import EdgeEndpoint
-from dpsplit.device.events import CostChosen, ModelActivated, ReleaseCreated, ScoresObserved
+from dpsplit.device.events import CostChosen, ModelActivated, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
-from dpsplit.privacy import fixed_camera, moving_camera
 from dpsplit.privacy.controller import NoiseController
+from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.layout import STATUS_INTERVAL, get_layout
 from dpsplit.privacy.profiles import get_profile
-from dpsplit.privacy.projection import GRID_SHAPE
-from dpsplit.privacy.regions import FACE_REGION, RowRegions
 from dpsplit.privacy.release import create_release
 from dpsplit.privacy.spending import TokenBucket
 from dpsplit.protocol import budget_messages, messages
@@ -39,12 +38,12 @@ from dpsplit.transport.network import Network
 
 FPS = 15
 PROFILE = get_profile("balanced")
-LIMITS = compute_limits(PROFILE, "moving", fps=FPS)
+LIMITS = compute_limits(PROFILE, fps=FPS)
 FIRST_BLOCK = 10 * FPS * LIMITS.cap
 PLAN = ledger.BudgetPlan(feature_budget=100 * FIRST_BLOCK, training_budget=8_000_000, planned_frame_count=10**9)
 ENDPOINT = EdgeEndpoint(name="edge-0", port=1)
-WEIGHTS = np.random.default_rng(0).normal(size=(4, 6, 12, 12))
-CELLS = np.random.default_rng(1).normal(size=(*GRID_SHAPE, 6)).astype(np.float32)
+LAYOUT = get_layout((-0.7, -0.5, 0.2))
+OBSERVATION = Observation(np.array([(x, 60, x + 20, 105, 0.9, 0) for x in range(0, 240, 24)], np.float32))
 DEFECTIVE_FRAME_INDEX = 3
 
 
@@ -73,7 +72,6 @@ class Script:
     def __init__(self, directory):
         self.directory, self.time_s = directory, 0.0
         self.accounts, self.faults, self.outcomes, self.run_fields = {}, [], [], {}
-        self.fixed_camera_names = set()
         self.versions = [StoredVersion(build_version(1), 0), StoredVersion(build_version(2), 1)]
 
     def monotonic(self):
@@ -92,9 +90,7 @@ class Script:
 
     def _write_final_records(self):
         devices = [
-            DeviceRecord(
-                name, index % 2, name in self.fixed_camera_names, "day", account.feature_budget, PLAN.training_budget
-            )
+            DeviceRecord(name, index % 2, False, "day", account.feature_budget, PLAN.training_budget)
             for index, (name, account) in enumerate(self.accounts.items())
         ]
         fields = {"seed": 0, "duration_s": self.time_s, "fps": FPS, "round_interval_s": 10, "start_monotonic_s": 0}
@@ -122,22 +118,12 @@ class ScriptedProcess:
 class ScriptedDevice(ScriptedProcess):
     """One run of a device, together with the accountant's and the edge's answers to it."""
 
-    def __init__(self, script, name, *, plan=PLAN, version=1, defect=None, camera_type="moving"):
+    def __init__(self, script, name, *, plan=PLAN, version=1, defect=None):
         super().__init__(script, Role.DEVICE, name)
         self.defect, self.sequence, self.spend, self.granted_total = defect, 0, 0, 0
-        self.limits = compute_limits(
-            script.run_fields.get("profile", PROFILE), camera_type, fps=script.run_fields.get("fps", FPS)
-        )
+        self.limits = compute_limits(script.run_fields.get("profile", PROFILE), fps=script.run_fields.get("fps", FPS))
         self.bucket, self.controller = TokenBucket(self.limits), NoiseController(self.limits)
-        if camera_type == "fixed":
-            self.mechanism = fixed_camera.FixedCameraMechanism(RowRegions.from_size(26, 384), fps=FPS)
-            self.layout = fixed_camera.PAYLOAD_LAYOUT
-            script.fixed_camera_names.add(name)
-        else:
-            self.mechanism = moving_camera.MovingCameraMechanism(FACE_REGION)
-            self.mechanism.load_weights(WEIGHTS, stride=4)
-            self.layout = moving_camera.build_payload_layout((12, 16, 4))
-        self.recorder.get_mechanism = lambda: self.mechanism
+        self.recorder.get_candidates = lambda _: OBSERVATION.candidates
         self.connect_edge("edge-0")
         self.account = script.accounts.get(name) or ledger.create_account(name, bytes(32), plan)
         self.open_incarnation(version)
@@ -223,10 +209,12 @@ class ScriptedDevice(ScriptedProcess):
         for _ in range({"endless retries": 9, "no retry": 1}.get(defect, 1 + index % 2)):
             self.channel.send_message(REQUEST_STRUCT.pack(*header) + payload + trailer)
         if defect == "fresh noise on retry":
-            release = create_release(None, cost=header.cost, layout=self.layout)
+            release = create_release(None, cost=header.cost, layout=LAYOUT)
             self.channel.send_message(REQUEST_STRUCT.pack(*header) + release.payload)
         if defect == "telemetry":
-            self.channel.send_message(REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 2)) + CELLS[0, 0].tobytes())
+            self.channel.send_message(
+                REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 2)) + OBSERVATION.candidates[0].tobytes()
+            )
         self.script.time_s += 0.2 if defect == "late reply" else 0.01
         return self._answer_release(frame, defect)
 
@@ -238,7 +226,7 @@ class ScriptedDevice(ScriptedProcess):
             self.channel.receive_message(
                 REPLY_STRUCT.pack(Kind.RELEASE, self.sequence, Status.OK, 12, 0, 1, 0, 0) + reply
             )
-        arguments = dict.fromkeys(("priority_score", "object_score"), 0.9 if defect == "local scores" else 0.0)
+        arguments = {"object_score": 0.9 if defect == "local scores" else 0.0}
         self.controller.observe_scores(**arguments)
         self.recorder.record_event(ScoresObserved(arguments, self.sequence))
         for _ in range({"lost result": 0, "double result": 2}.get(defect, 1)):
@@ -258,24 +246,14 @@ class ScriptedDevice(ScriptedProcess):
             return self.limits.cap
         return {"cost from content": LIMITS.levels[0], "cost above cap": 2 * PROFILE.cap}.get(defect, cost)
 
-    def _compute_clean_values(self, frame, cost):
-        """Each frame has another brightness, which opens whatever has a sample."""
-        brightness, options = 37 * frame.index % 256, {"timestamp_s": frame.timestamp_s, "cost": cost}
-        if self.limits.camera_type == "moving":
-            return self.mechanism.compute_clean_values(np.full((192, 256, 3), brightness, np.uint8), CELLS, **options)
-        planes = np.full((3, 384, 512), brightness, np.uint8)
-        return self.mechanism.compute_clean_values(planes, lambda *_: np.resize(frame.pixels, (384, 512)), **options)
-
     def _create_release(self, frame, cost, defect):
         self.sequence += defect != "reused sequence"
         self.spend += 0 if defect == "uncounted cost" else cost
-        values = self._compute_clean_values(frame, cost)
-        release = create_release(values, cost=cost, layout=self.layout)
-        if defect == "partly clean payload":
-            payloads = (self.layout.encode_payload(values, cost=cost), release.payload)
-            clean_planes, planes = np.array([list(entry) for entry in payloads], np.uint8).reshape(2, -1, 96)
-            planes[:, :8] = clean_planes[:, :8]
-            object.__setattr__(release, "payload", planes.tobytes())
+        clean_cells = select_cells(OBSERVATION, layout=LAYOUT, sequence=self.sequence)
+        release = create_release(clean_cells, cost=cost, layout=LAYOUT)
+        if self.defect == "true cells first":
+            first_cell = clean_cells[:1].astype("<u2").tobytes()
+            object.__setattr__(release, "payload", first_cell + release.payload[:-2])
         if defect == "size from content":
             object.__setattr__(release, "payload", release.payload + b"0")
         event = ReleaseCreated(
@@ -284,12 +262,16 @@ class ScriptedDevice(ScriptedProcess):
             sequence=self.sequence,
             release=release,
             cumulative_spend=self.spend,
-            clean_values=values,
-            layout=self.layout,
+            clean_cells=clean_cells,
+            layout=LAYOUT,
             version=self.version.version,
             digest=self.version.digest,
         )
         self.recorder.record_event(event)
+        if self.sequence % STATUS_INTERVAL == 0:
+            statuses = (0, 1, 2) if self.defect == "local status" else LAYOUT.read_status(release.payload)
+            self.controller.observe_status(statuses=statuses)
+            self.recorder.record_event(StatusObserved(statuses, self.sequence))
         header = RequestHeader(Kind.RELEASE, self.sequence, get_digest_prefix(self.version.digest), cost, self.spend)
         return header, release.payload
 
