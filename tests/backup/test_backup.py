@@ -36,7 +36,6 @@ from dpsplit.launcher.initialization import build_deployment_table, initialize_d
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.pki.helper_keys import HelperKeys
-from dpsplit.privacy.guarantees import compute_limits, compute_max_feature_spend
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
 from dpsplit.protocol.budget_messages import FIRST_BLOCK_S, MAX_BLOCK_S, MAX_GRANT_S
 from dpsplit.protocol.identity import Role
@@ -54,7 +53,7 @@ from tests.support.rounds import UploadFactory
 from tests.support.store import open_store, serve_account_roles, serve_store
 
 CAP = get_profile("balanced").cap
-MAX_RATE_PER_S = compute_max_feature_spend(get_profile("balanced"), max_fps=60, duration_s=1000) // 1000
+MAX_RATE_PER_S = CAP * MAX_FPS
 
 
 @pytest.fixture
@@ -192,17 +191,6 @@ async def test_repeated_board_replacement_counts_earlier_spend_exactly_once(depl
     assert replaced.key_digest == bytes(32) and replaced.training_spend == logged.training_spend > 0
     assert replaced.feature_spend >= logged.feature_spend + 1790 * MAX_RATE_PER_S
     assert (replaced.feature_spend == unchanged.feature_spend) == (rate_factor == 1)
-
-
-@pytest.mark.parametrize("camera_type", ["fixed", "moving"])
-@pytest.mark.parametrize("fps", [0.1, 1, 7.5, 9, 12.5, 15, 30, 60, 1000])
-def test_charge_covers_the_spend_and_the_grant_of_any_camera(camera_type, fps):
-    profile = get_profile("balanced")
-    limits = compute_limits(profile, camera_type, fps=fps)
-    grant = limits.cap * fps * (2 * FIRST_BLOCK_S + MAX_BLOCK_S)
-    for duration_s in 60, 3600:
-        charge = compute_max_feature_spend(profile, max_fps=fps, duration_s=duration_s + MAX_GRANT_S)
-        assert charge >= max(limits.compute_max_spend(duration_s + MAX_GRANT_S) - limits.burst, grant)
 
 
 @pytest.mark.parametrize("deployment_options", [{}])

@@ -121,7 +121,7 @@ async def test_earlier_ledger_is_frozen_and_each_budget_opens_with_its_own_plan(
     frame_counts = {"bus": 15 * 86400 * 5 * 365, "school": 5 * 86400 * 5 * 365, "shop": 8 * 3600 * 5 * 365}
     for name, frame_count in frame_counts.items():
         cap_epsilon = get_profile("strict" if name == "school" else "balanced").cap / COST_PER_EPSILON
-        assert 0.99 <= rows[name]["feature_epsilon"] / (cap_epsilon * frame_count) < 7
+        assert 1 < rows[name]["feature_epsilon"] / (cap_epsilon * frame_count) < 1.2
     assert rows["capped"]["feature_epsilon"] * COST_PER_EPSILON // get_profile("balanced").cap == 2850
 
     run_command("restore", "earlier.backup", cwd=directory)

@@ -10,7 +10,6 @@ from dpsplit.configuration.deployment import load_configuration
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.roles import run_server
 from dpsplit.pki.certificate_requests import create_request
-from dpsplit.privacy.accounting import compute_epsilon
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.runtime import Runtime
@@ -117,8 +116,8 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
         report = await run_command_async(operator_directory, "privacy-report", "--json")
         text = await run_command_async(operator_directory, "privacy-report")
         status = await run_command_async(operator_directory, "status", "--json", expected_status=1)
-    assert report["guarantees"]["lifetime"]["epsilon"] == compute_epsilon(rho=0.03)
-    assert report["max_spend"]["features"]["rho"] == 0.03
+    assert report["guarantees"]["lifetime"]["epsilon"] == 30
+    assert report["max_spend"]["features"]["epsilon"] == 30
     expected_actions = ["enroll", "raise_budget", "pause_rounds", "stop_offloading", "resume_offloading"]
     assert [action["action"] for action in report["actions"]] == [*expected_actions, "rollback_model"]
     assert report["actions"][1]["changes"] == {"bus-2": {"feature_epsilon": "30"}}
@@ -136,8 +135,8 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
 async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path):
     plan = await run_command_async(tmp_path, "budget", "plan", "--json")
     epsilons = {name: guarantee["epsilon"] for name, guarantee in plan["guarantees"].items()}
-    assert 7.9 < epsilons["frame"] <= 8 and 240 < epsilons["appearance"] <= 249
-    assert epsilons["frame"] < epsilons["plate"] < epsilons["whole_frame"] < epsilons["lifetime"]
+    assert epsilons["frame"] == 32 and 4800 < epsilons["appearance"] < 4900
+    assert epsilons["lifetime"] == plan["feature_epsilon"] == pytest.approx(32 * 15 * 3600 * plan["feature_hours"])
     smaller_plan = await run_command_async(tmp_path, "budget", "plan", "--hours-per-day", 4, "--json")
     assert plan["feature_epsilon"] / 6 < smaller_plan["feature_epsilon"] < plan["feature_epsilon"] / 5  # with forfeits
     assert smaller_plan["monthly_bytes"]["releases"] == pytest.approx(plan["monthly_bytes"]["releases"] / 6)

@@ -12,7 +12,6 @@ from dpsplit.accountant.change_log import Change
 from dpsplit.accountant.frozen_ledger import charge_frozen_ledger, list_default_profiles
 from dpsplit.accountant.ledger import Account
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
-from dpsplit.privacy.guarantees import compute_max_feature_spend
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
@@ -131,11 +130,7 @@ def _compute_charges(period: LostPeriod | None, account: Account, profile: Profi
     if account.frame_limits:  # `fleet.fps` does not limit a file
         max_fps = max(max_fps, MAX_FPS)
     # A file's frames can arrive faster than its timestamps advance, and only those fill the token bucket.
-    duration_s = period.active_s + MAX_GRANT_S
-    feature_charge = max(
-        compute_max_feature_spend(profile, max_fps=max_fps, duration_s=duration_s),
-        math.ceil(profile.cap * max_fps * duration_s),
-    )
+    feature_charge = profile.cap * math.ceil(max_fps * (period.active_s + MAX_GRANT_S))
     return feature_charge, period.max_update_cost * period.round_count
 
 

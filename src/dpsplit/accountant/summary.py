@@ -13,13 +13,13 @@ from dpsplit.accountant.plan_changes import infer_usage
 from dpsplit.accountant.records import Switches
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.privacy.accounting import COST_PER_EPSILON, convert_cost_to_rho
-from dpsplit.privacy.profiles import PROFILE_EPSILONS
+from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.protocol.account_messages import BudgetTotals, DeviceRecord, FleetSummary
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 
 # A forecast starts from the plan, which weighs as much as this many seconds of observed frames.
 _PLAN_WEIGHT_S = 3600
-_MIN_RELEASE_COST = min(PROFILE_EPSILONS.values()) * COST_PER_EPSILON
+_MIN_RELEASE_COST = LEVEL_COSTS[0]
 _MAX_NAMED_DEVICE_COUNT = 10
 
 

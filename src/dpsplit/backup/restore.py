@@ -36,7 +36,6 @@ from dpsplit.configuration.endpoints import LOOPBACK_HOST
 from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.launcher.processes import LOG_DIRECTORY_NAME, Launcher, wait_until_all_ready
 from dpsplit.launcher.roles import ServerProgram
-from dpsplit.privacy.accounting import compute_max_update_cost
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
@@ -142,7 +141,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         compute_max_planned_cost(
             configuration.rounds, [item.training_budget for item in earlier_accounts], finished_round_counts
         ),
-        compute_max_update_cost(max_frame_cost=configuration.privacy.build_profile().cap),
+        configuration.privacy.build_profile().max_update_cost,
     )
     could_open_rounds = _could_open_rounds(configuration, plan, len(earlier_accounts), has_round=has_round)
 

@@ -12,7 +12,6 @@ from dpsplit.cli.operator import (
     CsvOption,
     DevicesArgument,
     ReasonOption,
-    RegionSizeOption,
     build_budget_options,
     build_operator_runtime,
     run_with_client,
@@ -51,7 +50,6 @@ AllOption = Annotated[
 def print_plan(
     *,
     options: "BudgetOptions",
-    region_size: RegionSizeOption = None,
     configuration_path: ConfigurationOption = Path(),
     as_json: JsonOption = False,
 ) -> None:
@@ -64,7 +62,7 @@ def print_plan(
     configuration = (
         load_configuration(configuration_path) if has_deployment else parse_table(build_local_table(), Path())
     )
-    plan = describe_plan(configuration, options, region_size)
+    plan = describe_plan(configuration, options)
     if as_json:
         print_json(plan)
         return

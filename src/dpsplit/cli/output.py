@@ -11,7 +11,6 @@ from typing import Annotated, Any
 import typer
 from rich.console import Console
 
-from dpsplit.privacy.accounting import DEFAULT_DELTA
 from dpsplit.privacy.accounting import format_epsilon as format_epsilon
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object on stdout.")]
@@ -51,8 +50,8 @@ def format_number(value: float | None) -> str:
 
 
 def print_guarantees(guarantees: Mapping[str, Mapping[str, Any]]) -> None:
-    rows = ((format_epsilon(row["epsilon"]), format_number(row["rho"]), row["unit"]) for row in guarantees.values())
-    print_table([f"Epsilon (delta {DEFAULT_DELTA:g})", "Rho", "For inputs that differ in"], rows)
+    rows = ((format_epsilon(row["epsilon"]), f"{row['delta']:g}", row["unit"]) for row in guarantees.values())
+    print_table(["Epsilon", "Delta", "For any two videos, of"], rows)
 
 
 def format_time(time_s: float) -> str:

@@ -17,8 +17,8 @@ class PrivacySettings(Settings):
     burst_frame_count: int = Field(default=profiles.DEFAULT_BURST_FRAME_COUNT, ge=0, le=10_000)
 
     def build_profile(self) -> profiles.Profile:
-        return profiles.build_profile(
-            epsilon=profiles.PROFILE_EPSILONS[self.profile],
+        return profiles.get_profile(
+            self.profile,
             rate_fraction=self.rate_fraction,
             burst_frame_count=self.burst_frame_count,
         )
