@@ -9,7 +9,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
-from dpsplit.detector.teacher import label_frames, load_teacher
+from dpsplit.detector.teacher import label_frames
 from dpsplit.scenes.training_samples import render_training_sample
 
 GRAPHS, MODEL = load_graphs(), load_packaged_model()
@@ -62,7 +62,7 @@ def test_basis_gives_the_median_frame_a_gradient_of_norm_one_and_keeps_the_weigh
 
 
 def test_teacher_is_frozen_and_labels_the_objects():
-    teacher = load_teacher(GRAPHS, MODEL.replace_trainable_vector(MODEL.get_trainable_vector() + 100))
+    teacher = Network(GRAPHS, MODEL.replace_trainable_vector(MODEL.get_trainable_vector() + 100).build_base_model())
     detections = [
         np.column_stack([boxes[:, 1:], np.ones(len(boxes)), boxes[:, 0]])
         for sample in SAMPLES

@@ -102,15 +102,17 @@ async def read_switches(store: Store) -> tuple[Switches, int]:
 
 
 class StoredVersions(NamedTuple):
-    required_version: int  # which a new run must hold before its first release, or 0 if none is committed
+    required_version: int  # the highest that a device can hold, or 0 if none is committed
     restore_version: int  # the first version after the latest restore, or 0
+    serving_version: int  # which a new run must hold before its first release
 
 
 async def read_versions(store: Store) -> StoredVersions:
     (latest_version, _), (min_version, _) = await asyncio.gather(
         store_records.read_latest_entry(store), store_records.read_record(store, MIN_VERSION_KEY, int)
     )
-    return StoredVersions(max(latest_version, min_version or 0), min_version or 0)
+    serving_version = max((await store_records.read_serving_entry(store))[0].version, min_version or 0)
+    return StoredVersions(max(latest_version, min_version or 0), min_version or 0, serving_version)
 
 
 async def read_revoked_key_digests(store: Store, prefix: str = REVOKED_KEY_PREFIX) -> frozenset[bytes]:

@@ -107,7 +107,7 @@ class _Accountant:
     async def open_incarnation(
         self, caller: Identity, request: budget_messages.OpenIncarnationRequest
     ) -> budget_messages.OpenIncarnationResponse:
-        required_version, restore_version = await self._version_batcher.submit_item(None)
+        required_version, restore_version, serving_version = await self._version_batcher.submit_item(None)
         if held := self._find_evidence(
             request.held_version, messages.ModelVersion, lambda held: held.version > required_version
         ):
@@ -124,7 +124,7 @@ class _Accountant:
         return budget_messages.OpenIncarnationResponse(
             is_opened=account.nonce == request.nonce,
             incarnation=account.incarnation,
-            latest_version=required_version,
+            latest_version=serving_version,
             frame_limit=max(account.frame_limits.get(key or b"", 0) for key in (request.source_id, request.file_id)),
             is_leased=ledger.is_leased(account, request) and not is_lease_expired,
         )

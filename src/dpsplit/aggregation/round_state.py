@@ -1,7 +1,7 @@
 """The durable record of a round, and its transitions. No I/O."""
 
 from collections.abc import Collection
-from typing import Literal
+from typing import ClassVar, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -10,8 +10,9 @@ from dpsplit.common.errors import ConflictError
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import UploadHeader
-from dpsplit.protocol.signatures import Signed
+from dpsplit.protocol.signatures import Signed, Statement
 
+FORMAT_VERSION = 3
 RoundState = Literal["open", "fixed", "committed", "aborted"]
 
 # The events between each two steps of a round, in order, and the role that reports each.
@@ -29,8 +30,8 @@ CLOSE_EVENTS = {
 class RoundRecord(Struct, frozen=True):
     """The latest round. It moves from open to fixed to committed, or from either of the first two to aborted.
 
-    `blob_digest` names the invited devices while the round is open, and its `FixedSum` while it is fixed.
-    A round of `format_version` 1 has uploads without norm proofs, and can only be aborted.
+    `blob_digest` names the invited devices while the round is open, and its signed `FixedSum` while it is fixed.
+    A round of an earlier `format_version` can only be aborted.
     """
 
     round_number: int
@@ -41,16 +42,17 @@ class RoundRecord(Struct, frozen=True):
     invited_count: int
     ordinal: int  # counts rounds, whereas a restore from a backup skips round numbers
     contributor_count: int = 0
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
 
     @property
     def has_ended(self) -> bool:
         return self.state in ("committed", "aborted")
 
 
-class FixedSum(Struct, frozen=True):
+class FixedSum(Statement, frozen=True):
     """The headers, with their receipts, of the one sum that a round may unmask. `masked_sum` has the dropout noise."""
 
+    signer: ClassVar[Role] = Role.COORDINATOR
     headers: list[UploadHeader]
     masked_sum: bytes
     rejected_ids: tuple[str, ...] = ()

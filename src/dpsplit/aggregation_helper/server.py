@@ -27,7 +27,7 @@ from dpsplit.common.events import Ready
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity
-from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.messages import MAX_ROUND_INCREMENT, Empty
 from dpsplit.protocol.round_messages import MAX_ROUND_DEVICE_COUNT, HeaderList, UploadHeader
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import get_blob, put_blob
@@ -142,9 +142,13 @@ class _AggregationHelper:
             device_ids = [header.device_id for header in request.headers]
             blob_prefix = build_key(_BLOB_PREFIX, round_number)
             record, revision = await self._read_answer_record()
+            if round_number > (last_round_number := record.round_number if record else 0) + MAX_ROUND_INCREMENT:
+                raise PermissionDeniedError(
+                    f"round {round_number} is more than {MAX_ROUND_INCREMENT} above the last answered, {last_round_number}"
+                )
             if record is None or record.round_number < round_number:
                 answer = await asyncio.to_thread(cache.compute_answer, request.headers)
-                await delete_earlier_blobs(self._store, _BLOB_PREFIX, record.round_number if record else 0)
+                await delete_earlier_blobs(self._store, _BLOB_PREFIX, last_round_number)
                 record = AnswerRecord(round_number, manifest_digest, await put_blob(self._store, blob_prefix, answer))
                 transaction = Transaction({ANSWER_KEY: revision}, {ANSWER_KEY: encode_message(record)})
                 if await self._store.commit_transaction(transaction) is None:

@@ -10,7 +10,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.endpoints import AccountantEndpoint, CoordinatorEndpoint, EdgeEndpoint, Endpoint
 from dpsplit.configuration.feed import FeedServiceEndpoint, FeedSettings
 from dpsplit.configuration.privacy import FleetSettings, PrivacySettings
-from dpsplit.configuration.rounds import AggregationHelperEndpoint, RoundSettings, parse_public_keys
+from dpsplit.configuration.rounds import AggregationHelperEndpoint, ApprovalSettings, RoundSettings, parse_public_keys
 from dpsplit.configuration.settings import RelativePath, Settings, load_settings
 from dpsplit.configuration.store import StoreSettings
 from dpsplit.protocol.identity import Role
@@ -23,7 +23,7 @@ _HELPER_STEPS = (
 
 
 class ModelSettings(Settings):
-    path: RelativePath | None = None  # the first version; default: the packaged model of the profile
+    path: RelativePath | None = None  # the first version; default: the packaged model
     graph_directory: RelativePath | None = None  # default: the packaged graphs
 
 
@@ -35,6 +35,7 @@ class Configuration(Settings):
     fleet: FleetSettings = FleetSettings()
     rounds: RoundSettings = RoundSettings()
     model: ModelSettings = ModelSettings()
+    approval: ApprovalSettings | None = None  # without it, only the packaged model and model.path serve
     feed: FeedSettings | None = None
     store: StoreSettings
     accountants: tuple[AccountantEndpoint, ...] = Field(min_length=1)

@@ -1,4 +1,4 @@
-"""The `[rounds]` and `[aggregation_helper]` tables."""
+"""The `[rounds]`, `[approval]` and `[aggregation_helper]` tables."""
 
 from typing import ClassVar, NamedTuple
 
@@ -36,13 +36,17 @@ class AggregationHelperEndpoint(Endpoint):
         return public_keys
 
 
+class ApprovalSettings(Settings):
+    public_key: str = Field(pattern=r"^[0-9a-fA-F]{64}$")  # of the key that signs the models which feed the mechanism
+
+
 class RoundSettings(Settings):
     enabled: bool = True  # takes effect once aggregation_helper.public_keys is set
     interval_s: float = Field(default=600, ge=5)
     max_invited_count: int = Field(default=1500, ge=200, le=2**16)
     planned_round_count: int | None = Field(default=None, ge=1)  # spend the training budgets by then; default: no end
     clip_norm: float = Field(default=1.0, gt=0)
-    step_size: float = Field(default=2.0, gt=0)
+    step_size: float = Field(default=100.0, gt=0)
     training_frame_count: int = Field(default=4, ge=1, le=16)
     validation_data: RelativePath | None = None  # public YOLO or COCO data; default: synthetic daylight clips
     max_edge_upload_bytes: int = Field(default=2**31, ge=2**20)

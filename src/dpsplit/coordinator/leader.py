@@ -15,7 +15,7 @@ from dpsplit.aggregation import events, round_state
 from dpsplit.aggregation.field import decode_elements
 from dpsplit.aggregation.masking import VerifiedRound, build_manifest, build_mechanism, unmask_sum
 from dpsplit.aggregation.round_state import FixedSum
-from dpsplit.common.errors import ConflictError, DpsplitError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.coordinator.collector import Collector
 from dpsplit.coordinator.districts import Districts, OpenRound
@@ -23,7 +23,6 @@ from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.model_cache import ModelCache
 from dpsplit.coordinator.planning import (
     compute_closing_time,
-    compute_max_frame_cost,
     compute_max_helper_outage,
     compute_poll_interval,
     plan_round,
@@ -43,7 +42,7 @@ from dpsplit.protocol.round_messages import (
     HeaderList,
     RoundOutcome,
 )
-from dpsplit.protocol.signatures import Signer
+from dpsplit.protocol.signatures import Signed, Signer, verify_statement
 from dpsplit.store.interface import Store
 from dpsplit.store.numbered_records import read_restore_marker
 from dpsplit.transport.rpc_client import ReplicaClient
@@ -65,7 +64,7 @@ class Leader:
         self._store = store
         self._builder = builder
         self._signer = Signer(runtime.credentials)
-        self._registry = Registry(store, self._signer)
+        self._registry = Registry(store, runtime.credentials)
         self._log = RoundLog(store)
         self._read_budgets = functools.partial(read_training_budgets, store)
         self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
@@ -73,7 +72,7 @@ class Leader:
         self._districts = Districts(runtime)
         self._collector: Collector | None = None
         self._cleaned_round = 0
-        self._opened_rounds: asyncio.Queue[RoundParameters] = asyncio.Queue()
+        self._opened_rounds: asyncio.Queue[StoredRound] = asyncio.Queue()
         self._models = models
         self._step_started_at_s = time.monotonic()
         self._step_error = ""
@@ -100,10 +99,10 @@ class Leader:
     async def _prepare_closes(self) -> None:
         """Compute the public gradients while a round is open. After a failure, the close computes them."""
         while True:
-            parameters = await self._opened_rounds.get()
+            opened = await self._opened_rounds.get()
             with contextlib.suppress(DpsplitError):
-                parent, base = await self._prepare_models(parameters.parent_version)
-                await asyncio.to_thread(self._builder.compute_anchor_gradients, parent, base, parameters.planned_count)
+                parent = await self._prepare_model(opened.parameters.parent_version)
+                await asyncio.to_thread(self._builder.compute_anchor_gradients, parent, opened.record.ordinal - 1)
 
     async def _run_rounds(self) -> None:
         while True:
@@ -136,8 +135,8 @@ class Leader:
                 await asyncio.sleep(compute_poll_interval(self._settings.interval_s))
         elif latest_version != current.parameters.parent_version:
             await self._abort_round(current, f"an operator committed version {latest_version} during the round")
-        elif current.record.format_version == 1:
-            await self._abort_round(current, "it was opened before an upgrade, and its uploads have no norm proof")
+        elif current.record.format_version < round_state.FORMAT_VERSION:
+            await self._abort_round(current, "it was opened before an upgrade")
         elif current.record.state == "open":
             await self._advance_open_round(current)
         else:
@@ -151,7 +150,7 @@ class Leader:
             self._cleaned_round = previous.record.round_number
         if len(online_ids) < MIN_CONTRIBUTOR_COUNT:
             return f"{len(online_ids)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
-        parent, _ = await self._prepare_models(latest_version)
+        parent = await self._prepare_model(latest_version)
         wall_time_s = self._runtime.get_wall_time_s()
         closes_at_s = compute_closing_time(wall_time_s, interval_s)
         if closes_at_s is None or (previous is None and wall_time_s < 0):
@@ -166,7 +165,7 @@ class Leader:
             {device_id: budgets.get(device_id, 0) for device_id in self._districts.get_online_ids()},
             settings=self._settings,
             finished_round_count=finished_round_count,
-            max_frame_cost=compute_max_frame_cost(self._runtime.configuration),
+            max_update_cost=self._runtime.configuration.privacy.build_profile().max_update_cost,
         )
         if plan is None:
             await asyncio.sleep(interval_s / 10)  # limits the scans of every account
@@ -205,7 +204,7 @@ class Leader:
             verified_round = VerifiedRound(record.parameters, self._runtime.credentials.trust)
             open_round = OpenRound(verified_round, time.monotonic() + remaining_s, invited_ids)
             self._collector = Collector(self._runtime, self._districts, open_round, self._read_budgets)
-            self._opened_rounds.put_nowait(verified_round.parameters)
+            self._opened_rounds.put_nowait(current)
         collector, self.idle_reason = self._collector, ""
         self._districts.announce_state(current.parameters.parent_version, record.round_number, collector.open_round)
         if collector.open_round.remaining_s > 0:
@@ -222,14 +221,19 @@ class Leader:
             await self._abort_round(current, reason, collector.open_round.table.list_rejected_ids())
             return
         self._helper_failed_at_s = None
-        blob_digest = await self._log.write_blob(record.round_number, encode_message(fixed_sum))
+        blob_digest = await self._log.write_blob(record.round_number, encode_message(self._signer.sign_statement(fixed_sum)))
         await self._log.commit_transition(current, round_state.fix_manifest(record, fixed_sum, blob_digest))
         device_ids = [header.device_id for header in fixed_sum.headers]
         self._runtime.emit_event(events.ManifestFixed(record.round_number, device_ids=device_ids))
 
     async def _commit_round(self, current: StoredRound) -> None:
         record, parameters = current.record, current.parameters
-        fixed_sum = decode_message(await self._log.read_blob(record), FixedSum)
+        try:
+            signed_sum = decode_message(await self._log.read_blob(record), Signed)
+            fixed_sum = verify_statement(signed_sum, FixedSum, self._runtime.credentials.trust)
+        except (InvalidInputError, PermissionDeniedError) as error:
+            await self._abort_round(current, f"its sum in the store was not written by a coordinator: {error}")
+            return
         device_ids = [header.device_id for header in fixed_sum.headers]
         try:
             answer = await self._runtime.client.call_method(
@@ -250,15 +254,14 @@ class Leader:
             events.SumUnmasked(record.round_number, parameters=parameters, device_ids=device_ids, values=steps)
         )
         parent_record = await self._registry.read_version(parameters.parent_version)
-        parent, base = await self._prepare_models(parameters.parent_version)
+        parent = await self._prepare_model(parameters.parent_version)
         trained = await asyncio.to_thread(
             self._builder.apply_sum,
             steps,
             contributor_count=len(device_ids),
             mechanism=build_mechanism(parameters),
             parent=parent,
-            base=base,
-            optimizer_state=await self._registry.read_optimizer_state(parent_record),
+            round_index=record.ordinal - 1,
         )
         candidate = Candidate(
             parent_version=parameters.parent_version,
@@ -267,7 +270,6 @@ class Leader:
             base_version=parent_record.base_version,
             round_number=record.round_number,
             manifest=build_manifest(record.parameters, fixed_sum.headers),
-            optimizer_state=trained.optimizer_state,
         )
         version = parameters.parent_version + 1
         outcome = self._build_outcome(
@@ -287,12 +289,11 @@ class Leader:
                 )
             )
 
-    async def _prepare_models(self, version: int) -> tuple[Model, Model]:
-        """Return the model of `version` and its base model, with their validation losses cached."""
+    async def _prepare_model(self, version: int) -> Model:
+        """Return the model of `version`, with its validation losses cached."""
         model = await self._models.load_model(version)
-        base = await self._models.load_model((await self._registry.read_version(version)).base_version)
-        await asyncio.to_thread(self._builder.prepare_round, model, base)
-        return model, base
+        await asyncio.to_thread(self._builder.prepare_round, model)
+        return model
 
     async def _handle_helper_failure(self, current: StoredRound, error: DpsplitError) -> None:
         """The devices have paid for their uploads, so the round waits for a while before it gives them up."""

@@ -7,7 +7,7 @@ from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.coordinator.registry import Registry
 from dpsplit.detector.model import Model
 
-_MAX_ENTRY_COUNT = 3  # the latest version, its parent and their base model
+_MAX_ENTRY_COUNT = 3
 
 
 class ModelCache:
@@ -29,8 +29,8 @@ class ModelCache:
             del self._entries[unused_version]
         if isinstance(entry, str):
             raise UnavailableError(
-                f"version {version} cannot run: {entry}. `dpsplit models export` writes its file. Offloading and "
-                "rounds resume once `dpsplit models import` commits a model that runs"
+                f"version {version} cannot run: {entry}. `dpsplit models export {version}` writes its file. Offloading and "
+                "rounds resume after `dpsplit models import packaged`, or the import of another model that runs"
             )
         return entry
 

@@ -1,70 +1,36 @@
-"""The server optimiser: the fleet's mean gradient plus the public data's, at a decaying rate. No I/O."""
-
-from dataclasses import dataclass
+"""The server optimiser: the fleet's mean update plus an anchor from public data, at a rate set by the noise. No I/O."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.protocol.codec import decode_message, encode_message
-
-ANCHOR_WEIGHT = 0.15
-CURVATURE_WEIGHT = 20.0
-BASE_PULL_FRACTION = 0.015
-DECAY_STEP_COUNT = 18
-MIN_DECAY_FACTOR = 0.1
-# The noise of the mean at which the full rate applies: that of 1,000 devices at z = 3.
-REFERENCE_NOISE_SIGMA = 0.0045
-NOISE_EXPONENT = 1.5
-_SIGNAL_TAIL_EXPONENT = 5
+ANCHOR_WEIGHT = 0.2
+# The coefficients shrink by this fraction at the full rate, so that noise cannot accumulate.
+DECAY_FRACTION = 0.015
+# The noise of the mean, in clip norms, at which `rounds.step_size` applies: that of 1,500 devices at rho 0.25.
+REFERENCE_NOISE_SIGMA = 0.00133
+_NOISE_EXPONENT = 0.75
+_MAX_NOISE_FACTOR = 3.0
 
 
-@dataclass(frozen=True)
-class Proposal:
-    """`step` is in the preconditioned space. `state` is stored with the version and passed to the next round.
-
-    The weights also move `base_pull_fraction` of the way back to the base model, so that noise cannot accumulate.
-    """
-
-    step: NDArray[np.float64]
-    base_pull_fraction: float
-    state: bytes
+def compute_rate(*, noise_sigma: float, round_index: int, planned_round_count: int | None) -> float:
+    """Return the fraction of `rounds.step_size` to apply. It falls to zero in the second half of a planned schedule."""
+    rate = min((REFERENCE_NOISE_SIGMA / noise_sigma) ** _NOISE_EXPONENT, _MAX_NOISE_FACTOR)
+    if planned_round_count is None or round_index >= planned_round_count:
+        return rate
+    return rate * min(1, 2 * (1 - round_index / planned_round_count))
 
 
 def propose_step(
-    fleet_gradient: NDArray[np.float64],
-    public_updates: NDArray[np.float64],
-    base_updates: NDArray[np.float64],
+    coefficients: NDArray[np.floating],
+    fleet_update: NDArray[np.floating],
+    anchor_update: NDArray[np.floating],
     *,
-    noise_sigma: float,
     step_size: float,
-    state: bytes,
-) -> Proposal:
-    """Return the next step. `state` is empty after a base model or a rollback, which restarts the decay.
+    rate: float,
+) -> NDArray[np.floating]:
+    """Return the change of `coefficients`. Both updates are means, in clip norms.
 
-    `fleet_gradient` is the noised mean of the devices' updates. `public_updates` and `base_updates` have one update per
-    public clip, of the parent and of the base model. Their difference anchors the model: it resists a change in the
-    public loss, but does not fit the public data. All, and `noise_sigma`, are in units of the clip norm.
+    `anchor_update` is the parent's update on public data, less the base model's. It resists a change in the public
+    loss, and does not fit the public data.
     """
-    step_index = decode_message(state, int) if state else 0
-    decay_factor = max(MIN_DECAY_FACTOR, 1 - step_index / DECAY_STEP_COUNT)
-    rate = decay_factor * (REFERENCE_NOISE_SIGMA / max(noise_sigma, REFERENCE_NOISE_SIGMA)) ** NOISE_EXPONENT
-    gradient = fleet_gradient + ANCHOR_WEIGHT * (public_updates - base_updates).mean(0)
-    direction = _damp_curved_directions(gradient, public_updates)
-    return Proposal(-step_size * rate * direction, BASE_PULL_FRACTION * rate, encode_message(step_index + 1))
-
-
-def exceeds_noise(gradient: NDArray[np.float64], noise_sigma: float) -> bool:
-    """Return whether the norm of `gradient` is one that noise alone reaches with probability below exp(-5)."""
-    threshold = len(gradient) + 2 * (len(gradient) * _SIGNAL_TAIL_EXPONENT) ** 0.5 + 2 * _SIGNAL_TAIL_EXPONENT
-    return bool(gradient @ gradient > threshold * noise_sigma**2)
-
-
-def _damp_curved_directions(gradient: NDArray[np.float64], updates: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Solve (I + weight * F) x = `gradient` by the Woodbury identity. F is the second moment of `updates`.
-
-    The preconditioner treats each layer alone. This damps the directions in which several layers act together.
-    The weight is at most the size of an update's network: with few values, every direction has a large share of F.
-    """
-    weights = np.count_nonzero(updates, axis=1).clip(1, CURVATURE_WEIGHT)
-    gram = updates @ updates.T + np.diag(len(updates) / weights)
-    return gradient - updates.T @ np.linalg.solve(gram, updates @ gradient)
+    return -rate * (step_size * (fleet_update + ANCHOR_WEIGHT * anchor_update) + DECAY_FRACTION * coefficients)

@@ -4,11 +4,8 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.rounds import RoundSettings
-from dpsplit.detector.spec import CAMERA_TYPES
-from dpsplit.privacy.accounting import COST_PER_RHO, compute_max_update_cost, compute_update_cost
-from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 
 MAX_NOISE_MULTIPLIER = 64.0
@@ -49,13 +46,6 @@ def compute_max_helper_outage(interval_s: float) -> float:
     return max(60.0, interval_s)
 
 
-def compute_max_frame_cost(configuration: Configuration) -> int:
-    """Return the cost of a training frame that a token bucket of either camera type earns in one frame interval."""
-    profile, fps = configuration.privacy.build_profile(), configuration.fleet.fps
-    all_limits = (compute_limits(profile, camera_type, fps=fps) for camera_type in CAMERA_TYPES)
-    return min(profile.cap, *(int(limits.rate_per_s / fps / limits.charge_factor) for limits in all_limits))
-
-
 def rank_devices(budgets: Mapping[str, int], min_budget: int) -> list[str]:
     """Return the devices with at least `min_budget`, in descending order of budget."""
     eligible_ids = [device_id for device_id, budget in budgets.items() if budget >= min_budget]
@@ -79,13 +69,12 @@ def convert_cost_to_noise_multiplier(cost: int) -> float:
 
 
 def plan_round(
-    budgets: Mapping[str, int], *, settings: RoundSettings, finished_round_count: int, max_frame_cost: int
+    budgets: Mapping[str, int], *, settings: RoundSettings, finished_round_count: int, max_update_cost: int
 ) -> RoundPlan | None:
     """Plan a round from the online devices' remaining training `budgets`. Return None if too few can pay any charge.
 
     For a fixed total charge, the noise in the mean update falls with the square root of the device count. So a round
-    invites as many devices as the settings allow, and the median budget among them sets the charge. At a
-    `max_frame_cost` of the token bucket's rate, even an empty bucket covers consecutive training frames.
+    invites as many devices as the settings allow, and the median budget among them sets the charge.
     """
     ranked_ids = rank_devices(budgets, MIN_UPDATE_COST)
     if len(ranked_ids) < MIN_CONTRIBUTOR_COUNT:
@@ -94,9 +83,7 @@ def plan_round(
     upload_count = estimate_remaining_uploads(settings, finished_round_count, len(candidate_ids) / len(ranked_ids))
     target_cost = int(budgets[candidate_ids[len(candidate_ids) // 2]] / upload_count)
     affordable_cost = budgets[candidate_ids[min(len(candidate_ids), _SAFE_INVITED_COUNT) - 1]]
-    cost = min(
-        max(target_cost, MIN_UPDATE_COST), affordable_cost, compute_max_update_cost(max_frame_cost=max_frame_cost)
-    )
+    cost = min(max(target_cost, MIN_UPDATE_COST), affordable_cost, max_update_cost)
     invited_ids = [device_id for device_id in candidate_ids if budgets[device_id] >= cost]
     return RoundPlan(convert_cost_to_noise_multiplier(cost), invited_ids)
 

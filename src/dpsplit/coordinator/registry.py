@@ -2,7 +2,7 @@
 
 Size: each version keeps its record (300 bytes) and its manifest (36 bytes plus the name for each contributor, who
 paid for that entry from a fixed training budget). Weights are kept for base models, for the last 16 versions, and for
-8 more in each doubling of age: 16 + 8 log2(n / 16) of n versions. Only the last two keep their optimiser state.
+8 more in each doubling of age: 16 + 8 log2(n / 16) of n versions. A version that serves at its expiry stays too.
 A restore skips version numbers, and weights that would have expired at one of those stay.
 """
 
@@ -15,15 +15,17 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from dpsplit.common.errors import NotFoundError
+from dpsplit.common.errors import ConflictError, NotFoundError, PermissionDeniedError
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.messages import ModelVersion
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.protocol.round_messages import Manifest, VersionSummary
-from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.protocol.signatures import Signed, Signer, verify_statement
 from dpsplit.store.blobs import delete_blob, delete_keys, get_blob, get_blob_prefix, put_blob
-from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Store, Transaction
 from dpsplit.store.numbered_records import build_key, read_restore_marker
-from dpsplit.store.records import decode_record, read_latest_entry, read_record
+from dpsplit.store.records import decode_record, read_latest_entry, read_record, read_serving_entry
+from dpsplit.transport.credentials import Credentials
 
 RECENT_VERSION_COUNT = 16
 _VERSION_PREFIX = "models/versions/"
@@ -38,8 +40,7 @@ class VersionRecord(Struct, frozen=True):
     base_version: int
     manifest_version: int
     source_version: int
-    optimizer_digest: bytes
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
 
     @property
     def statement(self) -> ModelVersion:
@@ -56,7 +57,6 @@ class Candidate:
     base_version: int = 0  # 0 for a base model, which is its own base
     round_number: int = 0
     manifest: Manifest | None = None
-    optimizer_state: bytes = b""
     source: VersionRecord | None = None
 
 
@@ -66,11 +66,14 @@ def compute_expiry_version(version: int) -> int:
 
 
 class Registry:
-    """Every read goes to the store, so no coordinator serves an uncommitted or an outdated latest version."""
+    """Every read goes to the store, so no coordinator serves an uncommitted or an outdated latest version.
 
-    def __init__(self, store: Store, signer: Signer) -> None:
+    Whoever can write to the store can write a record, so a record counts only with a coordinator's signature.
+    """
+
+    def __init__(self, store: Store, credentials: Credentials) -> None:
         self._store = store
-        self._signer = signer
+        self._signer, self._trust = Signer(credentials), credentials.trust
 
     async def read_latest_version(self) -> int:
         return (await read_latest_entry(self._store))[0]
@@ -79,10 +82,43 @@ class Registry:
         return max(parent_version + 1, (await read_restore_marker(self._store)).min_version)
 
     async def read_version(self, version: int) -> VersionRecord:
+        return self._verify_record(await self.read_unverified_version(version), version)
+
+    async def read_unverified_version(self, version: int) -> VersionRecord:
         record, _ = await read_record(self._store, build_key(_VERSION_PREFIX, version), VersionRecord)
         if record is None:
             raise NotFoundError(f"the registry has no version {version}")
-        return self._sign_again(record)
+        return record
+
+    async def read_serving_version(self) -> ServingVersion:
+        return (await read_serving_entry(self._store))[0]
+
+    async def replace_serving_version(self, previous: ServingVersion, serving: ServingVersion) -> None:
+        """Raise ConflictError if `previous` no longer serves, or NotFoundError if the new weights have expired."""
+        (current, revision), (latest_version, latest_revision) = await asyncio.gather(
+            read_serving_entry(self._store), read_latest_entry(self._store)
+        )
+        statement = (await self.read_version(serving.version)).statement
+        is_kept = statement.origin == "base" or serving.version == current.version
+        if not is_kept and compute_expiry_version(serving.version) <= latest_version:
+            raise NotFoundError(f"the registry no longer holds the weights of version {serving.version}")
+        # The latest version is compared, since the next commit may delete these weights.
+        revisions = {SERVING_VERSION_KEY: revision, LATEST_VERSION_KEY: latest_revision}
+        transaction = Transaction(revisions, {SERVING_VERSION_KEY: encode_message(serving)})
+        if current != previous or await self._store.commit_transaction(transaction) is None:
+            raise ConflictError(f"the registry changed while version {serving.version} was approved")
+
+    async def renew_signatures(self) -> None:
+        """During a rotation, sign the stored versions with the current key, before the previous one is retired."""
+        if Role.COORDINATOR not in self._trust.rotation_keys:
+            return
+        for key, entry in (await self._store.scan_prefix(_VERSION_PREFIX)).items():
+            record = decode_record(key, entry.value, VersionRecord)
+            with contextlib.suppress(PermissionDeniedError):
+                if (renewed := self._verify_record(record, record.statement.version)) != record:
+                    await self._store.commit_transaction(
+                        Transaction({key: entry.revision}, {key: encode_message(renewed)})
+                    )
 
     async def list_versions(self, first_version: int) -> list[VersionSummary]:
         """Return one page. The scan reads 1,000 numbers at a time, which crosses the gap of a restore quickly."""
@@ -96,24 +132,28 @@ class Registry:
             ]
             first_version += 1000 - first_version % 1000
         superseded_versions = {record.statement.parent_version for record in records}
+        serving_version = (await self.read_serving_version()).version
 
         async def build_summary(record: VersionRecord) -> VersionSummary:
             statement = record.statement
             expiry_version = compute_expiry_version(statement.version)
-            has_content = statement.origin == "base" or latest_version < expiry_version
+            has_content = statement.origin == "base" or statement.version == serving_version or latest_version < expiry_version
             if not has_content and expiry_version not in superseded_versions:  # the deletion may not have run
                 with contextlib.suppress(NotFoundError):
                     has_content = bool(await self.read_content(statement))
-            signed_statement = self._sign_again(record).signed_statement
-            return VersionSummary(signed_statement, record.committed_at_s, has_content, record.source_version)
+            summary = VersionSummary(record.signed_statement, record.committed_at_s, has_content, record.source_version)
+            try:
+                return replace(summary, statement=self._verify_record(record, statement.version).signed_statement)
+            except PermissionDeniedError:
+                return replace(summary, is_verified=False)
 
         return [await build_summary(record) for record in records]
 
-    async def read_versions(self, versions: range | list[int]) -> list[VersionRecord]:
+    async def read_unverified_versions(self, versions: range | list[int]) -> list[VersionRecord]:
         """Return the records of those `versions` that exist."""
         keys = [build_key(_VERSION_PREFIX, version) for version in versions if version > 0]
         results = await asyncio.gather(*(read_record(self._store, key, VersionRecord) for key in keys))
-        return [self._sign_again(record) for record, _ in results if record]
+        return [record for record, _ in results if record]
 
     async def read_content(self, statement: ModelVersion) -> bytes:
         try:
@@ -127,11 +167,6 @@ class Registry:
         content = await self._read_blob(record.manifest_version, record.statement.manifest_digest)
         return decode_message(content, Manifest)
 
-    async def read_optimizer_state(self, record: VersionRecord) -> bytes:
-        if not record.optimizer_digest:
-            return b""
-        return await self._read_blob(record.statement.version, record.optimizer_digest)
-
     async def commit_version(
         self, candidate: Candidate, committed_at_s: float, companion: Transaction | None = None
     ) -> VersionRecord | None:
@@ -143,7 +178,7 @@ class Registry:
         if candidate.parent_version != latest_version:
             return None
         if latest_version:
-            await self._delete_obsolete_blobs(await self.read_version(latest_version))
+            await self._delete_obsolete_blobs(await self.read_unverified_version(latest_version))
         version = await self.read_next_version(latest_version)
         record = await self._write_blobs(candidate, version, committed_at_s)
         key, companion = build_key(_VERSION_PREFIX, version), companion or Transaction({})
@@ -168,14 +203,24 @@ class Registry:
             source=source,
         )
 
-    def _sign_again(self, record: VersionRecord) -> VersionRecord:
-        """The stored signature may be by a key that a rotation has retired."""
+    def _verify_record(self, record: VersionRecord, version: int) -> VersionRecord:
+        """Return `record`, signed with the current key. During a rotation, the stored signature may be by another."""
+        try:
+            statement = verify_statement(record.signed_statement, ModelVersion, self._trust)
+        except PermissionDeniedError:
+            statement = None
+        if statement is None or statement.version != version:
+            raise PermissionDeniedError(
+                f"version {version} in the store has no valid signature of a coordinator: it was written by someone "
+                f"else, or under a retired key. `dpsplit models export {version}` writes its file, and `dpsplit "
+                "models import` commits a model that you trust"
+            )
         return replace(record, signed_statement=self._signer.sign_body(record.signed_statement.body, ModelVersion))
 
     async def _write_blobs(self, candidate: Candidate, version: int, committed_at_s: float) -> VersionRecord:
         manifest_version, manifest_digest, contributor_count = 0, b"", 0
         round_number, source_version = candidate.round_number, 0
-        blobs = [candidate.content, candidate.optimizer_state]
+        blobs = [candidate.content]
         if candidate.manifest:
             blobs.append(encode_message(candidate.manifest))
             manifest_version, manifest_digest = version, hashlib.sha256(blobs[-1]).digest()
@@ -189,7 +234,7 @@ class Registry:
                 source.contributor_count,
             )
         prefix = build_key(_BLOB_PREFIX, version)
-        await asyncio.gather(*(put_blob(self._store, prefix, blob) for blob in blobs if blob))
+        await asyncio.gather(*(put_blob(self._store, prefix, blob) for blob in blobs))
         statement = ModelVersion(
             version,
             hashlib.sha256(candidate.content).digest(),
@@ -199,7 +244,6 @@ class Registry:
             manifest_digest,
             contributor_count,
         )
-        optimizer_digest = hashlib.sha256(candidate.optimizer_state).digest() if candidate.optimizer_state else b""
         signed_statement = self._signer.sign_statement(statement)
         return VersionRecord(
             signed_statement,
@@ -207,24 +251,22 @@ class Registry:
             candidate.base_version or version,
             manifest_version,
             source_version,
-            optimizer_digest,
         )
 
     async def _delete_obsolete_blobs(self, latest: VersionRecord) -> None:
         """Delete what the commit of `latest` made obsolete. This precedes the next commit, so a crash skips nothing."""
         statement = latest.statement
         version, prefix = statement.version, build_key(_BLOB_PREFIX, statement.version)
-        digests = (statement.digest, statement.manifest_digest, latest.optimizer_digest)
+        digests = (statement.digest, statement.manifest_digest)
         used_prefixes = tuple(get_blob_prefix(prefix, digest) for digest in digests if digest)
         await delete_keys(self._store, prefix, lambda key: not key.startswith(used_prefixes))  # of failed attempts
         expiring_versions = [version - (RECENT_VERSION_COUNT << shift) for shift in range(version.bit_length())]
-        for record in await self.read_versions([statement.parent_version, *expiring_versions]):
+        serving_version = (await self.read_serving_version()).version
+        for record in await self.read_unverified_versions(expiring_versions):
             earlier = record.statement
-            prefix = build_key(_BLOB_PREFIX, earlier.version)
-            if record.optimizer_digest:
-                await delete_blob(self._store, prefix, record.optimizer_digest)
-            if earlier.origin != "base" and compute_expiry_version(earlier.version) == version:
-                await delete_blob(self._store, prefix, earlier.digest)
+            is_kept = earlier.origin == "base" or earlier.version == serving_version
+            if not is_kept and compute_expiry_version(earlier.version) == version:
+                await delete_blob(self._store, build_key(_BLOB_PREFIX, earlier.version), earlier.digest)
 
     async def _read_blob(self, version: int, digest: bytes) -> bytes:
         return await get_blob(self._store, build_key(_BLOB_PREFIX, version), digest)

@@ -9,7 +9,7 @@ import prometheus_client
 
 from dpsplit.accountant.records import MODEL_ACTION_PREFIX
 from dpsplit.aggregation import events
-from dpsplit.common.errors import ConflictError, FencedError, NotFoundError, UnavailableError
+from dpsplit.common.errors import ConflictError, DpsplitError, FencedError, NotFoundError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.coordinator.election import Election
@@ -18,13 +18,13 @@ from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.model_cache import ModelCache
 from dpsplit.coordinator.registry import RECENT_VERSION_COUNT, Candidate, Registry
 from dpsplit.coordinator.round_log import RoundLog, describe_outcome_faults
-from dpsplit.detector.model import load_initial_model
+from dpsplit.coordinator.serving import Serving
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Identity
-from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.messages import Empty, ServingVersion
 from dpsplit.protocol.round_messages import (
     CommitModelRequest,
     CoordinatorStatus,
@@ -35,21 +35,15 @@ from dpsplit.protocol.round_messages import (
     RoundOutcome,
     VersionSummary,
 )
-from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.protocol.signatures import Signed
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store, Transaction
-from dpsplit.store.numbered_records import read_restore_marker
 from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
 _RESTORE_POLL_INTERVAL_S = 2
 _RECENT_OUTCOME_COUNT = 20
-_FORMAT_1_PACKAGED_DIGESTS = (
-    "0abd0dc83b956f8a044a68b799e14c230e243028897054a0a60f2b51fb851686",  # strict
-    "b72379d606224393145737780846d62c3b428b8e9902592e11e8e38ac5aba975",  # balanced
-    "b6730ab4942e93db73c6a228773fc2108c3df67e618dacfa2079ba97f4adc912",  # accurate
-)
 
 _logger = logging.getLogger(__name__)
 
@@ -64,11 +58,13 @@ class _Coordinator:
     def __init__(self, runtime: Runtime, store: Store) -> None:
         self._runtime = runtime
         self._store = store
-        self._registry = Registry(store, Signer(runtime.credentials))
+        self._registry = Registry(store, runtime.credentials)
         self._log = RoundLog(store)
         self._builder = ModelBuilder(runtime.configuration)
         self._models = ModelCache(self._registry, self._builder.load_usable_model)
+        self._serving = Serving(runtime, store, self._registry, self._builder.load_usable_model)
         self._leader: Leader | None = None
+        self._repair_error = ""
 
     async def serve_requests(self) -> None:
         handlers: Handlers = {
@@ -76,6 +72,8 @@ class _Coordinator:
             round_messages.LIST_OUTCOMES: self._list_outcomes,
             round_messages.LIST_VERSIONS: self._list_versions,
             round_messages.GET_VERSION: self._get_version,
+            round_messages.GET_SERVING_VERSION: self._get_serving_version,
+            round_messages.SERVE_VERSION: self._serve_version,
             round_messages.GET_MANIFEST: self._get_manifest,
             round_messages.GET_CONTENT: self._get_content,
             round_messages.COMMIT_MODEL: self._commit_model,
@@ -89,41 +87,38 @@ class _Coordinator:
 
     async def _check_health(self) -> None:
         await self._models.load_model(await self._registry.read_latest_version())
+        await self._serving.check_health()
         if self._leader:
             self._leader.check_progress()
 
     async def _initialize_registry(self) -> None:
-        """Commit the initial model if no version exists, or if the latest is an untrained model of release 0.1."""
-        configuration, delays_s = self._runtime.configuration, generate_backoff_delays()
+        delays_s = generate_backoff_delays()
         while True:
             try:
-                await self._skip_lost_versions()
-                model_path = configuration.model.path
-                if latest_version := await self._registry.read_latest_version():
-                    digest = (await self._registry.read_version(latest_version)).statement.digest
-                    if digest.hex() not in _FORMAT_1_PACKAGED_DIGESTS or configuration.model.graph_directory:
-                        return
-                    model_path = None
-                content = load_initial_model(model_path, configuration.privacy.profile).content
-                await asyncio.to_thread(self._builder.load_usable_model, content)
-                candidate = Candidate(parent_version=latest_version, content=content, origin="base")
-                await self._registry.commit_version(candidate, self._runtime.get_wall_time_s())
+                await self._registry.renew_signatures()
+                await self._serving.commit_initial_model()
+                return await self._repair_registry()
             except UnavailableError as error:
                 _logger.warning("waiting for the store: %s", error)
                 await asyncio.sleep(next(delays_s))
 
-    async def _skip_lost_versions(self) -> None:
-        """After a restore, clients may hold later versions than the store. Commit its weights again above those."""
-        latest_version = await self._registry.read_latest_version()
-        if 0 < latest_version < (await read_restore_marker(self._store)).min_version:
-            candidate = await self._registry.build_rollback(latest_version, latest_version)
-            await self._registry.commit_version(candidate, self._runtime.get_wall_time_s())
+    async def _repair_registry(self) -> None:
+        """A version that cannot be verified needs an operator, so the coordinator serves and its health names it."""
+        try:
+            await self._serving.skip_lost_versions()
+            await self._serving.serve_installed_model()
+        except UnavailableError:
+            raise
+        except DpsplitError as error:
+            if str(error) != self._repair_error:
+                _logger.warning("%s", error)
+            self._repair_error = str(error)
 
     async def _follow_restores(self) -> None:
         while True:
             await asyncio.sleep(_RESTORE_POLL_INTERVAL_S)
             with contextlib.suppress(UnavailableError):
-                await self._skip_lost_versions()
+                await self._repair_registry()
 
     async def _run_elections(self) -> None:
         election = Election(self._store, self._runtime.name)
@@ -192,16 +187,24 @@ class _Coordinator:
         version = request.version or await self._registry.read_latest_version()
         if request.digest_prefix is None:
             return (await self._registry.read_version(version)).signed_statement
-        for record in await self._registry.read_versions(range(version, version - RECENT_VERSION_COUNT, -1)):
+        for record in await self._registry.read_unverified_versions(range(version, version - RECENT_VERSION_COUNT, -1)):
             if get_digest_prefix(record.statement.digest) == request.digest_prefix:
-                return record.signed_statement
+                return (await self._registry.read_version(record.statement.version)).signed_statement
         raise NotFoundError(f"no recent version has the digest prefix {request.digest_prefix:#x}")
 
+    async def _get_serving_version(self, caller: Identity, request: Empty) -> ServingVersion:
+        return await self._registry.read_serving_version()
+
+    async def _serve_version(self, caller: Identity, request: ServingVersion) -> Empty:
+        await self._serving.serve_version(request)
+        _logger.info("version %d serves, at the request of %s", request.version, caller.name)
+        return Empty()
+
     async def _get_manifest(self, caller: Identity, version: int) -> Manifest:
-        return await self._registry.read_manifest(await self._registry.read_version(version))
+        return await self._registry.read_manifest(await self._registry.read_unverified_version(version))
 
     async def _get_content(self, caller: Identity, version: int) -> bytes:
-        return await self._registry.read_content((await self._registry.read_version(version)).statement)
+        return await self._registry.read_content((await self._registry.read_unverified_version(version)).statement)
 
     async def _commit_model(self, caller: Identity, request: CommitModelRequest) -> Signed:
         """Commit an import or a rollback with its log entry. A repeat returns the version that the first committed."""
@@ -220,7 +223,8 @@ class _Coordinator:
         )
         log_entry = Transaction({}, {MODEL_ACTION_PREFIX + action.action_id: encode_message(action)})
         await self._registry.commit_version(candidate, action.time_s, log_entry)
-        for record in await self._registry.read_versions([version]):
+        for record in await self._registry.read_unverified_versions([version]):
             if (record.statement.origin, record.statement.digest) == (candidate.origin, digest):
-                return record.signed_statement
+                await self._repair_registry()
+                return (await self._registry.read_version(version)).signed_statement
         raise ConflictError(f"version {request.parent_version} is not the latest version")

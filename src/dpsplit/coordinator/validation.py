@@ -1,27 +1,20 @@
 """The coordinator's public data, and the check of a candidate model on it. Neither costs any privacy."""
 
 import random
+import threading
 from collections.abc import Callable
 
-import numpy as np
-
 from dpsplit.datasets.dataset import Dataset, map_box_classes
-from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.frames import Pixels
+from dpsplit.detector.gradients import build_examples
+from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.teacher import label_frames
 from dpsplit.detector.training_sample import FrameLabels, TrainingSample
-from dpsplit.evaluation.footage import build_footage_view
-from dpsplit.evaluation.pipeline import SplitDetector
-from dpsplit.evaluation.simulated_reply import simulate_latest_reply
-from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.privacy.profiles import Profile
-from dpsplit.scenes.clips import SceneSettings, derive_unseen_seed, render_clip
+from dpsplit.scenes.clips import derive_unseen_seed
 from dpsplit.scenes.sprites import CLASS_NAMES
+from dpsplit.scenes.training_samples import SAMPLE_CLIP_LENGTH, render_training_sample, select_training_sample
 
 STEP_FRACTIONS = (1.0, 0.5, 0.25)
 LOSS_TOLERANCE = 0.15
-_SAMPLE_FRAME_COUNT = 4
-_FRAME_STRIDES = {"fixed": 20, "moving": 4}
 
 
 class PublicData:
@@ -30,53 +23,41 @@ class PublicData:
     If the data labels none of the model's classes, the base model's own teacher labels it.
     """
 
-    def __init__(self, detector: SplitDetector, profile: Profile, dataset: Dataset | None) -> None:
-        self._detector, self._profile = detector, profile
-        self._samples: dict[int, TrainingSample] = {}
-        class_names = detector.model.class_names
+    def __init__(self, base_network: Network, dataset: Dataset | None) -> None:
+        self._network = base_network
+        self._examples: dict[int, list[Arrays]] = {}
+        self._lock = threading.Lock()
+        class_names = base_network.model.class_names
         self._has_labels = bool({name.casefold() for name in class_names} & set(CLASS_NAMES))
         self._windows = []
         if dataset:
             dataset = dataset.map_classes(class_names)
             self._has_labels = bool(dataset.count_labels())
             self._windows = [
-                sequence.select_frames(start, start + _SAMPLE_FRAME_COUNT)
+                sequence.select_frames(start, start + SAMPLE_CLIP_LENGTH)
                 for sequence in dataset.sequences
-                for start in range(0, len(sequence.images), _SAMPLE_FRAME_COUNT)
+                for start in range(0, len(sequence.images), SAMPLE_CLIP_LENGTH)
             ]
             random.Random(0).shuffle(self._windows)
 
-    def load_sample(self, index: int) -> TrainingSample:
-        """Consecutive indexes alternate between the model's networks."""
-        if index not in self._samples:
-            self._samples[index] = self._build_sample(index)
-        return self._samples[index]
+    def load_examples(self, index: int) -> list[Arrays]:
+        with self._lock:
+            if index not in self._examples:
+                sample = self._load_sample(index)
+                if not self._has_labels:
+                    sample = sample._replace(labels=label_frames(self._network, sample.pairs))
+                self._examples[index] = build_examples(self._network, sample)
+        return self._examples[index]
 
-    def _build_sample(self, index: int) -> TrainingSample:
-        model = self._detector.model
-        camera_types = sorted(model.spec.networks)
-        camera_type = camera_types[index % len(camera_types)]
-        if self._windows and camera_type == "moving":
-            clip = self._windows[index // len(camera_types) % len(self._windows)].load_clip()
-            frames, labels = clip.frames, list(map(FrameLabels, clip.labels, clip.ignore_regions))
-        else:
-            frames, labels = self._render_frames(index, camera_type)
-        camera = CameraDetector(self._detector.graphs, model, build_footage_view(camera_type))
-        inputs = np.stack([camera.build_input(frame) for frame in frames])
-        cost = compute_limits(self._profile, camera_type, fps=camera.view.fps).cap
-        reply = simulate_latest_reply(camera, self._detector.heads[camera_type], frames, cost)
-        labels = labels if self._has_labels else label_frames(camera, inputs)
-        return TrainingSample(camera.view, inputs, labels, reply, cost, index)
-
-    def _render_frames(self, index: int, camera_type: str) -> tuple[Pixels, list[FrameLabels]]:
-        stride, class_names = _FRAME_STRIDES[camera_type], self._detector.model.class_names
-        seed, frame_count = derive_unseen_seed("public data", 0, index), (_SAMPLE_FRAME_COUNT - 1) * stride + 1
-        clip = render_clip(SceneSettings(seed, frame_count, condition="day", is_moving=camera_type == "moving"))
-        boxes, ignore_regions = (
-            [map_box_classes(rows, CLASS_NAMES, class_names) for rows in part[::stride]]
-            for part in (clip.labels, clip.ignore_regions)
-        )
-        return clip.frames[::stride], list(map(FrameLabels, boxes, ignore_regions))
+    def _load_sample(self, index: int) -> TrainingSample:
+        if self._windows:
+            return select_training_sample(self._windows[index % len(self._windows)].load_clip())
+        sample = render_training_sample(derive_unseen_seed("public data", 0, index), is_moving=index % 2 == 1)
+        class_names = self._network.model.class_names
+        labels = [
+            FrameLabels(*(map_box_classes(boxes, CLASS_NAMES, class_names) for boxes in entry)) for entry in sample.labels
+        ]
+        return sample._replace(labels=labels)
 
 
 def choose_step_fraction(compute_loss_at: Callable[[float], float], *, parent_loss: float, base_loss: float) -> float:

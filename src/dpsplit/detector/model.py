@@ -101,6 +101,10 @@ class Model:
             raise ValueError(f"vector must have shape {expected_shape}, got {vector.shape}")
         return build_model({**self.weights, COEFFICIENTS_NAME: vector.astype(np.float16)}, self.spec, self.metadata)
 
+    def build_base_model(self) -> "Model":
+        """Return the model without the change of the rounds."""
+        return self.replace_trainable_vector(np.zeros_like(self.get_trainable_vector()))
+
 
 def list_basis_names(layer: str) -> tuple[str, str]:
     return f"{BASIS_PREFIX}{layer}.left", f"{BASIS_PREFIX}{layer}.right"

@@ -9,8 +9,6 @@ from numpy.typing import NDArray
 from dpsplit.detector.boxes import merge_candidates
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, PADDING_VALUE, Boxes, Pixels, get_planes
 from dpsplit.detector.gradients import compute_inputs
-from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import Model
 from dpsplit.detector.network import Network
 from dpsplit.detector.training_sample import FrameLabels, FramePair
 
@@ -21,14 +19,8 @@ _MAX_CONTAINED_FRACTION = 0.7
 _HALF_SIZE = np.array([FRAME_WIDTH, FRAME_HEIGHT]) // 2
 
 
-def load_teacher(graphs: Graphs, model: Model) -> Network:
-    """Return the network without the change of the rounds. Labels from a trained copy would erase the gain."""
-    vector = model.get_trainable_vector()
-    return Network(graphs, model.replace_trainable_vector(np.zeros_like(vector)) if vector.any() else model)
-
-
 def label_frames(teacher: Network, pairs: Sequence[FramePair]) -> list[FrameLabels]:
-    """Label the second frame of each pair."""
+    """Label the second frame of each pair. `teacher` has the base model: a trained one's labels erase the gain."""
     detections = _detect_boxes(teacher, pairs)
     sizes = _compute_sizes(np.concatenate([boxes[boxes[:, 4] >= MIN_LABEL_SCORE] for boxes in detections]))
     if len(sizes) and np.median(sizes) >= _SMALL_MEDIAN_SIZE:

@@ -108,7 +108,7 @@ class Driver:
             fps=self._view.fps,
             request_frames=self.handle_input,
             get_frame_count=lambda: self.machine.training_frame_count,
-            get_model=lambda: self._models.held.model if self._models.is_current else None,
+            fetch_parent=self._models.fetch_parent,
             get_edge=lambda: self._link.edge,
         )
 

@@ -49,6 +49,14 @@ class ModelActivated(Event):
 
 
 @dataclass(frozen=True, slots=True)
+class ParentSelected(Event):
+    """The device computes a round's gradient with this version."""
+
+    version: int
+    digest: bytes
+
+
+@dataclass(frozen=True, slots=True)
 class ModelFileWritten(Event):
     pass
 

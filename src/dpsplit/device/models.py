@@ -1,80 +1,90 @@
-"""The model that a device runs, and its replacement by later versions."""
+"""The approved model that a device detects with, and the possibly unapproved one that it trains from."""
 
 import asyncio
+import functools
 import hashlib
 import logging
 import random
 import weakref
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Literal, TypeVar
+from typing import TypeVar
 
-import msgspec
-
-from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
+from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError
+from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model, load_initial_model, parse_model
 from dpsplit.detector.model_delta import apply_delta
 from dpsplit.device.edge_link import EdgeLink
 from dpsplit.device.events import ModelActivated, ModelFileWritten
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import messages
-from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.signatures import Signed, verify_statement
+from dpsplit.transport.approval_policy import check_approval
+from dpsplit.transport.model_file import MODEL_FILE_NAME, StoredModel, read_model_file, write_model_file
 from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 LoadedT = TypeVar("LoadedT")
 
 _SESSION_POLL_INTERVAL_S = 0.1
-MODEL_FILE_NAME = "model.msgpack"
 # The timeout of one part doubles after each failure, so that a slow link gets through and a silent edge is left.
 _MIN_PART_TIMEOUT_S, _MAX_PART_TIMEOUT_S = 5, 80
 _MAX_DOWNLOAD_SPREAD_S = 60
+_MAX_REFUSAL_DELAY_S = 60  # between two downloads of a version that this device refuses
 
 _logger = logging.getLogger(__name__)
 # The devices of one process share each version's weights.
 _models_by_digest: weakref.WeakValueDictionary[bytes, Model] = weakref.WeakValueDictionary()
 
 
-class _StoredModel(msgspec.Struct):
-    format_version: Literal[1]
-    version: Signed
-    content: bytes
-
-
 @dataclass(frozen=True)
 class HeldModel:
-    """The installed initial model has version 0, and no `signed_version`."""
+    """The installed initial model has version 0, and no `signed_version`. `serial` is that of the approval."""
 
     model: Model
     version: int = 0
     signed_version: Signed | None = None
+    serial: int = 0
 
 
 def load_first_model(runtime: Runtime, load_model: Callable[[Model], LoadedT]) -> tuple[HeldModel, LoadedT]:
     """Return the stored model if `load_model` accepts it, or else the initial one, with that call's result."""
-    path, configuration = runtime.data_directory / MODEL_FILE_NAME, runtime.configuration
     try:
-        stored = decode_message(read_bounded_file(path, 2 * MAX_MODEL_BYTES), _StoredModel)
-        held = _verify_model(runtime, stored.version, lambda: stored.content)
+        stored = read_model_file(runtime)
+        held = _verify_serving_model(runtime, stored.version, stored.approval, lambda: stored.content)
         return held, load_model(held.model)
     except FileNotFoundError:
         pass
     except (OSError, ValueError, DpsplitError) as error:
+        path = runtime.data_directory / MODEL_FILE_NAME
         _logger.warning("%s is ignored, and the model is downloaded again: %s", path, error)
-    model = load_initial_model(configuration.model.path, configuration.privacy.profile)
-    return HeldModel(model), load_model(model)
+    model = load_initial_model(model_path := runtime.configuration.model.path)
+    try:
+        return HeldModel(model), load_model(model)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{model_path or 'the packaged model'}: {error}") from error
 
 
-def _verify_model(runtime: Runtime, signed_version: Signed, build_content: Callable[[], bytes]) -> HeldModel:
+def _verify_serving_model(
+    runtime: Runtime, signed_version: Signed, approval: Signed | None, build_content: Callable[[], bytes]
+) -> HeldModel:
+    """Every model that feeds the mechanism, except the installed one, passes through here."""
     statement = verify_statement(signed_version, messages.ModelVersion, runtime.credentials.trust)
-    if (model := _models_by_digest.get(statement.digest)) is None:
-        if hashlib.sha256(content := build_content()).digest() != statement.digest:
-            raise InvalidInputError(f"the content of version {statement.version} does not have its signed digest")
-        model = _models_by_digest[statement.digest] = parse_model(content)
-    return HeldModel(model, statement.version, signed_version)
+    serial = check_approval(runtime.configuration, statement.digest, approval)
+    return HeldModel(_verify_content(statement.digest, build_content), statement.version, signed_version, serial)
+
+
+def _verify_content(digest: bytes, build_content: Callable[[], bytes]) -> Model:
+    if (model := _models_by_digest.get(digest)) is None:
+        if hashlib.sha256(content := build_content()).digest() != digest:
+            raise InvalidInputError(f"the content of the model {digest.hex()[:12]} does not have that signed digest")
+        model = _models_by_digest[digest] = parse_model(content)
+    return model
+
+
+def _build_content(base: Model, response: messages.GetModelResponse) -> bytes:
+    return apply_delta(base.content, response.delta) if response.delta else response.content or base.content
 
 
 class ModelUpdater:
@@ -94,7 +104,7 @@ class ModelUpdater:
         self._load_model = load_model
         self._on_change = on_change
         self._problems = ProblemLog(_logger)
-        self._download = ModelDownload(held.model.digest)
+        self._newest_model = held.model  # the latest download of either kind, which is the base of the next delta
         self._minimum_version = self._announced_version = 0
         self._is_outdated = asyncio.Event()
         self.is_current = False
@@ -124,46 +134,68 @@ class ModelUpdater:
         if self.is_current:
             self._runtime.emit_event(ModelActivated(held.version, held.model.digest))
 
+    async def fetch_parent(self, parameters: messages.RoundParameters) -> Model:
+        """Return the model that a round trains. It only computes gradients, so it needs no approval."""
+        while self._newest_model.digest != parameters.parent_digest:
+            if self.held.model.digest == parameters.parent_digest:
+                return self.held.model
+            base = self._newest_model
+            response = await self._download_model(base, lambda: parameters.parent_version, is_parent=True)
+            try:
+                build_content = functools.partial(_build_content, base, response)
+                self._newest_model = _verify_content(parameters.parent_digest, build_content)
+            except InvalidInputError as error:
+                self._problems.log_problem(f"no parent for round {parameters.round_number}: {error}")
+                await asyncio.sleep(_MAX_REFUSAL_DELAY_S)
+        return self._newest_model
+
     async def _download_version(self, get_minimum_version: Callable[[], int]) -> None:
+        delays_s = generate_backoff_delays(first_delay_s=0.05, max_delay_s=_MAX_REFUSAL_DELAY_S)
+        while self.held.version < get_minimum_version():
+            base = self._newest_model
+            response = await self._download_model(base, get_minimum_version, is_parent=False)
+            try:
+                await self._install_model(base, response)
+            except DpsplitError as error:
+                self._handle_failure(self._link.edge, f"its model is refused: {error}")
+                await asyncio.sleep(next(delays_s))
+
+    async def _download_model(
+        self, base: Model, get_minimum_version: Callable[[], int], *, is_parent: bool
+    ) -> messages.GetModelResponse:
         delays_s, timeout_s = generate_backoff_delays(first_delay_s=0.05, max_delay_s=2), _MIN_PART_TIMEOUT_S
-        while self.held.version < (minimum_version := get_minimum_version()):
+        download = ModelDownload(base.digest, is_parent=is_parent)
+        while True:
             if edge := self._link.edge:
                 try:
                     part = await self._runtime.client.call_method(
-                        edge, messages.GET_MODEL, self._download.build_request(minimum_version), timeout_s=timeout_s
+                        edge, messages.GET_MODEL, download.build_request(get_minimum_version()), timeout_s=timeout_s
                     )
-                    if response := self._download.add_part(part):
-                        await self._install_model(response)
+                    if response := download.add_part(part):
+                        return response
                     continue
                 except DpsplitError as error:
                     timeout_s = min(2 * timeout_s, _MAX_PART_TIMEOUT_S)
-                    self._problems.log_problem(f"no model from {edge.name}: {error}")
-                    if not self.is_current and self._link.edge is edge:
-                        self._link.leave_edge(f"it does not supply version {minimum_version}")
+                    self._handle_failure(edge, str(error))
             await asyncio.sleep(next(delays_s) if edge else _SESSION_POLL_INTERVAL_S)
 
-    async def _install_model(self, response: messages.GetModelResponse) -> None:
-        def build_content() -> bytes:
-            content = self.held.model.content
-            return apply_delta(content, response.delta) if response.delta else response.content or content
+    def _handle_failure(self, edge: Endpoint | None, reason: str) -> None:
+        self._problems.log_problem(f"no model from {edge.name if edge else 'the edge'}: {reason}")
+        if not self.is_current and edge and self._link.edge is edge:
+            self._link.leave_edge(f"it does not supply version {self._minimum_version}")
 
-        held = _verify_model(self._runtime, response.version, build_content)
-        is_new_model = held.model.digest != self.held.model.digest
+    async def _install_model(self, base: Model, response: messages.GetModelResponse) -> None:
+        held = _verify_serving_model(
+            self._runtime, response.version, response.approval, lambda: _build_content(base, response)
+        )
         if held.version <= self.held.version:
             raise DpsplitError(f"expected a version above {self.held.version}, got {held.version}")
-        if is_new_model:
+        if held.serial < self.held.serial:
+            raise PermissionDeniedError(f"expected an approval of at least {self.held.serial}, got {held.serial}")
+        if is_changed := (held.model.digest, held.serial) != (self.held.model.digest, self.held.serial):
             await self._load_model(held.model)
-        self._download = ModelDownload(held.model.digest)
+        self._newest_model = held.model
         self._activate_model(held)
-        if is_new_model:
-            try:
-                await asyncio.to_thread(
-                    write_file_atomically,
-                    self._runtime.data_directory / MODEL_FILE_NAME,
-                    encode_message(_StoredModel(1, response.version, held.model.content)),
-                    lambda: self._runtime.emit_event(ModelFileWritten()),
-                )
-            except OSError as error:
-                _logger.warning(
-                    "version %d is not saved, and is downloaded again after a restart: %s", held.version, error
-                )
+        if is_changed:
+            stored = StoredModel(response.version, held.model.content, response.approval)
+            await write_model_file(self._runtime, stored, lambda: self._runtime.emit_event(ModelFileWritten()))

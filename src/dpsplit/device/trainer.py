@@ -5,7 +5,7 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -21,12 +21,13 @@ from dpsplit.common.errors import (
 from dpsplit.common.files import read_bounded_file, write_file_atomically
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model
-from dpsplit.device.events import UploadCreated, UploadSent, UploadStored
+from dpsplit.device.events import ParentSelected, UploadCreated, UploadSent, UploadStored
 from dpsplit.device.transitions import TrainingFramesRequested
 from dpsplit.device.uploads import StoredUpload, build_upload, check_round
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD, Upload
 from dpsplit.protocol.signatures import Signed
 from dpsplit.transport.rpc_client import ReplicaClient, generate_backoff_delays
@@ -36,7 +37,7 @@ UPLOAD_FILE_NAME = "upload.msgpack"
 CHILD_START_UP_S = 15.0  # a new interpreter and its imports, on a slow and busy board
 # An upload is charged this long after its update was due, however long its noise and its proof took.
 _MAX_BUILD_TIME_S = 1.0
-_MIN_FIXED_FRAME_COUNT = 3  # a fixed camera's gradient takes the frames' median as its background
+_MIN_FRAME_COUNT = 3  # the network's background is the median of the training frames
 _POLL_INTERVAL_S = 0.1
 _MAX_COMPUTE_TIME_S = 120
 _MIN_RESEND_TIME_S = 60
@@ -82,10 +83,9 @@ class Trainer:
         work: UpdateWork,
         *,
         fps: float,
-        is_fixed_camera: bool,
         request_frames: Callable[[TrainingFramesRequested], None],
         get_frame_count: Callable[[], int],
-        get_model: Callable[[], Model | None],
+        fetch_parent: Callable[[RoundParameters], Awaitable[Model]],
         get_edge: Callable[[], Endpoint | None],
     ) -> None:
         self._runtime = runtime
@@ -93,11 +93,9 @@ class Trainer:
         self._spread_s = min(self._settings.interval_s / 20, _MAX_SPREAD_S)
         self._work = work
         self._fps = fps
-        self._min_frame_count = _MIN_FIXED_FRAME_COUNT if is_fixed_camera else 1
         self._request_frames = request_frames
-        self._max_frame_cost = runtime.configuration.privacy.build_profile().cap
         self._get_frame_count = get_frame_count
-        self._get_model = get_model
+        self._fetch_parent = fetch_parent
         self._get_edge = get_edge
         self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
         self._path = runtime.data_directory / UPLOAD_FILE_NAME
@@ -143,11 +141,11 @@ class Trainer:
     async def _join_round(self, verified_round: VerifiedRound, closes_at_s: float) -> None:
         round_number = verified_round.round_number
         try:
-            frame_cost = check_round(verified_round, self._runtime.configuration, max_frame_cost=self._max_frame_cost)
+            check_round(verified_round, self._runtime.configuration)
             stored = await asyncio.to_thread(self._read_upload, verified_round.signed_parameters)
             if stored is None:
                 async with asyncio.timeout(closes_at_s - time.monotonic()):
-                    stored = await self._create_upload(verified_round, frame_cost, closes_at_s)
+                    stored = await self._create_upload(verified_round, closes_at_s)
             async with asyncio.timeout(closes_at_s - time.monotonic()):
                 upload = await self._charge_upload(stored, round_number)
             with contextlib.suppress(ConflictError):  # the round has ended
@@ -167,18 +165,18 @@ class Trainer:
             return stored if stored.parameters == parameters else None
         return None
 
-    async def _create_upload(self, verified_round: VerifiedRound, frame_cost: int, closes_at_s: float) -> StoredUpload:
+    async def _create_upload(self, verified_round: VerifiedRound, closes_at_s: float) -> StoredUpload:
         def create_upload() -> tuple[NDArray[np.int64], StoredUpload]:
             noised_update = verified_round.mechanism.add_noise_share(clipped_update)
             return noised_update, build_upload(verified_round, runtime.configuration, runtime.name, noised_update)
 
         runtime, parameters = self._runtime, verified_round.parameters
-        while not (model := self._get_model()) or model.digest != parameters.parent_digest:  # noqa: ASYNC110
-            await asyncio.sleep(_POLL_INTERVAL_S)
+        model = await self._fetch_parent(parameters)
         if len(model.get_trainable_vector()) != parameters.value_count:
             raise InvalidInputError(f"the parent model does not have value_count = {parameters.value_count} values")
+        runtime.emit_event(ParentSelected(parameters.parent_version, model.digest))
         remaining_s = closes_at_s - time.monotonic()
-        clipped_update = await self._compute_update(verified_round, model, frame_cost, remaining_s)
+        clipped_update = await self._compute_update(verified_round, model, remaining_s)
         built_at_s = time.monotonic() + min(_MAX_BUILD_TIME_S, 0.02 * remaining_s)
         noised_update, stored = await asyncio.to_thread(create_upload)
         runtime.emit_event(
@@ -192,7 +190,7 @@ class Trainer:
         return stored
 
     async def _compute_update(
-        self, verified_round: VerifiedRound, model: Model, frame_cost: int, remaining_s: float
+        self, verified_round: VerifiedRound, model: Model, remaining_s: float
     ) -> NDArray[np.int64]:
         """Return the clipped update at the scheduled time. It is zero if its computation fails or is late."""
         frame_count = self._settings.training_frame_count
@@ -201,22 +199,22 @@ class Trainer:
         await asyncio.sleep(schedule.delay_s)
         try:
             # The frames are spread over the interval, since consecutive ones give nearly equal gradients.
-            self._request_frames(TrainingFramesRequested(frame_count, frame_cost, schedule.capture_s))
+            self._request_frames(TrainingFramesRequested(frame_count, schedule.capture_s))
             await asyncio.sleep(schedule.capture_s)
             # This counts ticks, not encoded frames, so it does not depend on pixel work.
             while self._get_frame_count() < frame_count and time.monotonic() < capture_timeout_at_s:  # noqa: ASYNC110
                 await asyncio.sleep(_POLL_INTERVAL_S)
             ends_at_s = time.monotonic() + schedule.compute_s
-            if (tick_count := self._get_frame_count()) < min(frame_count, self._min_frame_count):
+            if (tick_count := self._get_frame_count()) < min(frame_count, _MIN_FRAME_COUNT):
                 raise UnavailableError(f"{tick_count} of {frame_count} training frames were available")
-            self._request_frames(TrainingFramesRequested(0, 0, 0))
+            self._request_frames(TrainingFramesRequested(0, 0))
             try:
                 update = await self._work.compute_update(model, verified_round.mechanism, ends_at_s - time.monotonic())
             except (DpsplitError, OSError) as error:  # whether a device sends must not depend on its frames or labels
                 _logger.warning("the update of round %d is zero: %r", verified_round.round_number, error)
                 update = np.zeros(verified_round.value_count, np.int64)
         finally:
-            self._request_frames(TrainingFramesRequested(0, 0, 0))
+            self._request_frames(TrainingFramesRequested(0, 0))
             self._work.discard_training_frames()
         await asyncio.sleep(ends_at_s - time.monotonic())
         return update

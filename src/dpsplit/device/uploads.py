@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from dpsplit.aggregation.masking import VerifiedRound
 from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.privacy.accounting import compute_training_frame_cost
+from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.protocol.round_messages import Commitment, Upload, UploadHeader, compute_upload_digest
 from dpsplit.protocol.signatures import Signed
 
@@ -34,20 +34,20 @@ class StoredUpload(Struct, frozen=True):
         return Upload(self.round_number, header, self.values)
 
 
-def check_round(verified_round: VerifiedRound, configuration: Configuration, *, max_frame_cost: int) -> int:
-    """Return the cost of one training frame, or raise PermissionDeniedError if `configuration` forbids the round."""
+def check_round(verified_round: VerifiedRound, configuration: Configuration) -> None:
+    """Raise PermissionDeniedError if `configuration` forbids the round."""
     parameters, settings = verified_round.parameters, configuration.rounds
     if configuration.rounds_disabled_reason:
         raise PermissionDeniedError(configuration.rounds_disabled_reason)
-    frame_cost = compute_training_frame_cost(noise_multiplier=parameters.noise_multiplier)
+    cost = compute_update_cost(noise_multiplier=parameters.noise_multiplier)
+    max_cost = configuration.privacy.build_profile().max_update_cost
     for name, value, limit_name, limit in (
         ("planned_count", parameters.planned_count, "rounds.max_invited_count", settings.max_invited_count),
         ("clip_norm", parameters.clip_norm, "rounds.clip_norm", settings.clip_norm),
-        (f"a frame's cost at noise_multiplier {parameters.noise_multiplier}", frame_cost, "the cap", max_frame_cost),
+        (f"the charge at noise_multiplier {parameters.noise_multiplier}", cost, "the profile's limit", max_cost),
     ):
         if value > limit:
             raise PermissionDeniedError(f"{name} is {value}, more than {limit_name} of this device, {limit}")
-    return frame_cost
 
 
 def build_upload(

@@ -1,4 +1,4 @@
-"""An edge's part in training: it serves the latest model, passes on invitations, and sums its district's uploads."""
+"""An edge's part in training: it serves models, passes on invitations, and sums its district's uploads."""
 
 from collections.abc import Awaitable, Callable, Collection
 
@@ -54,12 +54,12 @@ class EdgeFederation:
         return self._round_number if self._district_sum and device_id in self._district_sum.invited_ids else 0
 
     def request_model(self, digest_prefix: int) -> None:
-        """Fetch the recent committed version with this digest prefix, if there is one."""
+        """Fetch the recently served version with this digest prefix, if there is one."""
         self.models.request_model(digest_prefix)
 
     async def _sync_round(self, caller: Identity, request: SyncEdgeRequest) -> SyncEdgeResponse:
-        self.models.observe_version(request.latest_version)
         previous_sum, announcement = self._district_sum, request.announcement
+        self.models.observe_registry(request.latest_version, is_parent=announcement is not None)
         if request.round_number > self._round_number and announcement:
             self._district_sum = DistrictSum(
                 VerifiedRound(announcement.parameters, self._runtime.credentials.trust),

@@ -2,18 +2,20 @@
 
 import asyncio
 import contextlib
+import hashlib
+import logging
 import time
 from collections.abc import Awaitable, Callable
 
-from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.detector.model import Model, parse_model
 from dpsplit.edge.dependency import Dependency
-from dpsplit.edge.model_transfers import ModelTransfers
-from dpsplit.protocol.datagrams import get_digest_prefix
+from dpsplit.edge.model_transfers import ModelTransfers, OfferedModel
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import GetModelRequest, GetModelResponse, ModelVersion
 from dpsplit.protocol.signatures import Signed
+from dpsplit.transport.model_file import StoredModel, read_model_file, write_model_file
 from dpsplit.transport.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
 
@@ -22,26 +24,35 @@ _MODEL_FETCH_INTERVAL_S = 0.1
 _MAX_REQUESTED_MODEL_COUNT = 8
 _REQUESTED_LOAD_INTERVAL_S = 2.0  # a load pauses every worker, and any device can ask for one
 
+_logger = logging.getLogger(__name__)
+
 
 class ModelCache:
-    """Holds the content of the latest version. `on_model` has returned for a version before a device can get it."""
+    """Holds the serving version and the open round's parent. Devices get the first once `on_model` has returned."""
 
     def __init__(self, runtime: Runtime, on_model: Callable[[ModelVersion, Model], Awaitable[None]]) -> None:
+        self._runtime = runtime
         self._registry = RegistryClient(runtime)
         self._on_model = on_model
-        self._latest: tuple[ModelVersion, Model] | None = None
+        self._serving: OfferedModel | None = None
+        self._parent: OfferedModel | None = None
+        self._parent_version = self._registry_version = 0
         self._transfers = ModelTransfers()
-        self.dependency = Dependency(Role.COORDINATOR, "the latest model")
+        self.dependency = Dependency(Role.COORDINATOR, "the serving model")
         self._is_outdated = asyncio.Event()
         self._requested_prefixes: set[int] = set()
         self._next_request_at_s = 0.0
 
     @property
     def latest_version(self) -> int:
-        return self._latest[0].version if self._latest else 0
+        """The newest version that devices detect with."""
+        return self._serving.number if self._serving else 0
 
-    def observe_version(self, version: int) -> None:
-        if version > self.latest_version:
+    def observe_registry(self, latest_version: int, *, is_parent: bool) -> None:
+        """Take the latest committed version, and whether an open round trains it."""
+        parent_version = latest_version if is_parent else self._parent_version
+        if (latest_version, parent_version) != (self._registry_version, self._parent_version):
+            self._registry_version, self._parent_version = latest_version, parent_version
             self._is_outdated.set()
 
     def request_model(self, digest_prefix: int) -> None:
@@ -50,53 +61,88 @@ class ModelCache:
             self._is_outdated.set()
 
     async def get_model(self, caller: Identity, request: GetModelRequest) -> GetModelResponse:
-        if not self._transfers.find_started_transfer(request.transfer_digest):
-            self.check_version(request.minimum_version)
-        return self._transfers.get_part(request)
+        """Continue the request's transfer if it is still held, and otherwise start one."""
+        if not self._transfers.has_transfer(digest := request.transfer_digest):
+            offer = self._get_offer(self._parent if request.is_parent else self._serving, request.minimum_version)
+            digest = await self._transfers.start_transfer(offer, request.held_digest)
+        return self._transfers.get_part(digest, request)
 
     def check_version(self, minimum_version: int) -> None:
-        """Raise UnavailableError unless the edge holds a model of at least `minimum_version`."""
-        self.observe_version(minimum_version)
-        if self.latest_version < max(minimum_version, 1):
-            raise UnavailableError(f"this edge has version {self.latest_version}, not yet {max(minimum_version, 1)}")
+        """Raise UnavailableError unless the edge serves a model of at least `minimum_version`."""
+        self._get_offer(self._serving, minimum_version)
+
+    def _get_offer(self, offer: OfferedModel | None, minimum_version: int) -> OfferedModel:
+        if offer is None or offer.number < minimum_version:
+            self._is_outdated.set()
+            number = offer.number if offer else 0
+            raise UnavailableError(f"this edge has version {number}, not yet {max(minimum_version, 1)}")
+        return offer
 
     async def follow_registry(self) -> None:
-        """Poll for the latest version. Hints and requests shorten the wait, to at most 10 passes a second."""
+        """Poll for the serving version. Hints and requests shorten the wait, to at most 10 passes a second."""
         while True:
             self._is_outdated.clear()
             try:
-                await self._load_latest_model()
+                await self._load_serving_model()
                 self.dependency.record_success()
+                if self._parent_version > (self._parent.number if self._parent else 0):
+                    self._parent = await self._fetch_offer(self._parent_version, None)
             except DpsplitError as error:
                 self.dependency.record_failure(error)
+                if not self.dependency.has_answered:
+                    await self._load_stored_model()
             if self._requested_prefixes and time.monotonic() >= self._next_request_at_s:
                 await self._load_requested_model(self._requested_prefixes.pop())
             await asyncio.sleep(_MODEL_FETCH_INTERVAL_S)
             if self.dependency.has_answered and not self._requested_prefixes:
                 await wait_with_timeout(self._is_outdated.wait(), MODEL_POLL_INTERVAL_S)
 
-    async def _load_latest_model(self) -> None:
-        statement = self._registry.verify_version(signed := await self._registry.get_signed_version())
-        if statement.version > self.latest_version:
-            if statement.parent_version > self.latest_version:  # devices use the parent until their download
-                self.request_model(
-                    get_digest_prefix((await self._registry.get_version(statement.parent_version)).digest)
-                )
-            await self._load_model(signed)
+    async def _load_serving_model(self) -> None:
+        serving = await self._registry.get_serving_version()
+        if not serving.version:
+            raise NotFoundError("no version serves; see `dpsplit models list`")
+        if self._serving and (serving.version, serving.approval) == (self._serving.number, self._serving.approval):
+            return
+        if serving.version >= self.latest_version:
+            await self._serve_offer(offer := await self._fetch_offer(serving.version, serving.approval))
+            await write_model_file(self._runtime, StoredModel(offer.version, offer.model.content, offer.approval))
+
+    async def _load_stored_model(self) -> None:
+        """An edge that restarts while no coordinator answers serves the version on its disk."""
+        try:
+            stored = await asyncio.to_thread(read_model_file, self._runtime)
+            statement = self._registry.verify_version(stored.version)
+            if hashlib.sha256(stored.content).digest() != statement.digest:
+                raise InvalidInputError(f"version {statement.version} does not have its signed digest")
+            model = parse_model(stored.content)
+            await self._serve_offer(OfferedModel(statement.version, stored.version, stored.approval, model))
+            self.dependency.has_answered = True
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError, DpsplitError) as error:
+            _logger.debug("the stored model is ignored: %s", error)
+
+    async def _serve_offer(self, offer: OfferedModel) -> None:
+        await self._on_model(self._registry.verify_version(offer.version), offer.model)
+        self._transfers.add_model(offer.model)
+        self._serving = offer
 
     async def _load_requested_model(self, digest_prefix: int) -> None:
+        """Load an earlier version that some device still runs. A later one would be announced without an approval."""
         with contextlib.suppress(DpsplitError):  # each refusal with UNKNOWN_MODEL repeats the request
-            await self._load_model(await self._registry.get_signed_version(0, digest_prefix))
-            self._requested_prefixes.discard(digest_prefix)
-            self._next_request_at_s = time.monotonic() + _REQUESTED_LOAD_INTERVAL_S
+            if self.latest_version:
+                signed = await self._registry.get_signed_version(self.latest_version, digest_prefix)
+                statement = self._registry.verify_version(signed)
+                await self._on_model(statement, await self._fetch_model(statement))
+                self._requested_prefixes.discard(digest_prefix)
+                self._next_request_at_s = time.monotonic() + _REQUESTED_LOAD_INTERVAL_S
 
-    async def _load_model(self, signed: Signed) -> None:
-        statement = self._registry.verify_version(signed)
-        if self._latest and self._latest[0].digest == statement.digest:
-            model = self._latest[1]
-        else:
+    async def _fetch_offer(self, version: int, approval: Signed | None) -> OfferedModel:
+        statement = self._registry.verify_version(signed := await self._registry.get_signed_version(version))
+        return OfferedModel(statement.version, signed, approval, await self._fetch_model(statement))
+
+    async def _fetch_model(self, statement: ModelVersion) -> Model:
+        if (model := self._transfers.find_model(statement.digest)) is None:
             model = await asyncio.to_thread(parse_model, await self._registry.get_content(statement))
-        await self._on_model(statement, model)
-        if statement.version > self.latest_version:
-            await self._transfers.add_version(signed, model)
-            self._latest = statement, model
+        self._transfers.add_model(model)
+        return model

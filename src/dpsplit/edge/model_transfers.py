@@ -1,4 +1,4 @@
-"""The bytes that devices download: recent versions, whole or as deltas, in parts."""
+"""The bytes that devices download: the serving version and a round's parent, whole or as deltas, in parts."""
 
 import asyncio
 import hashlib
@@ -9,47 +9,64 @@ from dpsplit.detector.model_delta import encode_delta
 from dpsplit.protocol.messages import MODEL_PART_BYTES, GetModelRequest, GetModelResponse
 from dpsplit.protocol.signatures import Signed
 
-# A download completes if it takes fewer versions than this. A device that is fewer versions behind gets a delta.
-MAX_VERSION_COUNT = 8
+# A device that holds one of this many recent models gets a delta.
+MAX_MODEL_COUNT = 16
+_MAX_TRANSFER_COUNT = 4 * MAX_MODEL_COUNT
+
+
+class OfferedModel(NamedTuple):
+    number: int
+    version: Signed
+    approval: Signed | None
+    model: Model
 
 
 class _Transfer(NamedTuple):
-    digest: bytes
-    version: Signed
+    offer: OfferedModel
     data: bytes
     is_delta: bool
 
 
-def _create_transfer(version: Signed, data: bytes, *, is_delta: bool) -> _Transfer:
-    return _Transfer(hashlib.sha256(version.digest + data).digest(), version, data, is_delta)
-
-
 class ModelTransfers:
+    """Both dictionaries are in the order of their last use."""
+
     def __init__(self) -> None:
-        # Oldest first: each model, and the transfers to it by the digest that a device holds. None stands for any.
-        self._versions: list[tuple[Model, dict[bytes | None, _Transfer]]] = []
+        self._models: dict[bytes | None, Model] = {}
+        self._transfers: dict[bytes, _Transfer] = {}
+        self._lock = asyncio.Lock()
 
-    async def add_version(self, version: Signed, model: Model) -> None:
-        transfers = await asyncio.to_thread(self._create_transfers, version, model)
-        self._versions = [*self._versions, (model, transfers)][-MAX_VERSION_COUNT:]
+    def add_model(self, model: Model) -> None:
+        self._models[model.digest] = self._models.pop(model.digest, model)
+        self._models = dict(list(self._models.items())[-MAX_MODEL_COUNT:])
 
-    def find_started_transfer(self, digest: bytes) -> _Transfer | None:
-        transfers = (transfer for _, transfers in self._versions for transfer in transfers.values())
-        return next((transfer for transfer in transfers if transfer.digest == digest), None)
+    def find_model(self, digest: bytes) -> Model | None:
+        return self._models.get(digest)
 
-    def get_part(self, request: GetModelRequest) -> GetModelResponse:
-        """Continue the request's transfer if it is still held, and otherwise start one of the latest version."""
-        transfer, offset_bytes = self.find_started_transfer(request.transfer_digest), request.offset_bytes
-        if transfer is None:
-            transfers = self._versions[-1][1]
-            transfer, offset_bytes = transfers.get(request.held_digest, transfers[None]), 0
+    def has_transfer(self, digest: bytes) -> bool:
+        return digest in self._transfers
+
+    async def start_transfer(self, offer: OfferedModel, held_digest: bytes | None) -> bytes:
+        """Return the digest of the transfer of `offer` to a device that holds `held_digest`. Edges agree on it."""
+        if base := self._models.get(held_digest):
+            self.add_model(base)
+        async with self._lock:
+            approval_digest = offer.approval.digest if offer.approval else b""
+            digest = hashlib.sha256(offer.version.digest + approval_digest + (base.digest if base else b"")).digest()
+            if digest not in self._transfers:
+                if base is None:
+                    transfer = _Transfer(offer, offer.model.content, is_delta=False)
+                elif base.digest == offer.model.digest:
+                    transfer = _Transfer(offer, b"", is_delta=False)
+                else:
+                    delta = await asyncio.to_thread(encode_delta, base.content, offer.model.content)
+                    transfer = _Transfer(offer, delta, is_delta=True)
+                self._transfers = dict([*self._transfers.items(), (digest, transfer)][-_MAX_TRANSFER_COUNT:])
+        return digest
+
+    def get_part(self, digest: bytes, request: GetModelRequest) -> GetModelResponse:
+        self._transfers[digest] = transfer = self._transfers.pop(digest)
+        offset_bytes = request.offset_bytes if digest == request.transfer_digest else 0
         data = transfer.data[offset_bytes : offset_bytes + MODEL_PART_BYTES]
         content, delta = (b"", data) if transfer.is_delta else (data, b"")
         remaining_bytes = max(0, len(transfer.data) - offset_bytes - len(data))
-        return GetModelResponse(transfer.version, content, delta, transfer.digest, remaining_bytes)
-
-    def _create_transfers(self, version: Signed, model: Model) -> dict[bytes | None, _Transfer]:
-        transfers: dict[bytes | None, _Transfer] = {None: _create_transfer(version, model.content, is_delta=False)}
-        for base, _ in self._versions:
-            transfers[base.digest] = _create_transfer(version, encode_delta(base.content, model.content), is_delta=True)
-        return transfers | {model.digest: _create_transfer(version, b"", is_delta=False)}
+        return GetModelResponse(transfer.offer.version, content, delta, digest, remaining_bytes, transfer.offer.approval)

@@ -1,4 +1,4 @@
-"""Creates a deployment's directory: its configuration file, authority, server credentials and empty store."""
+"""Creates a deployment's directory: its configuration file, authority, approval key, credentials and empty store."""
 
 from pathlib import Path
 from typing import Any
@@ -8,7 +8,7 @@ import tomli_w
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
-from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, Configuration
+from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, Configuration, load_configuration
 from dpsplit.configuration.privacy import FleetSettings
 from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.configuration.settings import describe_validation_error
@@ -16,6 +16,7 @@ from dpsplit.detector.model import load_model
 from dpsplit.feed.database import create_database, get_database_path
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
+from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
@@ -113,8 +114,11 @@ def initialize_deployment(
         initialize_store(configuration, member.name)
     if configuration.feed_service and not get_database_path(configuration).exists():
         create_database(get_database_path(configuration))
-    write_file_atomically(configuration_path, file_content or format_configuration(table).encode())
-    return configuration
+    file_content = file_content or format_configuration(table).encode()
+    if configuration.approval is None:
+        file_content += format_approval_table(create_approval_key(directory / APPROVAL_DIRECTORY_NAME)).encode()
+    write_file_atomically(configuration_path, file_content)
+    return load_configuration(configuration_path)
 
 
 def initialize_synthetic_deployment(directory: Path, table: dict[str, Any]) -> Configuration:

@@ -12,6 +12,8 @@ from dpsplit.protocol.signatures import Signed, Statement
 
 # A part takes 3 s at 160 kbit/s, and is small enough for the server to keep the connection open.
 MODEL_PART_BYTES = 60_000
+# A server refuses a round number that is further above its last one, so that one round cannot use up all numbers.
+MAX_ROUND_INCREMENT = 2**32
 
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
 Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -45,6 +47,14 @@ class ModelVersion(Statement, frozen=True):
     round_number: Count = 0
     manifest_digest: bytes = b""
     contributor_count: Count = 0
+
+
+class ServingVersion(Struct, frozen=True):
+    """The version that devices detect with. It has no `approval` if it is the deployment's installed model."""
+
+    version: Count
+    approval: Signed | None = None
+    format_version: Literal[1] = 1
 
 
 class CameraDescription(Struct, frozen=True):
@@ -81,12 +91,16 @@ class SessionTicket(Struct, frozen=True):
 
 
 class GetModelRequest(Struct, frozen=True):
-    """`offset_bytes` applies if the edge has the transfer of `transfer_digest`. Otherwise a new transfer starts."""
+    """`offset_bytes` applies if the edge has the transfer of `transfer_digest`. Otherwise a new transfer starts.
+
+    The request is for the serving version, or with `is_parent` for the version that the open round trains.
+    """
 
     minimum_version: Count
     held_digest: Digest | None = None
     transfer_digest: bytes = b""
     offset_bytes: Count = 0
+    is_parent: bool = False
 
 
 class GetModelResponse(Struct, frozen=True):
@@ -102,6 +116,7 @@ class GetModelResponse(Struct, frozen=True):
         b""  # identifies the version and the whole content or delta
     )
     remaining_bytes: Count = 0  # after this part
+    approval: Signed | None = None
 
 
 # Served by the edges.

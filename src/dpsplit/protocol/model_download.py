@@ -5,13 +5,14 @@ from dpsplit.protocol.messages import MAX_MODEL_BYTES, MODEL_PART_BYTES, GetMode
 
 
 class ModelDownload:
-    def __init__(self, held_digest: bytes | None) -> None:
+    def __init__(self, held_digest: bytes | None, *, is_parent: bool = False) -> None:
+        self._is_parent = is_parent
         self._held_digest = held_digest
         self._transfer_digest = b""
         self._received = bytearray()
 
     def build_request(self, minimum_version: int) -> GetModelRequest:
-        return GetModelRequest(minimum_version, self._held_digest, self._transfer_digest, len(self._received))
+        return GetModelRequest(minimum_version, self._held_digest, self._transfer_digest, len(self._received), self._is_parent)
 
     def add_part(self, part: GetModelResponse) -> GetModelResponse | None:
         """After the last part, return the whole response and start over. The caller verifies its signed digest.
@@ -31,4 +32,5 @@ class ModelDownload:
         if part.remaining_bytes:
             return None
         data, self._transfer_digest, self._received = bytes(self._received), b"", bytearray()
-        return GetModelResponse(part.version, b"", data) if part.delta else GetModelResponse(part.version, data)
+        content, delta = (b"", data) if part.delta else (data, b"")
+        return GetModelResponse(part.version, content, delta, approval=part.approval)

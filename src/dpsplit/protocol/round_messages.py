@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.messages import MAX_MODEL_BYTES, Count, Digest, Empty, Name
+from dpsplit.protocol.messages import MAX_MODEL_BYTES, Count, Digest, Empty, Name, ServingVersion
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.signatures import Signed
 
@@ -176,12 +176,16 @@ class PageRequest(Struct, frozen=True):
 
 
 class VersionSummary(Struct, frozen=True):
-    """`source_version` is the version whose weights a rollback recommitted."""
+    """`source_version` is the version whose weights a rollback recommitted.
+
+    Unless `is_verified`, the stored signature is by no current key, and `statement` is as it was found in the store.
+    """
 
     statement: Signed
     committed_at_s: float
     has_content: bool
     source_version: Count = 0
+    is_verified: bool = True
 
 
 class GetVersionRequest(Struct, frozen=True):
@@ -231,6 +235,8 @@ GET_COORDINATOR_STATUS = Method("get_coordinator_status", Empty, CoordinatorStat
 LIST_OUTCOMES = Method("list_outcomes", PageRequest, list[RoundOutcome], _READERS, 4096, _MAX_PAGE_BYTES)
 LIST_VERSIONS = Method("list_versions", PageRequest, list[VersionSummary], _READERS, 4096, _MAX_PAGE_BYTES)
 GET_VERSION = Method("get_version", GetVersionRequest, Signed, [Role.EDGE, *_READERS])
+GET_SERVING_VERSION = Method("get_serving_version", Empty, ServingVersion, [Role.EDGE, *_READERS])
+SERVE_VERSION = Method("serve_version", ServingVersion, Empty, [Role.OPERATOR])
 GET_MANIFEST = Method("get_manifest", int, Manifest, [Role.OPERATOR], 4096, _MAX_HEADERS_BYTES)  # by version
 GET_CONTENT = Method("get_content", int, bytes, [Role.EDGE, Role.OPERATOR], 4096, MAX_MODEL_BYTES + 4096)  # by version
 COMMIT_MODEL = Method("commit_model", CommitModelRequest, Signed, [Role.OPERATOR], MAX_MODEL_BYTES + 4096)

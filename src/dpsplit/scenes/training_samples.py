@@ -1,19 +1,25 @@
-"""Training samples from the synthetic scenes."""
+"""Training samples from labelled clips."""
 
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, Letterbox
+from dpsplit.detector.frames import INPUT_SCALE, Clip, Letterbox
 from dpsplit.detector.training_sample import FrameLabels, FramePair, TrainingSample
 from dpsplit.scenes.clips import Condition, SceneSettings, render_clip
 
-_PAIR_COUNT, _PAIR_STRIDE = 4, 20
+SAMPLE_CLIP_LENGTH = 62
+_PAIR_COUNT = 4
 
 
-def render_training_sample(seed: int, *, is_moving: bool, condition: Condition = "day") -> TrainingSample:
-    clip = render_clip(SceneSettings(seed, (_PAIR_COUNT - 1) * _PAIR_STRIDE + 2, condition, is_moving))
-    indexes, letterbox = range(1, len(clip.frames), _PAIR_STRIDE), Letterbox(FRAME_WIDTH, FRAME_HEIGHT)
+def select_training_sample(clip: Clip) -> TrainingSample:
+    """Return pairs of consecutive frames, spread over `clip`. A still image is paired with itself."""
+    indexes = range(len(clip.frames) - 1, -1, -max(1, (len(clip.frames) - 2) // (_PAIR_COUNT - 1)))[:_PAIR_COUNT][::-1]
+    letterbox = Letterbox(*clip.frames.shape[2:0:-1])
     return TrainingSample(
         [
-            FramePair(*(letterbox.resize_image(frame, INPUT_SCALE) for frame in clip.frames[index - 1 : index + 1]))
+            FramePair(*(letterbox.resize_image(frame, INPUT_SCALE) for frame in clip.frames[[max(index - 1, 0), index]]))
             for index in indexes
         ],
         [FrameLabels(clip.labels[index], clip.ignore_regions[index]) for index in indexes],
     )
+
+
+def render_training_sample(seed: int, *, is_moving: bool, condition: Condition = "day") -> TrainingSample:
+    return select_training_sample(render_clip(SceneSettings(seed, SAMPLE_CLIP_LENGTH, condition, is_moving)))

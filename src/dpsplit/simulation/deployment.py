@@ -90,6 +90,7 @@ async def prepare_deployment(
                     raise InvalidInputError(f"the first host sent the file {path}, which is outside {directory}")
             first_host_table = tomllib.loads(contents[directory / CONFIGURATION_FILE_NAME].decode())
             table["aggregation_helper"]["public_keys"] = first_host_table["aggregation_helper"]["public_keys"]
+            table["approval"] = first_host_table["approval"]
             write_files_atomically(
                 contents | {directory / CONFIGURATION_FILE_NAME: format_configuration(table).encode()}
             )

@@ -12,7 +12,7 @@ from dpsplit.common.events import Event
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, ReplyHeader, RequestHeader, get_digest_prefix
-from dpsplit.protocol.messages import GET_MODEL, GetModelResponse, SessionTicket
+from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelResponse, SessionTicket
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.round_messages import SEND_UPLOAD, SUM_UPLOADS, SumUploadsRequest, Upload
 from dpsplit.simulation import recorded_events
@@ -71,7 +71,7 @@ class RecordingNetwork(Network):
             self._record_call(recorded_events.CallFailed(call_id, error.code, str(error)))
             raise
         if method_name == GET_MODEL.name:
-            self._record_download(response)
+            self._record_download(decode_message(request, GetModelRequest), response)
         else:
             self._scan_message(response, method_name)
         if method_name == SUM_UPLOADS.name:
@@ -107,14 +107,14 @@ class RecordingNetwork(Network):
         if (encoding := find_canary(message)) is not None:
             self._append_event(recorded_events.CanaryFound(link_name, encoding))
 
-    def _record_download(self, response: bytes) -> None:
+    def _record_download(self, request: GetModelRequest, response: bytes) -> None:
         """Every device receives the same bytes, and scanning them takes 15 ms, so one device per host does it."""
         marker_path = self._scanned_directory / hashlib.sha256(response).hexdigest()
         if not marker_path.exists():
             self._scan_message(response, GET_MODEL.name)
             self._scanned_directory.mkdir(exist_ok=True)
             marker_path.touch()
-        if (model := self._download.add_part(decode_message(response, GetModelResponse))) is None:
+        if request.is_parent or (model := self._download.add_part(decode_message(response, GetModelResponse))) is None:
             return
         content_digest = hashlib.sha256(model.content).digest() if model.content else None
         self._append_event(recorded_events.ModelDownloaded(model.version.body, content_digest))

@@ -86,7 +86,7 @@ class TrainerPool:
             own_path = self._model_directory / str(device_index)  # Other devices may be writing the same model.
             await asyncio.to_thread(write_file_atomically, own_path, model.content)
             own_path.replace(model_path)
-        rows = [(frame.index, None if frame.labels is None else frame.labels.tobytes()) for frame in frames]
+        rows = [(frame.frame_index, None if frame.labels is None else frame.labels.tobytes()) for frame in frames]
         job = _Job(
             device_index,
             cached_clip_index,

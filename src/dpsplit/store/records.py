@@ -4,9 +4,9 @@ from typing import TypeVar
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.messages import ModelVersion
+from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.protocol.signatures import Signed
-from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, Store
+from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Store
 
 RecordT = TypeVar("RecordT")
 
@@ -28,3 +28,9 @@ async def read_latest_entry(store: Store) -> tuple[int, int]:
     """Return the latest model version, or 0 if there is none, and the revision of its key."""
     signed, revision = await read_record(store, LATEST_VERSION_KEY, Signed)
     return decode_record(LATEST_VERSION_KEY, signed.body, ModelVersion).version if signed else 0, revision
+
+
+async def read_serving_entry(store: Store) -> tuple[ServingVersion, int]:
+    """Return the serving version, whose number is 0 if there is none, and the revision of its key."""
+    serving, revision = await read_record(store, SERVING_VERSION_KEY, ServingVersion)
+    return serving or ServingVersion(0), revision

@@ -5,7 +5,8 @@ import hashlib
 
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.protocol import round_messages
-from dpsplit.protocol.messages import Empty, ModelVersion
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.messages import Empty, ModelVersion, ServingVersion
 from dpsplit.protocol.round_messages import (
     CommitModelRequest,
     CoordinatorStatus,
@@ -44,13 +45,26 @@ class RegistryClient:
     async def get_version(self, version: int = 0) -> ModelVersion:
         return self.verify_version(await self.get_signed_version(version))
 
+    async def get_serving_version(self) -> ServingVersion:
+        """The caller checks its approval."""
+        return await self._coordinators.call_method(round_messages.GET_SERVING_VERSION, Empty())
+
+    async def serve_version(self, serving: ServingVersion) -> None:
+        await self._coordinators.call_method(round_messages.SERVE_VERSION, serving, timeout_s=_TRANSFER_TIMEOUT_S)
+
     async def list_versions(self) -> list[tuple[ModelVersion, VersionSummary]]:
+        """A statement is checked only if its summary `is_verified`."""
         versions: list[tuple[ModelVersion, VersionSummary]] = []
         request = PageRequest()
         while page := await self._coordinators.call_method(round_messages.LIST_VERSIONS, request):
-            versions += [(self.verify_version(summary.statement), summary) for summary in page]
+            versions += [(self._read_statement(summary), summary) for summary in page]
             request = PageRequest(versions[-1][0].version + 1)
         return versions
+
+    def _read_statement(self, summary: VersionSummary) -> ModelVersion:
+        if summary.is_verified:
+            return self.verify_version(summary.statement)
+        return decode_message(summary.statement.body, ModelVersion)
 
     async def list_outcomes(self) -> list[RoundOutcome]:
         outcomes: list[RoundOutcome] = []
@@ -77,7 +91,7 @@ class RegistryClient:
     async def commit_model(self, *, reason: str = "", content: bytes = b"", source_version: int = 0) -> ModelVersion:
         """Commit `content` as a base model, or the weights of `source_version`, after whichever version is latest."""
         while True:
-            request = CommitModelRequest((await self.get_version()).version, reason, source_version, content)
+            request = CommitModelRequest((await self.get_status()).latest_version, reason, source_version, content)
             with contextlib.suppress(ConflictError):  # a round committed first
                 return self.verify_version(
                     await self._coordinators.call_method(

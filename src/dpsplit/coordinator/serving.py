@@ -1,0 +1,103 @@
+"""The choice of the version that devices detect with. Each device checks that choice itself."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.coordinator.registry import Candidate, Registry
+from dpsplit.detector.model import Model, load_initial_model
+from dpsplit.protocol.messages import ServingVersion
+from dpsplit.store.interface import Store
+from dpsplit.store.numbered_records import read_restore_marker
+from dpsplit.transport.approval_policy import check_approval, is_installed_model
+from dpsplit.transport.runtime import Runtime
+
+_EARLIER_PACKAGED_DIGESTS = (
+    "0abd0dc83b956f8a044a68b799e14c230e243028897054a0a60f2b51fb851686",  # release 0.1, strict
+    "b72379d606224393145737780846d62c3b428b8e9902592e11e8e38ac5aba975",  # release 0.1, balanced
+    "b6730ab4942e93db73c6a228773fc2108c3df67e618dacfa2079ba97f4adc912",  # release 0.1, accurate
+    "f0d3dfc623459ef929797c854cb805b80c89ee095460e4bd3ee52f88ce5b7d7c",  # release 0.2, strict and balanced
+    "0c46c38b2e4fb7a863f0c16233d33ceb7f051df43a9f005ed94e7b5a6a4e735d",  # release 0.2, accurate
+)
+
+
+class Serving:
+    def __init__(
+        self, runtime: Runtime, store: Store, registry: Registry, load_usable_model: Callable[[bytes], Model]
+    ) -> None:
+        self._runtime, self._store, self._registry = runtime, store, registry
+        self._configuration, self._load_usable_model = runtime.configuration, load_usable_model
+
+    async def commit_initial_model(self) -> None:
+        """Commit one if no version exists. The packaged model also follows one of an earlier release.
+
+        The rounds of those releases trained only encoders, so such a model's descendants are followed too.
+        """
+        model_path = self._configuration.model.path
+        if latest_version := await self._registry.read_latest_version():
+            base_version = (await self._registry.read_unverified_version(latest_version)).base_version
+            digest = (await self._registry.read_unverified_version(base_version)).statement.digest
+            if digest.hex() not in _EARLIER_PACKAGED_DIGESTS or self._configuration.model.graph_directory:
+                return
+            model_path = None
+        content = load_initial_model(model_path).content
+        await asyncio.to_thread(self._load_usable_model, content)
+        candidate = Candidate(parent_version=latest_version, content=content, origin="base")
+        await self._registry.commit_version(candidate, self._runtime.get_wall_time_s())
+
+    async def skip_lost_versions(self) -> None:
+        """After a restore, clients may hold later versions than the store. Commit its weights again above those.
+
+        The serving weights come first, with their approval. The latest ones follow if they differ.
+        """
+        min_version = (await read_restore_marker(self._store)).min_version
+        if min_version == 1:
+            return
+        serving = await self._registry.read_serving_version()
+        if 0 < (latest_version := await self._registry.read_latest_version()) < min_version:
+            await self._commit_again(latest_version, serving.version or latest_version)
+        first = await self._registry.read_version(min_version)
+        if 0 < serving.version == first.source_version:
+            parent = await self._registry.read_unverified_version(first.statement.parent_version)
+            if parent.statement.digest != first.statement.digest:
+                await self._commit_again(min_version, parent.statement.version)
+            with contextlib.suppress(ConflictError):
+                await self._registry.replace_serving_version(serving, ServingVersion(min_version, serving.approval))
+
+    async def serve_installed_model(self) -> None:
+        """Until the first approval, the latest version serves if it is the packaged model or `model.path`."""
+        serving = await self._registry.read_serving_version()
+        if serving.approval is None and (version := await self._registry.read_latest_version()) > serving.version:
+            statement = (await self._registry.read_version(version)).statement
+            if statement.origin != "round" and is_installed_model(self._configuration, statement.digest):
+                with contextlib.suppress(ConflictError):
+                    await self._registry.replace_serving_version(serving, ServingVersion(version))
+
+    async def serve_version(self, request: ServingVersion) -> None:
+        """Store an approval. A repeat changes nothing."""
+        if (serving := await self._registry.read_serving_version()) == request:
+            return
+        serial, previous_serial = await self._check_approval(request), 0
+        with contextlib.suppress(PermissionDeniedError):  # The approval key or the graphs have been replaced.
+            previous_serial = await self._check_approval(serving) if serving.version else 0
+        if request.version < serving.version or serial <= previous_serial:
+            raise InvalidInputError(
+                f"version {request.version} with serial number {serial} cannot follow version {serving.version} with "
+                f"{previous_serial}; to return to earlier weights, use `dpsplit models rollback`"
+            )
+        await self._registry.replace_serving_version(serving, request)
+
+    async def check_health(self) -> None:
+        serving = await self._registry.read_serving_version()
+        if serving.version < (await read_restore_marker(self._store)).min_version:
+            raise UnavailableError("no version serves, so cameras give local results; run `dpsplit models approve`")
+        await self._check_approval(serving)
+
+    async def _check_approval(self, serving: ServingVersion) -> int:
+        digest = (await self._registry.read_version(serving.version)).statement.digest
+        return check_approval(self._configuration, digest, serving.approval)
+
+    async def _commit_again(self, parent_version: int, source_version: int) -> None:
+        candidate = await self._registry.build_rollback(parent_version, source_version)
+        await self._registry.commit_version(candidate, self._runtime.get_wall_time_s())

@@ -1,0 +1,49 @@
+"""Which models may feed the mechanism, under one machine's own configuration (condition P7)."""
+
+import functools
+import hashlib
+from pathlib import Path
+
+from dpsplit.common.errors import PermissionDeniedError
+from dpsplit.configuration.deployment import Configuration
+from dpsplit.detector.graphs import GRADIENT_FILE_NAME
+from dpsplit.detector.model import PACKAGED_DIRECTORY, load_model, load_packaged_model
+from dpsplit.protocol.approval import verify_approval
+from dpsplit.protocol.signatures import Signed
+
+MISSING_KEY_REASON = "the configuration has no approval.public_key; see `dpsplit models create-key`"
+
+
+@functools.cache
+def compute_graph_digest(graph_directory: Path | None) -> bytes:
+    """Return the digest of the graphs that run before the noise."""
+    paths = sorted((graph_directory or PACKAGED_DIRECTORY).glob("*.onnx"))
+    digests = (hashlib.sha256(path.read_bytes()).digest() for path in paths if path.name != GRADIENT_FILE_NAME)
+    return hashlib.sha256(b"".join(digests)).digest()
+
+
+def is_installed_model(configuration: Configuration, digest: bytes) -> bool:
+    """Return whether `digest` is that of the packaged model, or of `model.path` on this machine."""
+    if digest == load_packaged_model().digest:
+        return True
+    path = configuration.model.path
+    return path is not None and path.exists() and digest == load_model(path).digest
+
+
+def check_approval(configuration: Configuration, digest: bytes, signed_approval: Signed | None) -> int:
+    """Return the serial number under which a model may serve, or raise PermissionDeniedError.
+
+    An installed model needs no approval, and has the serial number 0 without one.
+    """
+    if signed_approval is None:
+        if not is_installed_model(configuration, digest):
+            raise PermissionDeniedError(f"the model {digest.hex()[:12]} is neither installed here nor approved")
+        return 0
+    if configuration.approval is None:
+        raise PermissionDeniedError(MISSING_KEY_REASON)
+    approval = verify_approval(signed_approval, bytes.fromhex(configuration.approval.public_key))
+    if approval.model_digest != digest:
+        raise PermissionDeniedError(f"approval {approval.serial} is not for the model {digest.hex()[:12]}")
+    if approval.graph_digest != compute_graph_digest(configuration.model.graph_directory):
+        raise PermissionDeniedError(f"approval {approval.serial} is for other graphs than those on this machine")
+    return approval.serial

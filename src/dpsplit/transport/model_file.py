@@ -1,0 +1,37 @@
+"""The copy of the serving version on the disk of a device or an edge. Its reader verifies it like a download."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import Literal
+
+from msgspec import Struct
+
+from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.signatures import Signed
+from dpsplit.transport.runtime import Runtime
+
+MODEL_FILE_NAME = "model.msgpack"
+
+_logger = logging.getLogger(__name__)
+
+
+class StoredModel(Struct, frozen=True):
+    version: Signed
+    content: bytes
+    approval: Signed | None = None
+    format_version: Literal[1, 2] = 2
+
+
+def read_model_file(runtime: Runtime) -> StoredModel:
+    return decode_message(read_bounded_file(runtime.data_directory / MODEL_FILE_NAME, 2 * MAX_MODEL_BYTES), StoredModel)
+
+
+async def write_model_file(runtime: Runtime, stored: StoredModel, on_written: Callable[[], None] = lambda: None) -> None:
+    path = runtime.data_directory / MODEL_FILE_NAME
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        await asyncio.to_thread(write_file_atomically, path, encode_message(stored), on_written)
+    except OSError as error:
+        _logger.warning("%s is not saved, so the model is downloaded again after a restart: %s", path, error)
