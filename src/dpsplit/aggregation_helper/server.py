@@ -144,7 +144,7 @@ class _AggregationHelper:
             record, revision = await self._read_answer_record()
             if round_number > (last_round_number := record.round_number if record else 0) + MAX_ROUND_INCREMENT:
                 raise PermissionDeniedError(
-                    f"round {round_number} is more than {MAX_ROUND_INCREMENT} above the last answered, {last_round_number}"
+                    f"round {round_number} is more than {MAX_ROUND_INCREMENT} above round {last_round_number}"
                 )
             if record is None or record.round_number < round_number:
                 answer = await asyncio.to_thread(cache.compute_answer, request.headers)

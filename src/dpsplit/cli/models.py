@@ -1,31 +1,80 @@
 """`dpsplit models`: the registry of committed versions."""
 
+import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
 
 import typer
 
+from dpsplit.approval import DEFAULT_MAX_LOSS, DEFAULT_MAX_NORM
+from dpsplit.cli.model_options import load_detector
 from dpsplit.cli.operator import (
+    OperatorOption,
     ReasonOption,
     build_operator_runtime,
     run_with_client,
 )
 from dpsplit.cli.option_groups import add_option_groups
-from dpsplit.cli.output import JsonOption, format_time, print_json, print_table
-from dpsplit.common.errors import InvalidInputError, NotFoundError
+from dpsplit.cli.output import ConfigurationOption, JsonOption, format_time, print_json, print_table, stderr_console
+from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
+    from dpsplit.approval.approver import Verdict
+    from dpsplit.approval.inspection import Inspector
+    from dpsplit.detector.model import Model
     from dpsplit.protocol.messages import ModelVersion
     from dpsplit.transport.registry_client import RegistryClient
     from dpsplit.transport.runtime import Runtime
 
 app = typer.Typer(
-    help="List, export, import and roll back model versions.", no_args_is_help=True, rich_markup_mode=None
+    help="List, export, import, approve and roll back model versions.", no_args_is_help=True, rich_markup_mode=None
 )
 
 _MAX_VERSION = 10**12
+_PACKAGED_MODEL_NAME = "packaged"
 ResultT = TypeVar("ResultT")
+
+
+class ApprovalOptions(NamedTuple):
+    runtime: "Runtime"
+    key_directory: Path
+    data_path: Path | None
+    video_paths: list[Path]
+    max_loss: float
+
+    def build_inspector(self) -> "Inspector":
+        from dpsplit.approval.inspection import Inspector
+        from dpsplit.datasets.dataset import load_dataset
+        from dpsplit.detector.graphs import load_graphs
+
+        graphs = load_graphs(self.runtime.configuration.model.graph_directory)
+        dataset = load_dataset(self.data_path) if self.data_path else None
+        return Inspector(graphs, dataset=dataset, video_paths=self.video_paths, max_loss=self.max_loss)
+
+
+def build_approval_options(
+    configuration_path: ConfigurationOption = Path(),
+    operator_name: OperatorOption = "operator",
+    key_directory: Annotated[
+        Path | None, typer.Option(help="The approval key's directory. [default: approval/ beside the configuration]")
+    ] = None,
+    data: Annotated[
+        Path | None, typer.Option(help="Labelled clips for the accuracy: a YOLO data.yaml or a COCO .json.")
+    ] = None,
+    video: Annotated[list[Path] | None, typer.Option(help="Footage for the attacks on faces and plates.")] = None,
+    max_loss: Annotated[
+        float, typer.Option(min=0, max=1, help="The most AP50 that a class may lose.")
+    ] = DEFAULT_MAX_LOSS,
+) -> ApprovalOptions:
+    from dpsplit.configuration.deployment import get_deployment_directory
+    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, load_approval_key
+
+    if key_directory:
+        load_approval_key(key_directory)
+    key_directory = key_directory or get_deployment_directory(configuration_path) / APPROVAL_DIRECTORY_NAME
+    runtime = build_operator_runtime(configuration_path, operator_name)
+    return ApprovalOptions(runtime, key_directory, data, video or [], max_loss)
 
 
 def _run_with_registry(
@@ -62,21 +111,24 @@ def _print_result(statement: "ModelVersion", message: str, as_json: bool) -> Non
 @app.command("list")
 @add_option_groups(runtime=build_operator_runtime)
 def list_versions(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
-    """List every committed version."""
+    """List every committed version, and the one that cameras detect with."""
     versions = _run_with_registry(runtime, lambda registry: registry.list_versions())
+    serving = _run_with_registry(runtime, lambda registry: registry.get_serving_version())
     rows: list[dict[str, Any]] = [
         _describe_version(statement)
         | {
             "source_version": summary.source_version or None,
             "committed_at_s": summary.committed_at_s,
             "has_weights": summary.has_content,
+            "is_verified": summary.is_verified,
+            "is_serving": statement.version == serving.version,
         }
         for statement, summary in versions
     ]
     if as_json:
         print_json({"versions": rows})
         return
-    print_table(["Version", "Committed", "Origin", "Devices", "Digest", "Weights"], map(_format_row, rows))
+    print_table(["Version", "Committed", "Origin", "Devices", "Digest", "Weights", "State"], map(_format_row, rows))
 
 
 def _format_row(row: dict[str, Any]) -> list[object]:
@@ -92,6 +144,7 @@ def _format_row(row: dict[str, Any]) -> list[object]:
         row["contributor_count"],
         row["digest"][:12],
         "kept" if row["has_weights"] else "deleted",
+        "no valid signature" if not row["is_verified"] else "serving" if row["is_serving"] else "",
     ]
 
 
@@ -115,7 +168,12 @@ def export_version(
             raise InvalidInputError(f"{path}: the directory {path.parent} does not exist")
 
     async def write_files(registry: "RegistryClient") -> "ModelVersion":
-        statement = await registry.get_version(version or 0)
+        versions = await registry.list_versions(version or (await registry.get_status()).latest_version, page_count=1)
+        if not versions or (version and versions[0][0].version != version):
+            raise NotFoundError(f"the registry has no version {version}")
+        statement, summary = versions[0]
+        if not summary.is_verified:
+            stderr_console.print(f"warning: version {statement.version} has no valid signature of a coordinator")
         content = await registry.get_content(statement)
         if manifest_path:
             contributions = (await registry.get_manifest(statement)).contributions
@@ -129,37 +187,140 @@ def export_version(
 
 
 @app.command("import")
-@add_option_groups(runtime=build_operator_runtime)
+@add_option_groups(options=build_approval_options)
 def import_model(
     *,
-    model_path: Annotated[Path, typer.Argument(metavar="MODEL", help="A model file, such as `dpsplit train` writes.")],
+    model_path: Annotated[
+        Path, typer.Argument(metavar="MODEL", help="A model file, such as `dpsplit train` writes, or `packaged`.")
+    ],
     reason: ReasonOption = "",
-    runtime: "Runtime",
+    options: ApprovalOptions,
     as_json: JsonOption = False,
 ) -> None:
-    """Commit a model file as the next version, marked as a base model. A round in progress aborts."""
-    from dpsplit.detector.model import load_model
-
-    content = load_model(model_path).content
-    statement = _run_with_registry(
-        runtime, lambda registry: registry.commit_model(reason=reason, content=content), reason
-    )
-    run_with_client(runtime, lambda client: client.copy_model_action(statement.version))
-    _print_result(statement, f"committed {model_path} as version {statement.version}", as_json)
+    """Measure a model, commit it as a base model, and approve it if the key is here. A round in progress aborts."""
+    is_packaged = str(model_path) == _PACKAGED_MODEL_NAME and not model_path.exists()
+    _, model = load_detector(None if is_packaged else model_path, options.runtime.configuration.model.graph_directory)
+    _commit_model(options, model, str(model_path), reason, as_json, content=model.content)
 
 
 @app.command("rollback")
-@add_option_groups(runtime=build_operator_runtime)
+@add_option_groups(options=build_approval_options)
 def roll_back_model(
     *,
     version: Annotated[int, typer.Argument(min=1, max=_MAX_VERSION)],
     reason: ReasonOption = "",
-    runtime: "Runtime",
+    options: ApprovalOptions,
     as_json: JsonOption = False,
 ) -> None:
-    """Commit the weights and the manifest of VERSION again, as the next version. A round in progress aborts."""
-    statement = _run_with_registry(
-        runtime, lambda registry: registry.commit_model(reason=reason, source_version=version), reason
-    )
+    """Commit the weights and the manifest of VERSION again, as `import` does. A round in progress aborts."""
+    from dpsplit.detector.model import parse_model
+
+    async def fetch_content(registry: "RegistryClient") -> bytes:
+        return await registry.get_content(await registry.get_version(version))
+
+    model = parse_model(_run_with_registry(options.runtime, fetch_content, reason))
+    _commit_model(options, model, f"the weights of version {version}", reason, as_json, source_version=version)
+
+
+def _commit_model(
+    options: ApprovalOptions, model: "Model", name: str, reason: str, as_json: bool, **source: Any
+) -> None:
+    from dpsplit.approval.approver import Approver, load_reference_model
+    from dpsplit.pki.approval_key import KEY_FILE_NAME
+
+    runtime, inspector = options.runtime, options.build_inspector()
+    approver = Approver(runtime, options.key_directory) if (options.key_directory / KEY_FILE_NAME).exists() else None
+    if faults := inspector.list_faults(model, load_reference_model(runtime.configuration, options.key_directory)):
+        raise DpsplitError(f"refused {name}: {'; '.join(faults)}")
+    statement = _run_with_registry(runtime, lambda registry: registry.commit_model(reason=reason, **source), reason)
     run_with_client(runtime, lambda client: client.copy_model_action(statement.version))
-    _print_result(statement, f"committed the weights of version {version} as version {statement.version}", as_json)
+    if approver:
+        _run_with_registry(runtime, lambda _: approver.approve_version(statement.version, inspector))
+    serving = _run_with_registry(runtime, lambda registry: registry.get_serving_version())
+    state = "it serves" if serving.version >= statement.version else "it serves after `dpsplit models approve`"
+    _print_result(statement, f"committed {name} as version {statement.version}; {state}", as_json)
+
+
+@app.command("approve")
+@add_option_groups(options=build_approval_options)
+def approve_version(
+    *,
+    version: Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")] = None,
+    watch: Annotated[
+        bool, typer.Option("--watch", help="Keep running, and sign each version that only rounds have changed.")
+    ] = False,
+    max_norm: Annotated[
+        float, typer.Option(min=0, help="With --watch, the furthest from the last model that a person approved.")
+    ] = DEFAULT_MAX_NORM,
+    options: ApprovalOptions,
+    as_json: JsonOption = False,
+) -> None:
+    """Measure a version's accuracy and what it reveals of faces and plates, and sign it unless it is worse."""
+    from dpsplit.approval.approver import Approver
+
+    if watch and version:
+        raise InvalidInputError(f"--watch follows the latest version, and takes no VERSION, got {version}")
+    runtime = options.runtime
+    approver, inspector = Approver(runtime, options.key_directory), options.build_inspector()
+
+    async def watch_versions() -> None:
+        previous_message = ""
+        async for outcome in approver.watch_versions(inspector, max_norm):
+            if not isinstance(outcome, DpsplitError):
+                _print_verdict(outcome, as_json)
+            elif str(outcome) != previous_message:
+                stderr_console.print(f"waiting: {outcome}", soft_wrap=True)
+            previous_message = str(outcome)
+
+    if watch:
+        stderr_console.print(f"signing changes in the trainable basis, up to a norm of {max_norm:g}", soft_wrap=True)
+        _run_with_registry(runtime, lambda _: watch_versions())
+    verdict = _run_with_registry(runtime, lambda _: approver.approve_version(version or 0, inspector))
+    _print_verdict(verdict, as_json)
+    if verdict.faults:
+        raise typer.Exit(1)
+
+
+def _print_verdict(verdict: "Verdict", as_json: bool) -> None:
+    rows = verdict.list_metrics()
+    if as_json:
+        metrics = {name: {"reference": expected, "candidate": actual} for name, expected, actual in rows}
+        print_json(
+            {"version": verdict.version, "serial": verdict.serial or None, "faults": verdict.faults, "metrics": metrics}
+        )
+    else:
+        if rows:
+            cells = ([name, *("" if value is None else f"{value:.3f}" for value in values)] for name, *values in rows)
+            print_table(["Metric", "Reference", f"Version {verdict.version}"], cells)
+        outcome = f"refused: {'; '.join(verdict.faults)}" if verdict.faults else f"approved as number {verdict.serial}"
+        print(f"version {verdict.version} is {outcome}")
+    sys.stdout.flush()
+
+
+@app.command("create-key")
+def create_key(
+    configuration_path: ConfigurationOption = Path(),
+    key_directory: Annotated[
+        Path | None, typer.Option(help="Create it here, and only print its table. [default: approval/]")
+    ] = None,
+) -> None:
+    """Create an approval key, for a deployment of an earlier release or for a data protection officer."""
+    from dpsplit.common.files import read_small_file, write_file_atomically
+    from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, get_deployment_directory, load_configuration
+    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
+
+    if key_directory:
+        table = format_approval_table(create_approval_key(key_directory))
+    else:
+        path = configuration_path / CONFIGURATION_FILE_NAME if configuration_path.is_dir() else configuration_path
+        if load_configuration(path).approval:
+            raise InvalidInputError(f"{path} has an approval.public_key; to replace it, use --key-directory")
+        key_directory = get_deployment_directory(path) / APPROVAL_DIRECTORY_NAME
+        table = format_approval_table(create_approval_key(key_directory))
+        write_file_atomically(path, read_small_file(path) + table.encode())
+    print(table.strip())
+    stderr_console.print(
+        f"wrote the key to {key_directory}; keep it off the servers. Put this table into the {CONFIGURATION_FILE_NAME} "
+        "of every camera and coordinator, and restart them",
+        soft_wrap=True,
+    )

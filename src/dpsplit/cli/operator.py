@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 ResultT = TypeVar("ResultT")
 
 ReasonOption = Annotated[str, typer.Option(help="One line for the log of operator actions.")]
+OperatorOption = Annotated[
+    str, typer.Option("--operator", envvar="DPSPLIT_OPERATOR", help="The name of the operator's credentials.")
+]
 DevicesArgument = Annotated[list[str] | None, typer.Argument(metavar="[DEVICE]...", show_default=False)]
 CsvOption = Annotated[
     Path | None, typer.Option("--csv", help="A table with a device_id column, and budget options as further columns.")
@@ -54,9 +57,7 @@ def build_budget_options(
 
 def build_operator_runtime(
     configuration_path: ConfigurationOption = Path(),
-    operator_name: Annotated[
-        str, typer.Option("--operator", envvar="DPSPLIT_OPERATOR", help="The name of the operator's credentials.")
-    ] = "operator",
+    operator_name: OperatorOption = "operator",
 ) -> "Runtime":
     from dpsplit.configuration.deployment import load_configuration
     from dpsplit.protocol.identity import Role

@@ -15,7 +15,13 @@ from dpsplit.aggregation import events, round_state
 from dpsplit.aggregation.field import decode_elements
 from dpsplit.aggregation.masking import VerifiedRound, build_manifest, build_mechanism, unmask_sum
 from dpsplit.aggregation.round_state import FixedSum
-from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import (
+    ConflictError,
+    DpsplitError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.coordinator.collector import Collector
 from dpsplit.coordinator.districts import Districts, OpenRound
@@ -221,7 +227,9 @@ class Leader:
             await self._abort_round(current, reason, collector.open_round.table.list_rejected_ids())
             return
         self._helper_failed_at_s = None
-        blob_digest = await self._log.write_blob(record.round_number, encode_message(self._signer.sign_statement(fixed_sum)))
+        blob_digest = await self._log.write_blob(
+            record.round_number, encode_message(self._signer.sign_statement(fixed_sum))
+        )
         await self._log.commit_transition(current, round_state.fix_manifest(record, fixed_sum, blob_digest))
         device_ids = [header.device_id for header in fixed_sum.headers]
         self._runtime.emit_event(events.ManifestFixed(record.round_number, device_ids=device_ids))

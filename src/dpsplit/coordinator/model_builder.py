@@ -89,7 +89,11 @@ class ModelBuilder:
             planned_round_count=self._settings.planned_round_count,
         )
         step = propose_step(
-            coefficients, steps / steps_per_unit, parent_update - base_update, step_size=self._settings.step_size, rate=rate
+            coefficients,
+            steps / steps_per_unit,
+            parent_update - base_update,
+            step_size=self._settings.step_size,
+            rate=rate,
         )
 
         def build_candidate(fraction: float) -> Model:

@@ -29,8 +29,8 @@ class ModelCache:
             del self._entries[unused_version]
         if isinstance(entry, str):
             raise UnavailableError(
-                f"version {version} cannot run: {entry}. `dpsplit models export {version}` writes its file. Offloading and "
-                "rounds resume after `dpsplit models import packaged`, or the import of another model that runs"
+                f"version {version} cannot run: {entry}. `dpsplit models export {version}` writes its file. "
+                "Offloading and rounds resume after `dpsplit models import packaged`, or the import of a model that runs"
             )
         return entry
 

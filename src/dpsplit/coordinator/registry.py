@@ -137,7 +137,9 @@ class Registry:
         async def build_summary(record: VersionRecord) -> VersionSummary:
             statement = record.statement
             expiry_version = compute_expiry_version(statement.version)
-            has_content = statement.origin == "base" or statement.version == serving_version or latest_version < expiry_version
+            has_content = (
+                statement.origin == "base" or statement.version == serving_version or latest_version < expiry_version
+            )
             if not has_content and expiry_version not in superseded_versions:  # the deletion may not have run
                 with contextlib.suppress(NotFoundError):
                     has_content = bool(await self.read_content(statement))

@@ -55,7 +55,8 @@ class PublicData:
         sample = render_training_sample(derive_unseen_seed("public data", 0, index), is_moving=index % 2 == 1)
         class_names = self._network.model.class_names
         labels = [
-            FrameLabels(*(map_box_classes(boxes, CLASS_NAMES, class_names) for boxes in entry)) for entry in sample.labels
+            FrameLabels(*(map_box_classes(boxes, CLASS_NAMES, class_names) for boxes in entry))
+            for entry in sample.labels
         ]
         return sample._replace(labels=labels)
 

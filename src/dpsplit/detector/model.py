@@ -103,7 +103,8 @@ class Model:
 
     def build_base_model(self) -> "Model":
         """Return the model without the change of the rounds."""
-        return self.replace_trainable_vector(np.zeros_like(self.get_trainable_vector()))
+        vector = self.get_trainable_vector()
+        return self.replace_trainable_vector(np.zeros_like(vector)) if vector.size else self
 
 
 def list_basis_names(layer: str) -> tuple[str, str]:

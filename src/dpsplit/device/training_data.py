@@ -35,7 +35,9 @@ class UpdateSource:
     label_directory: Path | None
     letterbox: Letterbox
 
-    def compute_update(self, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism) -> NDArray[np.int64]:
+    def compute_update(
+        self, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism
+    ) -> NDArray[np.int64]:
         """Return the clipped gradient of `frames`. Unless every frame has labels, the base model labels them.
 
         `model` may be unapproved, so it shares no state with the network that feeds the mechanism.

@@ -69,4 +69,6 @@ class ModelTransfers:
         data = transfer.data[offset_bytes : offset_bytes + MODEL_PART_BYTES]
         content, delta = (b"", data) if transfer.is_delta else (data, b"")
         remaining_bytes = max(0, len(transfer.data) - offset_bytes - len(data))
-        return GetModelResponse(transfer.offer.version, content, delta, digest, remaining_bytes, transfer.offer.approval)
+        return GetModelResponse(
+            transfer.offer.version, content, delta, digest, remaining_bytes, transfer.offer.approval
+        )

@@ -16,7 +16,9 @@ def create_approval_key(directory: Path) -> Ed25519PrivateKey:
     if (path := directory / KEY_FILE_NAME).exists():
         raise InvalidInputError(f"{path} exists; a new approval key never replaces an existing one")
     key = Ed25519PrivateKey.generate()
-    content = key.private_bytes(serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    content = key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
     write_files_atomically({path: content})
     return key
 

@@ -12,7 +12,9 @@ class ModelDownload:
         self._received = bytearray()
 
     def build_request(self, minimum_version: int) -> GetModelRequest:
-        return GetModelRequest(minimum_version, self._held_digest, self._transfer_digest, len(self._received), self._is_parent)
+        return GetModelRequest(
+            minimum_version, self._held_digest, self._transfer_digest, len(self._received), self._is_parent
+        )
 
     def add_part(self, part: GetModelResponse) -> GetModelResponse | None:
         """After the last part, return the whole response and start over. The caller verifies its signed digest.

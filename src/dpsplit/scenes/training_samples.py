@@ -14,7 +14,9 @@ def select_training_sample(clip: Clip) -> TrainingSample:
     letterbox = Letterbox(*clip.frames.shape[2:0:-1])
     return TrainingSample(
         [
-            FramePair(*(letterbox.resize_image(frame, INPUT_SCALE) for frame in clip.frames[[max(index - 1, 0), index]]))
+            FramePair(
+                *(letterbox.resize_image(frame, INPUT_SCALE) for frame in clip.frames[[max(index - 1, 0), index]])
+            )
             for index in indexes
         ],
         [FrameLabels(clip.labels[index], clip.ignore_regions[index]) for index in indexes],

@@ -28,7 +28,9 @@ def read_model_file(runtime: Runtime) -> StoredModel:
     return decode_message(read_bounded_file(runtime.data_directory / MODEL_FILE_NAME, 2 * MAX_MODEL_BYTES), StoredModel)
 
 
-async def write_model_file(runtime: Runtime, stored: StoredModel, on_written: Callable[[], None] = lambda: None) -> None:
+async def write_model_file(
+    runtime: Runtime, stored: StoredModel, on_written: Callable[[], None] = lambda: None
+) -> None:
     path = runtime.data_directory / MODEL_FILE_NAME
     try:
         path.parent.mkdir(parents=True, exist_ok=True)

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import math
 
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.protocol import round_messages
@@ -52,11 +53,14 @@ class RegistryClient:
     async def serve_version(self, serving: ServingVersion) -> None:
         await self._coordinators.call_method(round_messages.SERVE_VERSION, serving, timeout_s=_TRANSFER_TIMEOUT_S)
 
-    async def list_versions(self) -> list[tuple[ModelVersion, VersionSummary]]:
+    async def list_versions(
+        self, first_version: int = 1, page_count: float = math.inf
+    ) -> list[tuple[ModelVersion, VersionSummary]]:
         """A statement is checked only if its summary `is_verified`."""
         versions: list[tuple[ModelVersion, VersionSummary]] = []
-        request = PageRequest()
-        while page := await self._coordinators.call_method(round_messages.LIST_VERSIONS, request):
+        request = PageRequest(first_version)
+        while page_count and (page := await self._coordinators.call_method(round_messages.LIST_VERSIONS, request)):
+            page_count -= 1
             versions += [(self._read_statement(summary), summary) for summary in page]
             request = PageRequest(versions[-1][0].version + 1)
         return versions

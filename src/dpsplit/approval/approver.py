@@ -1,0 +1,152 @@
+"""Signs the versions that pass the inspection, at a person's command or unattended."""
+
+import asyncio
+import contextlib
+import fcntl
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import numpy as np
+from msgspec import Struct
+
+from dpsplit.approval.inspection import Inspector, Measurement
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, PermissionDeniedError
+from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
+from dpsplit.configuration.deployment import Configuration
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import FORMAT_VERSION, Model, load_model, load_packaged_model, parse_model
+from dpsplit.pki.approval_key import KEY_FILE_NAME, format_public_key, load_approval_key
+from dpsplit.protocol.approval import Approval, sign_approval, verify_approval
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.messages import ModelVersion, ServingVersion
+from dpsplit.transport.approval_policy import MISSING_KEY_REASON, compute_graph_digest
+from dpsplit.transport.registry_client import RegistryClient
+from dpsplit.transport.runtime import Runtime
+
+STATE_FILE_NAME = "state.msgpack"
+_MAX_POLL_INTERVAL_S = 10
+
+
+class ApproverState(Struct, frozen=True):
+    """The last serial number that this key has signed, and the file of the last model that a person approved."""
+
+    serial: int = 0
+    reference_content: bytes = b""
+    format_version: Literal[1] = 1
+
+
+class Verdict(NamedTuple):
+    """`serial` is 0 if the version is refused for its `faults`."""
+
+    version: int
+    serial: int
+    faults: list[str]
+    measurements: tuple[Measurement, ...] = ()  # of the reference and of the version, unless it was refused before
+
+    def list_metrics(self) -> list[tuple[str, float | None, float]]:
+        """Return each metric's name, and its values for the reference and for the version."""
+        if not self.measurements:
+            return []
+        expected, actual = (
+            {f"ap50_{name}": value for name, value in entry.ap50.items()}
+            | {f"{subject}_separation": value for subject, value in entry.separations.items()}
+            for entry in self.measurements
+        )
+        return [(name, expected.get(name), value) for name, value in actual.items()]
+
+
+def read_state(key_directory: Path) -> ApproverState:
+    path = key_directory / STATE_FILE_NAME
+    try:
+        return decode_message(read_bounded_file(path, 2 * MAX_MODEL_BYTES), ApproverState)
+    except FileNotFoundError:
+        return ApproverState()
+    except (OSError, ValueError, InvalidInputError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
+def load_reference_model(configuration: Configuration, key_directory: Path) -> Model:
+    """Return the last model that a person approved here, or else the installed one. No server has a part in it."""
+    if content := read_state(key_directory).reference_content:
+        return parse_model(content)
+    if configuration.model.path and (model := load_model(configuration.model.path)).format_version == FORMAT_VERSION:
+        return model
+    return load_packaged_model()
+
+
+def list_unattended_faults(model: Model, reference: Model, max_norm: float) -> list[str]:
+    """Return why `model` needs a person: it differs from `reference` outside the trainable basis, or by too much."""
+    base, reference_base = model.build_base_model(), reference.build_base_model()
+    if base.digest != reference_base.digest:
+        return ["it differs from the last model that a person approved outside the basis that rounds train"]
+    norm = float(np.linalg.norm(model.get_trainable_vector() - reference.get_trainable_vector()))
+    if norm > max_norm:
+        return [f"it is at a norm of {norm:.0f} from the last model that a person approved, above {max_norm:g}"]
+    return []
+
+
+class Approver:
+    def __init__(self, runtime: Runtime, key_directory: Path) -> None:
+        self._runtime, self._key_directory = runtime, key_directory
+        self._key, self._registry = load_approval_key(key_directory), RegistryClient(runtime)
+        if (settings := runtime.configuration.approval) is None:
+            raise InvalidInputError(MISSING_KEY_REASON)
+        if settings.public_key.lower() != format_public_key(self._key):
+            raise InvalidInputError(
+                f"{key_directory / KEY_FILE_NAME}: its public key is {format_public_key(self._key)}, "
+                f"and approval.public_key is {settings.public_key}"
+            )
+
+    async def approve_version(self, version: int, inspector: Inspector, *, max_norm: float | None = None) -> Verdict:
+        """Measure `version`, where 0 is the latest, and sign it unless it is worse. A `max_norm` means unattended."""
+        statement = await self._registry.get_version(version)
+        model = parse_model(await self._registry.get_content(statement))
+        reference = load_reference_model(self._runtime.configuration, self._key_directory)
+        try:
+            load_graphs(self._runtime.configuration.model.graph_directory).check_model(model)
+        except InvalidInputError as error:
+            return Verdict(statement.version, 0, [str(error)])
+        if max_norm is not None and (faults := list_unattended_faults(model, reference, max_norm)):
+            return Verdict(statement.version, 0, faults)
+        faults = inspector.list_faults(model, reference)
+        serial = 0 if faults else await self._publish_approval(statement, model if max_norm is None else None)
+        return Verdict(statement.version, serial, faults, tuple(map(inspector.measure_model, (reference, model))))
+
+    async def watch_versions(self, inspector: Inspector, max_norm: float) -> AsyncIterator[Verdict | DpsplitError]:
+        """Judge the latest version whenever it is new. An error is yielded, and the attempt is repeated."""
+        judged_version = 0
+        while True:
+            try:
+                serving, latest = await self._registry.get_serving_version(), await self._registry.get_version()
+                if latest.version not in (judged_version, serving.version):
+                    verdict = await self.approve_version(latest.version, inspector, max_norm=max_norm)
+                    judged_version = latest.version
+                    yield verdict
+            except DpsplitError as error:
+                yield error
+            await asyncio.sleep(min(self._runtime.configuration.rounds.interval_s / 20, _MAX_POLL_INTERVAL_S))
+
+    async def _publish_approval(self, statement: ModelVersion, new_reference: Model | None) -> int:
+        """A serial number is stored before its signature exists, so that none is used twice."""
+        serving, min_serial = await self._registry.get_serving_version(), 0
+        if statement.version < serving.version:
+            raise InvalidInputError(
+                f"version {serving.version} serves, and versions only grow; "
+                f"`dpsplit models rollback {statement.version}` commits these weights again"
+            )
+        with contextlib.suppress(PermissionDeniedError):  # An earlier key has signed it.
+            if serving.approval:
+                min_serial = verify_approval(serving.approval, self._key.public_key().public_bytes_raw()).serial
+        with (self._key_directory / KEY_FILE_NAME).open() as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            state = read_state(self._key_directory)
+            content = new_reference.content if new_reference else state.reference_content
+            state = ApproverState(max(state.serial, min_serial) + 1, content)
+            write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
+        graph_digest = compute_graph_digest(self._runtime.configuration.model.graph_directory)
+        approval = sign_approval(Approval(state.serial, statement.digest, graph_digest), self._key)
+        while True:
+            with contextlib.suppress(ConflictError):  # a round committed meanwhile
+                await self._registry.serve_version(ServingVersion(statement.version, approval))
+                return state.serial

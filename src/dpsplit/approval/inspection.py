@@ -1,0 +1,145 @@
+"""The comparison of a candidate model with the reference, which is the last model that a person approved."""
+
+import functools
+import math
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from dpsplit.approval import DEFAULT_MAX_LOSS
+from dpsplit.audit.footage import collect_appearances
+from dpsplit.audit.quick_audit import measure_separations
+from dpsplit.datasets.dataset import Dataset, map_box_classes
+from dpsplit.detector.frames import Boxes
+from dpsplit.detector.fusion import compute_local_boxes
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.metrics import compute_accuracy
+from dpsplit.detector.model import Model
+from dpsplit.detector.network import Arrays, Network
+from dpsplit.detector.view import expand_frame
+from dpsplit.evaluation.footage import Footage, FootageFrame, list_dataset_footage, list_synthetic_footage
+from dpsplit.privacy.emission import SCORE_RANGE
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.scenes.sprites import CLASS_NAMES
+
+MIN_NEW_CLASS_AP50 = 0.1
+# The mechanism emits a box of this score every second time, so the feed does not follow weaker ones.
+_MIN_SCORE = sum(SCORE_RANGE) / 2
+_MAX_BOX_COUNT_FACTOR, _MAX_SEPARATION_FACTOR, _SEPARATION_TOLERANCE = 2.0, 1.15, 0.15
+_TRACK_NOISE_TOLERANCE = 0.05
+_MAX_SCORED_FRAME_COUNT = 600
+
+
+class Measurement(NamedTuple):
+    """`ap50` is by lower-case class name, for classes with labels. `separations` is that of `measure_separations`."""
+
+    ap50: dict[str, float]
+    boxes_per_frame: float
+    separations: dict[str, float]
+
+
+class _ScoredFrame(NamedTuple):
+    inputs: Arrays
+    labels: Boxes
+    ignore_regions: Boxes
+
+
+class Inspector:
+    """Measures on the approver's `dataset` and `video_paths`, or else on synthetic clips. Results are repeatable."""
+
+    def __init__(
+        self,
+        graphs: Graphs,
+        *,
+        dataset: Dataset | None = None,
+        video_paths: Sequence[Path] = (),
+        max_loss: float = DEFAULT_MAX_LOSS,
+        clip_count: int = 32,
+        appearance_duration_s: float = 2.0,
+    ) -> None:
+        self._graphs, self._max_loss = graphs, max_loss
+        self._class_names = dataset.class_names if dataset else CLASS_NAMES
+        self._footage = (
+            list_dataset_footage(dataset) if dataset else list_synthetic_footage(seed=0, clip_count=clip_count)
+        )
+        label_count = sum(len(sequence.images) for sequence in dataset.sequences) if dataset else 1
+        self._frame_step = math.ceil(label_count / _MAX_SCORED_FRAME_COUNT)
+        self._appearances = collect_appearances(
+            video_paths, seed=0, appearance_count=1, duration_s=appearance_duration_s
+        )
+        self._frames: list[_ScoredFrame] = []
+        self.measure_model = functools.lru_cache(maxsize=3)(self._measure_model)
+
+    def list_faults(self, model: Model, reference: Model) -> list[str]:
+        """Return each measured way in which `model` is worse than `reference`."""
+        actual, expected, faults = self.measure_model(model), self.measure_model(reference), []
+        if not actual.ap50:
+            faults.append(f"the clips have no label of the classes {', '.join(model.class_names)}; pass --data")
+        for name, ap50 in actual.ap50.items():
+            if name not in expected.ap50 and ap50 < MIN_NEW_CLASS_AP50:
+                faults.append(f"the AP50 of {name} is {ap50:.3f}, and a new class needs {MIN_NEW_CLASS_AP50}")
+            elif ap50 < expected.ap50.get(name, 0) - self._max_loss:
+                faults.append(f"the AP50 of {name} falls from {expected.ap50[name]:.3f} to {ap50:.3f}")
+        label_count = sum(len(frame.labels) for frame in self._frames) / len(self._frames)
+        if actual.boxes_per_frame > _MAX_BOX_COUNT_FACTOR * max(expected.boxes_per_frame, label_count, 1):
+            faults.append(f"it draws {actual.boxes_per_frame:.1f} boxes per frame, for {label_count:.1f} objects")
+        for subject, separation in actual.separations.items():
+            if not separation <= _MAX_SEPARATION_FACTOR * expected.separations[subject] + _SEPARATION_TOLERANCE:
+                faults.append(
+                    f"another {subject} moves its releases by {separation:.2f} deviations of their noise, "
+                    f"up from {expected.separations[subject]:.2f}"
+                )
+        if not faults and model.get_history_digest() != reference.get_history_digest():
+            map50, expected_map50 = map(self._measure_tracks, (model, reference))
+            if map50 < max(expected_map50 - self._max_loss - _TRACK_NOISE_TOLERANCE, MIN_NEW_CLASS_AP50):
+                faults.append(f"the mAP50 of the edge's tracks is {map50:.3f}, and was {expected_map50:.3f}")
+        return faults
+
+    def _measure_model(self, model: Model) -> Measurement:
+        network = Network(self._graphs, model)
+        self._frames = self._frames or self._observe_frames(network)
+        detections = [compute_local_boxes(network.detect_objects(frame.inputs)) for frame in self._frames]
+        detections, ap50 = [boxes[boxes[:, 4] >= _MIN_SCORE] for boxes in detections], {}
+        for index, name in enumerate(model.class_names):
+            accuracy = compute_accuracy(
+                [boxes[boxes[:, 5] == index] * (1, 1, 1, 1, 1, 0) for boxes in detections],
+                [map_box_classes(frame.labels, self._class_names, [name]) for frame in self._frames],
+                [map_box_classes(frame.ignore_regions, self._class_names, [name]) for frame in self._frames],
+                [name],
+            )
+            if accuracy.map50 is not None:
+                ap50[name.casefold()] = accuracy.map50
+        separations = measure_separations(self._graphs, model, self._appearances)
+        boxes_per_frame = sum(map(len, detections)) / len(detections)
+        return Measurement(ap50, boxes_per_frame, {str(subject): value for subject, value in separations.items()})
+
+    def _observe_frames(self, network: Network) -> list[_ScoredFrame]:
+        """The network's inputs do not depend on its weights, so all models share them."""
+        frames = []
+        for footage in self._footage:
+            for index, (pixels, labels, ignore_regions) in enumerate(footage.generate_frames()):
+                timestamp_s = (-index if footage.has_stills else index) / footage.view.fps  # a step back restarts
+                inputs = network.observe_frame(expand_frame(pixels), timestamp_s)
+                if labels is not None and index % self._frame_step == 0:
+                    frames.append(_ScoredFrame(inputs, labels, ignore_regions))
+        return frames
+
+    def _measure_tracks(self, model: Model) -> float:
+        """Run the mechanism and the head, which only a change of the model's spec can break by itself."""
+        from dpsplit.evaluation.accuracy import Detectors, evaluate_footage  # It loads Numba.
+        from dpsplit.evaluation.pipeline import SplitDetector
+
+        def map_classes(footage: Footage) -> Footage:
+            def map_frame(frame: FootageFrame) -> FootageFrame:
+                if frame.labels is None:
+                    return frame
+                labels = (
+                    map_box_classes(boxes, self._class_names, model.class_names)
+                    for boxes in (frame.labels, frame.ignore_regions)
+                )
+                return FootageFrame(frame.pixels, *labels)
+
+            return footage._replace(generate_frames=lambda: map(map_frame, footage.generate_frames()))
+
+        detectors = Detectors(SplitDetector(self._graphs, model), get_profile(DEFAULT_PROFILE_NAME).cap)
+        return evaluate_footage(detectors, list(map(map_classes, self._footage)))["tracks"]["map50"] or 0.0
