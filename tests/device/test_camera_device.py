@@ -65,7 +65,7 @@ async def run_live_camera(cluster):
 
 
 def find_link_process():
-    [process] = [child for child in psutil.Process().children() if "run_child" in " ".join(child.cmdline())]
+    [process] = [child for child in psutil.Process().children() if "run_link" in " ".join(child.cmdline())]
     return process
 
 

@@ -10,11 +10,11 @@ import pytest
 from av.video.reformatter import Colorspace
 from PIL import Image
 
+from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.replies import Reply, encode_reply
 from dpsplit.device.annotated_video import compute_class_color, draw_result, open_video_writer
-from dpsplit.device.child_process import compute_in_child
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.result_files import LineFile
 from dpsplit.device.results import ResultFormat

@@ -1,9 +1,7 @@
 """A whole worker, with its feed, under the most extreme cameras and releases that the protocol admits."""
 
+import asyncio
 import contextlib
-import socket
-import subprocess
-import sys
 import time
 
 import msgspec
@@ -13,6 +11,7 @@ import numpy as np
 from dpsplit.edge import detection, worker_messages
 from dpsplit.edge.feed_exchange import FeedCommand
 from dpsplit.edge.worker import Worker
+from dpsplit.edge.worker_client import spawn_worker
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import Kind, Status
@@ -61,30 +60,25 @@ def test_no_camera_description_or_release_ends_a_worker_or_makes_it_compile(depl
     assert not compilations.buffer
 
 
-def test_worker_asks_its_devices_to_move_while_the_control_process_sends_no_command(deployment):
+async def test_worker_asks_its_devices_to_move_while_the_control_process_sends_no_command(deployment):
     trust = deployment.build_runtime(Role.EDGE).credentials.trust
-    control_socket, worker_socket = socket.socketpair()
-    control_socket.settimeout(300)
 
-    def run_command(command):
-        body = encode_message(command)
-        control_socket.sendall(worker_messages.LENGTH_STRUCT.pack(len(body)) + body)
-        return msgspec.msgpack.decode(control_socket.recv(4096)[worker_messages.LENGTH_STRUCT.size :])[1]
+    async def run_command(command):
+        return await worker.run_command(command, max_stall_s=300)
 
     def is_move_requested():
         client.send_release(0, b"", kind=Kind.HEARTBEAT)
         return client.receive_reply()[0].should_move
 
-    process = subprocess.Popen([sys.executable, "-m", "dpsplit.edge.worker"], stdin=worker_socket)
-    with process, worker_socket, control_socket:
-        port = run_command(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(trust)))
-        run_command(worker_messages.AddSession(0, bytes(32), "camera", 1, 1, CAMERA, False, 0))
+    async with spawn_worker(print) as worker:
+        port = await run_command(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(trust)))
+        await run_command(worker_messages.AddSession(0, bytes(32), "camera", 1, 1, CAMERA, False, 0))
         client = Client(("127.0.0.1", port), 0, bytes(32))
         with client.socket:
             assert not is_move_requested()
             deadline_s = time.monotonic() + 30
             while not is_move_requested():
                 assert time.monotonic() < deadline_s
-                time.sleep(0.1)
-            run_command(worker_messages.RequestMoves(CAMERA.fps))
+                await asyncio.sleep(0.1)
+            await run_command(worker_messages.RequestMoves(CAMERA.fps))
             assert not is_move_requested()

@@ -4,8 +4,7 @@ from dpsplit.common.errors import UnavailableError
 from dpsplit.edge import worker_client, worker_messages
 
 
-async def test_only_a_worker_that_raises_an_exception_is_reported_as_crashed(monkeypatch):
-    monkeypatch.setattr(worker_client, "_CRASH_TIMEOUT_S", 60)
+async def test_only_a_worker_that_raises_an_exception_is_reported_as_crashed():
     events = []
     async with worker_client.spawn_worker(events.append):
         pass

@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 from dpsplit.audit.timing_cameras import DEVICE_ID, SecretCamera, SourceKind, TickRecord, run_camera
 from dpsplit.audit.timing_server import Observation, TimingServer
 from dpsplit.camera.calibration import Calibration, build_calibration
+from dpsplit.common.child_process import ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.parallel import count_cores
 from dpsplit.configuration.privacy import MAX_FPS
@@ -31,7 +32,6 @@ from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, build_model
 from dpsplit.detector.spec import MAX_CLASS_NAME_LENGTH
-from dpsplit.device.child_process import ParentConnection, start_child
 from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME, initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.pki.authority import Authority

@@ -18,9 +18,9 @@ import uvloop
 from dpsplit.api import Detector
 from dpsplit.camera.calibration import Calibration
 from dpsplit.camera.video import SourceFrame, VideoSource, probe_source
+from dpsplit.common.child_process import ParentConnection
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
-from dpsplit.device.child_process import ParentConnection
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.result_files import LineFile

@@ -21,7 +21,8 @@ _HALF_EDGE_CONTRAST = 10  # in levels of brightness; a sensor's noise gives up t
 # Each pair is the start and the end of a smooth step.
 _DETAIL_RANGE = (0.08, 0.15)  # the deviation of the edge strengths in a tile
 _CORRELATION_RANGE = (0.45, 0.75)
-_MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match
+_MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match the reference
+_RECENT_MATCH_RANGE = (0.55, 0.8)  # the same for the last second
 _DETAIL_RATIO_RANGE = (0.12, 0.3)  # the fraction of detailed tiles, relative to the usual one
 _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this long is mounted on a vehicle
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
@@ -39,7 +40,7 @@ class ViewMonitor:
         (left, top), (width, height) = view.letterbox.offset, view.letterbox.content_size
         self._content = np.s_[tuple(map(_select_whole_blocks, (top, left), (height, width)))]
         hidden_counts = _sum_blocks(~view.find_visible_pixels()[self._content])
-        self._is_tile_visible = _split_into_tiles(sum(_list_neighbors(hidden_counts), start=np.float32(0))).max(1) == 0
+        self._is_tile_visible = _split_into_tiles(np.sum(_list_neighbors(hidden_counts), 0)).max(1) == 0
         self._checked_at_s = -math.inf
         self._reference = self._recent = np.zeros((self._is_tile_visible.sum(), _TILE_SIZE**2), np.float32)
         self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
@@ -55,7 +56,8 @@ class ViewMonitor:
         tiles = _measure_edges(pixels[self._content][..., 1])[self._is_tile_visible]
         detail = float(_measure_detail(tiles).mean())
         is_open = _step(detail / max(self._usual_detail, _MIN_USUAL_DETAIL), _DETAIL_RATIO_RANGE)
-        is_changing, is_displaced = (is_open * _measure_mismatch(tiles, old) for old in (self._recent, self._reference))
+        is_displaced = is_open * (1 - _step(_measure_match(tiles, self._reference), _MATCH_RANGE))
+        is_changing = is_displaced * (1 - _step(_measure_match(tiles, self._recent), _RECENT_MATCH_RANGE))
 
         self._covered_s = (1 - is_open) * min(self._covered_s + step_s, _PERSISTENCE_RANGE_S[1])
         self._motion_s = self._motion_s * math.exp(-step_s / _MOTION_TIME_CONSTANT_S) + is_changing * step_s
@@ -98,7 +100,7 @@ def _split_into_tiles(image: NDArray[np.float32]) -> Tiles:
 
 def _measure_edges(plane: Pixels) -> Tiles:
     """Return edge strengths between 0 and 1, less each tile's mean. A smooth gradient of light has none."""
-    center, above, below, left, right = _list_neighbors(_sum_blocks(plane) / _BLOCK_SIZE**2)
+    center, above, below, left, right = _list_neighbors(_sum_blocks(plane) / np.float32(_BLOCK_SIZE**2))
     contrasts = np.abs(above + below - 2 * center) + np.abs(left + right - 2 * center)
     tiles = _split_into_tiles(contrasts**2 / (contrasts**2 + _HALF_EDGE_CONTRAST**2))
     return tiles - tiles.mean(1, keepdims=True)
@@ -108,15 +110,14 @@ def _measure_detail(tiles: Tiles) -> NDArray[np.float32]:
     return _step_array(np.sqrt(np.vecdot(tiles, tiles) / _TILE_SIZE**2), _DETAIL_RANGE)
 
 
-def _measure_mismatch(tiles: Tiles, old_tiles: Tiles) -> float:
-    """Return 1 if hardly any tile that has detail in both pictures has it at the same positions. Traffic hides some."""
+def _measure_match(tiles: Tiles, old_tiles: Tiles) -> float:
+    """Return the fraction of the tiles with detail in both pictures that have it at the same positions."""
     correlations = np.vecdot(tiles, old_tiles) / np.sqrt(
         np.vecdot(tiles, tiles) * np.vecdot(old_tiles, old_tiles) + 1e-9
     )
     weights = _measure_detail(tiles) * _measure_detail(old_tiles)
     # Half a matching tile is the prior, so that pictures without common detail do not count as different.
-    match = (float(weights @ _step_array(correlations, _CORRELATION_RANGE)) + 0.5) / (float(weights.sum()) + 0.5)
-    return 1 - _step(match, _MATCH_RANGE)
+    return (float(weights @ _step_array(correlations, _CORRELATION_RANGE)) + 0.5) / (float(weights.sum()) + 0.5)
 
 
 def _step_array(values: NDArray[np.float32], limits: tuple[float, float]) -> NDArray[np.float32]:

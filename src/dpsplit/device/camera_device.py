@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from dpsplit.camera.video_schedule import FramePlan
+from dpsplit.common.child_process import start_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.detector.camera_detector import CameraDetector
@@ -19,7 +20,6 @@ from dpsplit.detector.frames import INPUT_SCALE
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.device import link_messages
 from dpsplit.device.camera_state import MAX_QUEUE_DELAY_S, CameraStateMachine, SourceKind
-from dpsplit.device.child_process import start_child
 from dpsplit.device.driver import lock_device_key
 from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Camera, DetectionResult, Frame
@@ -106,7 +106,7 @@ class CameraDevice:
                 await asyncio.wait(tasks)
 
         with contextlib.closing(coroutine), lock_device_key(self._runtime):
-            async with start_child(run_link, options, niceness=0) as self._link:
+            async with start_child(run_link, options) as self._link:
                 reader = asyncio.create_task(self._read_link())
                 await run_concurrently(
                     run_producer(), self._watch_link(reader), asyncio.wait_for(asyncio.shield(reader), None)

@@ -14,11 +14,11 @@ import time
 from dataclasses import dataclass
 
 from dpsplit.camera.video_schedule import FramePlan
+from dpsplit.common.child_process import ParentConnection, pack_message
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.device import link_messages, transitions
-from dpsplit.device.child_process import ParentConnection, pack_message
 from dpsplit.device.driver import Driver
 from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.jitter_selector import JitterSelector
@@ -168,7 +168,7 @@ class _LinkProcess(Link):
 
     def read_messages(self) -> None:
         self._writer.send_backlog()
-        for message in self._parent.read_messages():
+        for message in self._parent.read_messages(is_blocking=False):
             match message:
                 case transitions.FrameEncoded():
                     self._ticker.record_encoded_frame(time.monotonic())

@@ -9,11 +9,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages
-from dpsplit.device.child_process import compute_in_child
 from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Camera
 from dpsplit.device.training_data import TrainingFrame, UpdateSource

@@ -125,6 +125,8 @@ class DeviceStateMachine:
         budget, reserved_indexes = self.budget, self.budget.reserved_indexes
         if self._is_refused or self._session.is_stopped:
             return Reason.OFFLOADING_STOPPED
+        if budget.is_closed:
+            return Reason.BUDGET_CLOSED
         if budget.is_exhausted:
             return Reason.BUDGET_EXHAUSTED
         if self._model.version is None or budget.grant is None:

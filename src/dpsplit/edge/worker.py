@@ -1,15 +1,14 @@
-"""A worker process: one core, one UDP socket, and the control process's commands on standard input."""
+"""A worker process: one core, one UDP socket, and the control process's commands."""
 
-import contextlib
 import gc
+import itertools
+import logging
 import select
-import signal
-import socket
-import sys
 import time
 
 import msgspec
 
+from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.errors import DpsplitError
 from dpsplit.edge import admission, worker_messages
 from dpsplit.edge.detection import DetectionService
@@ -19,8 +18,7 @@ from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.warm_up import measure_head_duration_s
 from dpsplit.edge.worker_feed import WorkerFeed
-from dpsplit.edge.worker_messages import LENGTH_STRUCT, WorkerReport
-from dpsplit.protocol.codec import encode_message
+from dpsplit.edge.worker_messages import WorkerReport
 from dpsplit.protocol.signatures import Trust
 
 # An idle worker wakes this often, so that it notices its own stalls.
@@ -29,29 +27,7 @@ _MAX_COMMAND_COUNT = 256
 # A running control process collects a report twice a second. A hung one applies no policy and delivers no feed.
 _COMMAND_TIMEOUT_S = 6.0
 
-
-class _ControlChannel:
-    def __init__(self) -> None:
-        self.socket = socket.socket(fileno=sys.stdin.fileno())
-        self.socket.setblocking(True)
-        self._decoder = msgspec.msgpack.Decoder(worker_messages.Start | worker_messages.Command)
-
-    def read_command(self) -> worker_messages.Start | worker_messages.Command:
-        (size_bytes,) = LENGTH_STRUCT.unpack(self._read_exactly(LENGTH_STRUCT.size))
-        return self._decoder.decode(self._read_exactly(size_bytes))
-
-    def write_answer(self, value: object, error_message: str = "") -> None:
-        body = encode_message((error_message, value))
-        self.socket.sendall(LENGTH_STRUCT.pack(len(body)) + body)
-
-    def _read_exactly(self, size_bytes: int) -> bytes:
-        content = b""
-        while len(content) < size_bytes:
-            part = self.socket.recv(size_bytes - len(content), socket.MSG_WAITALL)
-            if not part:
-                raise ConnectionResetError("the control process has ended")
-            content += part
-        return content
+_logger = logging.getLogger(__name__)
 
 
 class Worker:
@@ -67,23 +43,20 @@ class Worker:
         self._window_start_s = self._last_command_s = time.monotonic()
         self.sockets = self._socket.sockets
 
-    def serve_forever(self, channel: _ControlChannel) -> None:
+    def serve_forever(self, parent: ParentConnection) -> None:
         """Commands run before datagrams, so that a worker that was stopped first applies the revocations."""
-        poller, command_poller = select.poll(), select.poll()
-        for readable_socket in (*self.sockets, channel.socket):
+        poller = select.poll()
+        for readable_socket in (*self.sockets, parent.socket):
             poller.register(readable_socket, select.POLLIN)
-        command_poller.register(channel.socket, select.POLLIN)
         load, end_s, end_cpu_time_s = self.service.load, time.monotonic(), time.thread_time()
-        while True:
+        while not parent.is_closed:
             poller.poll(_POLL_TIMEOUT_S * 1000)
             wake_time_s, wake_cpu_time_s = time.monotonic(), time.thread_time()
-            for _ in range(_MAX_COMMAND_COUNT):
-                if not command_poller.poll(0):
-                    break
+            for command in itertools.islice(parent.read_messages(is_blocking=False), _MAX_COMMAND_COUNT):
                 try:
-                    channel.write_answer(self.run_command(channel.read_command()))
+                    parent.send_message(("", self.run_command(command)))
                 except DpsplitError as error:
-                    channel.write_answer(None, str(error))
+                    parent.send_message((str(error), None))
             start_s = time.monotonic()
             self.service.serve_batch()
             if self.service.flooding_session_ids:
@@ -176,22 +149,18 @@ class Worker:
         return self._feed.exchange(content, {index: self._table.get_idle_reason(index) for index in idle_ids.tolist()})
 
 
-def run_worker() -> None:
-    """Serve until the control process closes its socket, which also happens when it is killed."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    channel = _ControlChannel()
-    with contextlib.suppress(ConnectionError):
-        start = channel.read_command()
-        assert isinstance(start, worker_messages.Start)
+def run_worker(parent: ParentConnection) -> None:
+    """Serve until the control process ends. Each answer is an error message, or an empty string and a value."""
+    try:
+        start = next(parent.read_messages())
         try:
             worker = Worker(start)
         except (DpsplitError, OSError) as error:
-            channel.write_answer(None, str(error))
+            parent.send_message((str(error), None))
             return
         gc.freeze()
-        channel.write_answer(worker.sockets[0].getsockname()[1])
-        worker.serve_forever(channel)
-
-
-if __name__ == "__main__":
-    run_worker()
+        parent.send_message(("", worker.sockets[0].getsockname()[1]))
+        worker.serve_forever(parent)
+    except Exception:
+        _logger.exception("the worker has failed")
+        raise

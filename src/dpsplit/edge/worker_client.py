@@ -4,19 +4,15 @@ import asyncio
 import collections
 import contextlib
 import os
-import socket
-import sys
+import pkgutil
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from typing import Any
 
-import msgspec
-
+from dpsplit.common.child_process import ChildLostError, ChildProcess, ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.events import Event
-from dpsplit.common.tasks import wait_with_timeout
-from dpsplit.edge.worker_messages import LENGTH_STRUCT, Command, Start
-from dpsplit.protocol.codec import encode_message
+from dpsplit.edge.worker_messages import Command, Start
 
 # glibc would return each chunk's arrays to the kernel, and the next chunk would fault their pages in again.
 # Huge pages would save 3% of the worker's time, but in a virtual machine one's first use can take 100 ms.
@@ -26,8 +22,6 @@ _MALLOC_ENVIRONMENT = {
     "NUMPY_MADVISE_HUGEPAGE": "0",
 }
 _WATCHDOG_INTERVAL_S = 0.25
-_EXIT_TIMEOUT_S = 5.0
-_CRASH_TIMEOUT_S = 1.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,9 +30,9 @@ class WorkerCrashed(Event):
 
 
 class WorkerClient:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader = reader
-        self._writer = writer
+    def __init__(self, child: ChildProcess) -> None:
+        self._child = child
+        self._has_ended = False
         # Each future gets an error message and a value, or None if the worker has ended.
         self._answers: collections.deque[asyncio.Future[tuple[str, Any] | None]] = collections.deque()
         # For how long a command has waited without any answer. A pause of this process does not count.
@@ -46,12 +40,11 @@ class WorkerClient:
 
     def send_command(self, command: Start | Command) -> None:
         """Queue `command`. Commands run in the order of these calls."""
-        body = encode_message(command)
         self._answers.append(asyncio.get_running_loop().create_future())
-        if self._writer.is_closing():
+        if self._has_ended:
             self._answers[-1].set_result(None)
         else:
-            self._writer.write(LENGTH_STRUCT.pack(len(body)) + body)
+            self._child.send_message(command)
 
     async def run_command(self, command: Start | Command, *, max_stall_s: float) -> Any:
         """Return the answer. Raise UnavailableError if the worker ends or stalls; it may still run the command."""
@@ -68,16 +61,16 @@ class WorkerClient:
             raise DpsplitError(error_message)
         return value
 
-    async def read_answers(self) -> None:
+    async def read_answers(self, on_event: Callable[[Event], None]) -> None:
         try:
-            with contextlib.suppress(EOFError, ConnectionError):
-                while True:
-                    (size_bytes,) = LENGTH_STRUCT.unpack(await self._reader.readexactly(LENGTH_STRUCT.size))
-                    answer = msgspec.msgpack.decode(await self._reader.readexactly(size_bytes))
-                    self._answers.popleft().set_result(answer)
-                    self.stall_duration_s = 0.0
+            async for answer in self._child.read_messages():
+                self._answers.popleft().set_result(answer)
+                self.stall_duration_s = 0.0
+        except DpsplitError as error:
+            if not isinstance(error, ChildLostError):
+                on_event(WorkerCrashed())
         finally:
-            self._writer.transport.abort()
+            self._has_ended = True
             for future in self._answers:
                 if not future.done():
                     future.set_result(None)
@@ -91,34 +84,14 @@ class WorkerClient:
 @contextlib.asynccontextmanager
 async def spawn_worker(on_event: Callable[[Event], None]) -> AsyncIterator[WorkerClient]:
     """Run a worker process, which waits for `Start`, inside the `with` block."""
-    control_socket, worker_socket = socket.socketpair()
-    async with contextlib.AsyncExitStack() as stack:
-        with worker_socket:
-            reader, writer = await asyncio.open_connection(sock=control_socket)
-            stack.callback(writer.transport.abort)
-            process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "dpsplit.edge.worker"),
-                stdin=worker_socket.fileno(),
-                env=_MALLOC_ENVIRONMENT | os.environ,
-            )
-        stack.push_async_callback(_kill_process, process)
-        stack.push_async_callback(_report_crash, process, reader, on_event)
-        client = WorkerClient(reader, writer)
-        for coroutine in (client.read_answers(), client.measure_stalls()):
-            stack.callback(asyncio.create_task(coroutine).cancel)
-        yield client
+    async with start_child(_run_worker, environment=_MALLOC_ENVIRONMENT | os.environ) as child:
+        client = WorkerClient(child)
+        with contextlib.ExitStack() as stack:
+            for coroutine in (client.read_answers(on_event), client.measure_stalls()):
+                stack.callback(asyncio.create_task(coroutine).cancel)
+            yield client
 
 
-async def _report_crash(
-    process: asyncio.subprocess.Process, reader: asyncio.StreamReader, on_event: Callable[[Event], None]
-) -> None:
-    if reader.at_eof() or reader.exception():  # the socket closes shortly before the process ends
-        await wait_with_timeout(process.wait(), _CRASH_TIMEOUT_S)
-    if (process.returncode or 0) > 0:
-        on_event(WorkerCrashed())
-
-
-async def _kill_process(process: asyncio.subprocess.Process) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        process.kill()
-    await wait_with_timeout(process.wait(), _EXIT_TIMEOUT_S)
+def _run_worker(parent: ParentConnection) -> None:
+    """Only the child imports the compiler."""
+    pkgutil.resolve_name("dpsplit.edge.worker:run_worker")(parent)

@@ -1,13 +1,9 @@
 """Messages between an edge's control process and its workers. A worker answers each command, in order."""
 
-import struct
-
 from msgspec import Struct
 
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.protocol.messages import CameraDescription
-
-LENGTH_STRUCT = struct.Struct("<I")
 
 
 class Start(Struct, tag=True):

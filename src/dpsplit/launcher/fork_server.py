@@ -1,7 +1,7 @@
 """The process that builds a program once, forks every process of a cluster from it, and reaps them.
 
-It reads start requests from its standard input, and it and its children write notifications to one pipe; both are JSON
-lines. When its standard input closes, for any reason, it kills every descendant and exits.
+It reads start requests from its parent, to which it and its children send notifications. When the parent closes the
+connection, for any reason, it kills every descendant and exits.
 """
 
 import contextlib
@@ -13,7 +13,6 @@ import os
 import pkgutil
 import selectors
 import signal
-import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NoReturn, Protocol
@@ -21,17 +20,16 @@ from typing import Any, NoReturn, Protocol
 import msgspec
 import psutil
 
+from dpsplit.common.child_process import STOP_SIGNALS, ParentConnection, set_parent_death_signal
 from dpsplit.common.errors import DpsplitError
 from dpsplit.launcher import roles
 from dpsplit.protocol.identity import Role
 
 STARTED, FAILED, REAPED, EXITED = "started", "failed", "reaped", "exited"
 FORK_SERVER_TOKEN = 0
-_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
-# A notification is written atomically if it is shorter than PIPE_BUF, 4,096 bytes; JSON takes up to 6 per character.
-_MAX_ERROR_CHARACTER_COUNT = 600
+_PR_SET_CHILD_SUBREAPER = 36
+_MAX_ERROR_CHARACTER_COUNT = 600  # only a short notification is written atomically
 
-_set_process_option = ctypes.CDLL(None).prctl
 _logger = logging.getLogger(__name__)
 
 
@@ -56,9 +54,17 @@ class Notification(msgspec.Struct, frozen=True):
     values: dict[str, Any]
 
 
-def _write_notification(descriptor: int, token: int, kind: str, /, **values: Any) -> None:
-    with contextlib.suppress(BrokenPipeError):
-        os.write(descriptor, msgspec.json.encode(Notification(token, kind, values)) + b"\n")
+def _write_notification(parent: ParentConnection, token: int, kind: str, /, **values: Any) -> None:
+    parent.send_message(Notification(token, kind, values))
+
+
+def _redirect_output(log_path: str) -> None:
+    input_descriptor = os.open(os.devnull, os.O_RDONLY)
+    log_descriptor = os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+    for target_descriptor, descriptor in enumerate((input_descriptor, log_descriptor, log_descriptor)):
+        os.dup2(descriptor, target_descriptor)
+    for descriptor in (input_descriptor, log_descriptor):
+        os.close(descriptor)
 
 
 def _report_failure(notify: Callable[..., None], error: Exception) -> None:
@@ -72,9 +78,10 @@ def _report_failure(notify: Callable[..., None], error: Exception) -> None:
 
 
 class _ForkServer:
-    def __init__(self, program: Program, notification_descriptor: int) -> None:
+    def __init__(self, program: Program, parent: ParentConnection) -> None:
+        self._parent = parent
         self._program = program
-        self._notify = functools.partial(_write_notification, notification_descriptor)
+        self._notify = functools.partial(_write_notification, parent)
         self._tokens_by_group: dict[int, int] = {}
         self._exit_codes_by_group: dict[int, int] = {}
         self._selector = selectors.PollSelector()
@@ -83,20 +90,14 @@ class _ForkServer:
     def serve_requests(self) -> None:
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._wakeup_descriptors[1], warn_on_full_buffer=False)
-        for descriptor in (sys.stdin.fileno(), self._wakeup_descriptors[0]):
+        for descriptor in (self._parent.socket.fileno(), self._wakeup_descriptors[0]):
             self._selector.register(descriptor, selectors.EVENT_READ)
-        partial_line = b""
-        while True:
-            for key, _ in self._selector.select():
-                content = os.read(key.fd, 4096)
-                if key.fd == self._wakeup_descriptors[0]:
-                    self._reap_children()
-                elif not content:
-                    return
-                else:
-                    *lines, partial_line = (partial_line + content).split(b"\n")
-                    for line in lines:
-                        self._start_child(msgspec.json.decode(line, type=StartRequest))
+        while not self._parent.is_closed:
+            for request in self._parent.read_messages(is_blocking=False):
+                self._start_child(request)
+            if any(key.fd == self._wakeup_descriptors[0] for key, _ in self._selector.select()):
+                os.read(self._wakeup_descriptors[0], 4096)
+                self._reap_children()
 
     def kill_descendants(self) -> None:
         for group_id in self._tokens_by_group:
@@ -121,14 +122,12 @@ class _ForkServer:
         notify, exit_code = functools.partial(self._notify, request.token), 1
         try:
             os.setpgid(0, 0)
-            _set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            set_parent_death_signal(signal.SIGKILL)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            input_descriptor = os.open(os.devnull, os.O_RDONLY)
-            log_descriptor = os.open(request.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
-            for target_descriptor, descriptor in enumerate((input_descriptor, log_descriptor, log_descriptor)):
-                os.dup2(descriptor, target_descriptor)
-            for descriptor in (input_descriptor, log_descriptor, *self._wakeup_descriptors):
+            _redirect_output(request.log_path)
+            for descriptor in self._wakeup_descriptors:
                 os.close(descriptor)
             os.nice(request.niceness)
             Path("/proc/self/comm").write_text(request.name)
@@ -165,15 +164,17 @@ def signal_group(group_id: int, signal_number: int) -> bool:
     return True
 
 
-def run_fork_server(notification_descriptor: int, program_name: str, arguments: list[str]) -> None:
-    os.set_inheritable(notification_descriptor, False)
-    _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
-    notify = functools.partial(_write_notification, notification_descriptor, FORK_SERVER_TOKEN)
+def run_fork_server(parent: ParentConnection, log_path: str, program_name: str, *arguments: str) -> None:
+    set_parent_death_signal(0)  # it outlives its parent for long enough to kill its descendants
+    os.setsid()
+    _redirect_output(log_path)
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    notify = functools.partial(_write_notification, parent, FORK_SERVER_TOKEN)
     roles.configure_logging("fork-server")
     try:
         # A collection in a child would write to every page that holds an inherited object, and so copy it.
         gc.disable()
-        server = _ForkServer(pkgutil.resolve_name(program_name)(*arguments), notification_descriptor)
+        server = _ForkServer(pkgutil.resolve_name(program_name)(*arguments), parent)
         gc.freeze()
         gc.enable()
     except Exception as error:
@@ -185,8 +186,3 @@ def run_fork_server(notification_descriptor: int, program_name: str, arguments: 
         _report_failure(notify, error)
     finally:
         server.kill_descendants()
-
-
-if __name__ == "__main__":
-    run_fork_server(int(sys.argv[1]), sys.argv[2], sys.argv[3:])
-    os._exit(0)

@@ -7,14 +7,13 @@ import itertools
 import logging
 import os
 import signal
-import sys
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
-import msgspec
 import psutil
 
+from dpsplit.common.child_process import start_child
 from dpsplit.common.errors import DpsplitError, build_error
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import wait_with_timeout
@@ -122,43 +121,29 @@ class Launcher:
 
     async def __aenter__(self) -> Self:
         self._log_directory.mkdir(parents=True, exist_ok=True)
-        read_descriptor, write_descriptor = os.pipe()
-        with (self._log_directory / "fork-server.log").open("ab") as log_file:
-            self._server = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", fork_server.__name__, str(write_descriptor), *self._program_arguments),
-                stdin=asyncio.subprocess.PIPE,
-                stdout=log_file,
-                stderr=log_file,
-                pass_fds=[write_descriptor],
-                start_new_session=True,
-            )
-        os.close(write_descriptor)
-        reader = asyncio.StreamReader()
-        await asyncio.get_running_loop().connect_read_pipe(
-            lambda: asyncio.StreamReaderProtocol(reader), os.fdopen(read_descriptor, "rb", buffering=0)
-        )
-        self._reader_task = asyncio.create_task(self._read_notifications(reader))
+        log_path, self._stack = str(self._log_directory / "fork-server.log"), contextlib.AsyncExitStack()
+        server_context = start_child(fork_server.run_fork_server, log_path, *self._program_arguments)
+        self._server = await self._stack.enter_async_context(server_context)
+        self._reader_task = asyncio.create_task(self._read_notifications())
         return self
 
     async def __aexit__(self, *exception: object) -> None:
-        assert self._server.stdin is not None
         try:
             for role in (Role.DEVICE, *reversed(SERVER_ROLES)):
                 await self.stop_processes(process for process in self.processes.values() if process.role is role)
         finally:
-            self._server.stdin.close()
-            await self._server.wait()
-            await self._reader_task
+            async with self._stack:
+                self._server.close_input()
+                await self._reader_task
 
     async def start_process(self, role: Role, name: str) -> Process:
         """Fork the process, and return it before it is ready. An earlier run of that name must have exited."""
-        assert self._server.stdin is not None
         is_device = role is Role.DEVICE
         process = Process(role, name, self._log_directory / ("devices.log" if is_device else f"{role}-{name}.log"))
         request = StartRequest(next(self._tokens), role, name, str(process.log_path), is_device * _DEVICE_NICENESS)
         if not self._reader_task.done():
             self.processes[role, name] = self._processes_by_token[request.token] = process
-            self._server.stdin.write(msgspec.json.encode(request) + b"\n")
+            self._server.send_message(request)
             await process.wait_until_started()
         if process.process_id is None:
             raise self._error or DpsplitError(f"the fork server stopped; see {self._log_directory}/fork-server.log")
@@ -201,10 +186,11 @@ class Launcher:
                 cpu_seconds[role] += sum(member.cpu_times()[:4])
         return dict(cpu_seconds)
 
-    async def _read_notifications(self, reader: asyncio.StreamReader) -> None:
-        """The pipe closes when the fork server and, through their parent-death signal, all its children have ended."""
-        async for line in reader:
-            self._dispatch_notification(msgspec.json.decode(line, type=Notification))
+    async def _read_notifications(self) -> None:
+        """Return when the fork server has ended, and its children too: it or their parent-death signal kills them."""
+        with contextlib.suppress(DpsplitError):
+            async for notification in self._server.read_messages():
+                self._dispatch_notification(notification)
         for token, process in list(self._processes_by_token.items()):
             process.send_signal(signal.SIGKILL)
             self._dispatch_notification(Notification(token, fork_server.EXITED, {"exit_code": -signal.SIGKILL}))

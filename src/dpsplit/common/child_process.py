@@ -1,6 +1,6 @@
-"""A device's child processes, and the pickled messages that pass through their private socket pairs.
+"""Child processes, and the pickled messages that pass through their private socket pairs.
 
-A child is a new interpreter. A fork would inherit the locks of the decoder's threads without those threads.
+A child is a new interpreter. A fork would inherit the locks of its parent's threads without those threads.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ import struct
 import subprocess
 import sys
 import traceback
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from typing import Any, NamedTuple, TypeVar
 
 from dpsplit.common.errors import DpsplitError
@@ -22,8 +22,13 @@ from dpsplit.common.errors import DpsplitError
 ResultT = TypeVar("ResultT")
 
 _PR_SET_PDEATHSIG = 1
+STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 _LENGTH_STRUCT = struct.Struct("<I")
 _BUFFER_BYTES = 2**20
+
+
+class ChildLostError(DpsplitError):
+    """A child process has ended without a result: a signal has killed it."""
 
 
 class _Exit(NamedTuple):
@@ -46,8 +51,13 @@ class ParentConnection:
         self.is_closed = False
         self._buffer = bytearray()
 
-    def read_messages(self) -> Iterator[Any]:
-        """Yield messages until the parent closes its end or, if the socket does not block, until none is complete."""
+    def send_message(self, message: object) -> None:
+        """Wait until the socket takes the message. Linux writes a short one atomically, so forks can share it."""
+        with contextlib.suppress(ConnectionError):
+            self.socket.sendall(pack_message(message))
+
+    def read_messages(self, *, is_blocking: bool = True) -> Iterator[Any]:
+        """Yield messages until the parent closes its end or, unless `is_blocking`, until none is complete."""
         start = _LENGTH_STRUCT.size
         while True:
             end = start + _LENGTH_STRUCT.unpack_from(self._buffer)[0] if len(self._buffer) >= start else start
@@ -57,7 +67,7 @@ class ParentConnection:
                 yield message
                 continue
             try:
-                content = self.socket.recv(2**16)
+                content = self.socket.recv(2**16, 0 if is_blocking else socket.MSG_DONTWAIT)
             except BlockingIOError:
                 return
             except ConnectionError:
@@ -91,7 +101,7 @@ class ChildProcess:
                 (size_bytes,) = _LENGTH_STRUCT.unpack(await self._reader.readexactly(_LENGTH_STRUCT.size))
                 message = pickle.loads(await self._reader.readexactly(size_bytes))
             except (EOFError, ConnectionError):
-                raise DpsplitError("a child process of the device ended without a result") from None
+                raise ChildLostError("a child process ended without a result") from None
             if isinstance(message, _Exit):
                 if message.error is not None:
                     raise message.error
@@ -99,10 +109,13 @@ class ChildProcess:
                 return
             yield message
 
-    async def read_result(self) -> Any:
-        """End the child's input, and return the result of its function."""
+    def close_input(self) -> None:
         if not self._writer.is_closing():
             self._writer.write_eof()
+
+    async def read_result(self) -> Any:
+        """End the child's input, and return the result of its function."""
+        self.close_input()
         async for _ in self.read_messages():
             pass
         return self._result
@@ -110,17 +123,18 @@ class ChildProcess:
 
 @contextlib.asynccontextmanager
 async def start_child(
-    function: Callable[..., object], *arguments: object, niceness: int
+    function: Callable[..., object], *arguments: object, niceness: int = 0, environment: Mapping[str, str] | None = None
 ) -> AsyncIterator[ChildProcess]:
     """Run `function(parent_connection, *arguments)` in a child process, which is killed after the block."""
     parent_socket, child_socket = socket.socketpair()
     parent_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
     # The terminal and the service manager signal every process. A child ends when its parent does.
-    signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM})
-    code = f"import os, sys; os.nice({niceness}); sys.path[:] = sys.argv[1:]; import {__name__} as m; m.run_child()"
+    signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    code = f"import os, sys; os.nice({niceness}); sys.path[:] = sys.argv[2:]; import {__name__} as m; m.run_child()"
     try:
         with child_socket:
-            process = subprocess.Popen([sys.executable, "-P", "-c", code, *sys.path], stdin=child_socket.fileno())  # noqa: ASYNC220
+            command = [sys.executable, "-P", "-c", code, function.__name__, *sys.path]  # `ps` shows the name
+            process = subprocess.Popen(command, stdin=child_socket.fileno(), env=environment)  # noqa: ASYNC220
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
     try:
@@ -151,8 +165,13 @@ def _call_function(
     return function(*arguments)
 
 
+def set_parent_death_signal(signal_number: int) -> None:
+    """0 lets this process outlive its parent."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal_number)
+
+
 def run_child() -> None:
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    set_parent_death_signal(signal.SIGKILL)
     parent = ParentConnection(socket.socket(fileno=os.dup(sys.stdin.fileno())))
     for function, arguments in parent.read_messages():
         try:
@@ -163,7 +182,6 @@ def run_child() -> None:
             frame = traceback.extract_tb(error.__traceback__)[-1]
             message = _Exit(None, DpsplitError(f"{type(error).__name__} at {frame.filename}:{frame.lineno}"))
         parent.socket.setblocking(True)
-        with contextlib.suppress(ConnectionError):
-            parent.socket.sendall(pack_message(message))
+        parent.send_message(message)
         for _ in parent.read_messages():  # closing with unread data would reset the connection before the result
             pass

@@ -6,8 +6,8 @@ import psutil
 import pytest
 
 from dpsplit.camera.video import parse_source
+from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.device.child_process import compute_in_child
 
 LOCK = threading.Lock()
 
