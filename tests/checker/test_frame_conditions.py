@@ -100,7 +100,7 @@ def test_backoff_skips_at_most_four_frames_in_five_for_six_seconds(script, delay
 def test_spending_the_cap_on_every_frame_exceeds_the_window_bound(script, assert_violation):
     script.run_fields = {"profile": get_profile("balanced", rate_fraction=0.5, burst_frame_count=75)}
     record_frames(script, defect="no token bucket", frame_count=160)
-    assert_violation("B2", "frame 15")
+    assert_violation("B2", "frame 149 ")
 
 
 def test_ignored_release_is_a_violation_unless_a_datagram_was_dropped(script, assert_violation):
