@@ -21,8 +21,8 @@ _HALF_EDGE_CONTRAST = 10  # in levels of brightness; a sensor's noise gives up t
 # Each pair is the start and the end of a smooth step.
 _DETAIL_RANGE = (0.08, 0.15)  # the deviation of the edge strengths in a tile
 _CORRELATION_RANGE = (0.45, 0.75)
-_MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match the reference
-_RECENT_MATCH_RANGE = (0.55, 0.8)  # the same for the last second
+_MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match
+_STEADY_MATCH_RANGE = (0.55, 0.8)  # a new view must match its own last second this well
 _DETAIL_RATIO_RANGE = (0.12, 0.3)  # the fraction of detailed tiles, relative to the usual one
 _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this long is mounted on a vehicle
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
@@ -57,14 +57,16 @@ class ViewMonitor:
         detail = float(_measure_detail(tiles).mean())
         is_open = _step(detail / max(self._usual_detail, _MIN_USUAL_DETAIL), _DETAIL_RATIO_RANGE)
         is_displaced = is_open * (1 - _step(_measure_match(tiles, self._reference), _MATCH_RANGE))
-        is_changing = is_displaced * (1 - _step(_measure_match(tiles, self._recent), _RECENT_MATCH_RANGE))
+        recent_match = _measure_match(tiles, self._recent)
+        is_changing = is_open * (1 - _step(recent_match, _MATCH_RANGE))
+        is_unsteady = max(is_changing, is_displaced * (1 - _step(recent_match, _STEADY_MATCH_RANGE)))
 
         self._covered_s = (1 - is_open) * min(self._covered_s + step_s, _PERSISTENCE_RANGE_S[1])
-        self._motion_s = self._motion_s * math.exp(-step_s / _MOTION_TIME_CONSTANT_S) + is_changing * step_s
+        self._motion_s = self._motion_s * math.exp(-step_s / _MOTION_TIME_CONSTANT_S) + is_unsteady * step_s
         self._motion_s = min(self._motion_s, 100 * _MOTION_RANGE_S[1])
         self._steady_s += is_open * (1 - is_displaced) * step_s
         is_fixed = _step(self._steady_s, _STEADY_RANGE_S) * (1 - _step(self._motion_s, _MOTION_RANGE_S))
-        self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + step_s)
+        self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + (1 - is_unsteady) * step_s)
         is_adopted = _step(self._moved_s, _MOVED_DURATION_RANGE_S)
         self.covered_probability = _step(self._covered_s, _PERSISTENCE_RANGE_S)
         self.moved_probability = is_fixed * _step(self._moved_s, _PERSISTENCE_RANGE_S)
