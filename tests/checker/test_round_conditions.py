@@ -4,8 +4,10 @@ import copy
 import shutil
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from dpsplit.device.events import ParentSelected
 from dpsplit.simulation.checker import check_history
 from dpsplit.simulation.final_read import StoredVersion
 from tests.support.scripted_history import Script, ScriptedDevice, build_version, start_device
@@ -138,3 +140,30 @@ def test_older_version_after_a_restart_is_a_violation(script, assert_violation):
         start_device(script, version=1).process_frames([1])
     assert_violation("M5", "saw the versions")
     assert_violation("M5", "frame 1 has an older version")
+
+
+def test_training_from_an_older_version_is_a_violation(script, assert_violation):
+    with script.record_history():
+        for version in (2, 1):
+            start_device(script, version=1).recorder.record_event(
+                ParentSelected(version, build_version(version).digest)
+            )
+    assert_violation("M5", "trained from the versions [2, 1]")
+
+
+def test_training_from_a_later_version_than_the_serving_one_is_no_violation(script):
+    with script.record_history():
+        device = start_device(script, version=1)
+        device.recorder.record_event(ParentSelected(2, build_version(2).digest))
+        device.process_frames([0])
+    assert check_history(script.directory).violations == []
+
+
+@pytest.mark.parametrize("approval_key", [None, Ed25519PrivateKey.generate()], ids=["no approval", "another key"])
+def test_release_from_a_version_without_a_valid_approval_is_a_violation(script, assert_violation, approval_key):
+    with script.record_history():
+        device = start_device(script, version=1)
+        device.load_version(2, approval_key=approval_key)
+        device.process_frames([0])
+    assert_violation("P7", "the release of frame 0")
+    assert_violation("P7", "the result of frame 0")

@@ -11,6 +11,7 @@ import types
 from unittest import mock
 
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
@@ -26,6 +27,7 @@ from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.release import create_release
 from dpsplit.privacy.spending import TokenBucket
 from dpsplit.protocol import budget_messages, messages
+from dpsplit.protocol.approval import Approval, sign_approval
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status, get_digest_prefix
 from dpsplit.protocol.identity import Role
@@ -36,6 +38,7 @@ from dpsplit.simulation.final_read import FinalState, StoredVersion, write_final
 from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, write_run_record
 from dpsplit.transport.network import Network
 
+APPROVAL_KEY = Ed25519PrivateKey.generate()
 FPS = 15
 PROFILE = get_profile("balanced")
 LIMITS = compute_limits(PROFILE, fps=FPS)
@@ -97,7 +100,17 @@ class Script:
         fields |= {"profile": PROFILE, "district_count": 2, "devices": devices, "faults": self.faults}
         fields |= {"udp_drop_count": 0, "device_process_count": len(devices)}
         write_run_record(self.directory, RunRecord(**fields | self.run_fields))
-        write_final_state(self.directory, FinalState(self.monotonic(), self.accounts, self.versions, self.outcomes))
+        write_final_state(
+            self.directory,
+            FinalState(
+                self.monotonic(),
+                self.accounts,
+                self.versions,
+                self.outcomes,
+                [build_version(1).digest],
+                APPROVAL_KEY.public_key().public_bytes_raw(),
+            ),
+        )
 
 
 class ScriptedProcess:
@@ -164,9 +177,11 @@ class ScriptedDevice(ScriptedProcess):
         )
         self.channel.send_message(REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 1)) + encode_message(grant))
 
-    def load_version(self, number, *, content=None):
+    def load_version(self, number, *, content=None, approval_key=APPROVAL_KEY):
         self.version = build_version(number)
-        response = messages.GetModelResponse(add_dummy_signature(self.version), content or b"weights %d" % number)
+        approval = approval_key and sign_approval(Approval(number, self.version.digest, bytes(32)), approval_key)
+        content = content or b"weights %d" % number
+        response = messages.GetModelResponse(add_dummy_signature(self.version), content, approval=approval)
         self.record_call(messages.GET_MODEL, messages.GetModelRequest(number), response)
         self.recorder.record_event(ModelActivated(number, self.version.digest))
 

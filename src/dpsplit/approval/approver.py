@@ -44,6 +44,10 @@ class Verdict(NamedTuple):
     faults: list[str]
     measurements: tuple[Measurement, ...] = ()  # of the reference and of the version, unless it was refused before
 
+    def describe_outcome(self) -> str:
+        outcome = f"refused: {'; '.join(self.faults)}" if self.faults else f"approved with serial number {self.serial}"
+        return f"version {self.version} is {outcome}"
+
     def list_metrics(self) -> list[tuple[str, float | None, float]]:
         """Return each metric's name, and its values for the reference and for the version."""
         if not self.measurements:

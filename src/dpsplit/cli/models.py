@@ -292,8 +292,7 @@ def _print_verdict(verdict: "Verdict", as_json: bool) -> None:
         if rows:
             cells = ([name, *("" if value is None else f"{value:.3f}" for value in values)] for name, *values in rows)
             print_table(["Metric", "Reference", f"Version {verdict.version}"], cells)
-        outcome = f"refused: {'; '.join(verdict.faults)}" if verdict.faults else f"approved as number {verdict.serial}"
-        print(f"version {verdict.version} is {outcome}")
+        print(verdict.describe_outcome())
     sys.stdout.flush()
 
 

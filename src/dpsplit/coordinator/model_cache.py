@@ -30,7 +30,7 @@ class ModelCache:
         if isinstance(entry, str):
             raise UnavailableError(
                 f"version {version} cannot run: {entry}. `dpsplit models export {version}` writes its file. "
-                "Offloading and rounds resume after `dpsplit models import packaged`, or the import of a model that runs"
+                "Offloading and rounds resume after `dpsplit models import packaged`, or the import of one that runs"
             )
         return entry
 

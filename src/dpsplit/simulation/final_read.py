@@ -10,6 +10,7 @@ from dpsplit.accountant.client import open_operator_client
 from dpsplit.accountant.ledger import Account
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.files import write_file_atomically
+from dpsplit.detector.model import load_initial_model
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import ModelVersion
 from dpsplit.protocol.round_messages import Manifest, RoundOutcome
@@ -42,6 +43,8 @@ class FinalState(msgspec.Struct, frozen=True):
     accounts: dict[str, Account]
     versions: list[StoredVersion]
     outcomes: list[RoundOutcome]
+    installed_digests: list[bytes]  # of the models that are installed on the devices
+    approval_key: bytes  # the public key in the devices' configuration
 
 
 async def record_final_state(history_directory: Path, runtime: Runtime) -> None:
@@ -94,4 +97,7 @@ async def _read_final_state(runtime: Runtime, device_ids: list[str], history_dir
             read_error = str(error)
         versions.append(StoredVersion(statement, summary.committed_at_s, manifest, summary.source_version, read_error))
     own_accounts = {device_id: accounts[device_id] for device_id in device_ids if device_id in accounts}
-    return FinalState(read_at_s, own_accounts, versions, outcomes)
+    configuration = runtime.configuration
+    installed_digests = [load_initial_model(path).digest for path in {None, configuration.model.path}]
+    approval_key = bytes.fromhex(configuration.approval.public_key) if configuration.approval else b""
+    return FinalState(read_at_s, own_accounts, versions, outcomes, installed_digests, approval_key)

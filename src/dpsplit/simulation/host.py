@@ -17,9 +17,11 @@ from dpsplit.launcher.processes import Launcher, Process, wait_until_all_ready
 from dpsplit.launcher.roles import SERVER_ROLES, START_STAGES
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.enrollment import enroll_local_devices
+from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import monitor
+from dpsplit.simulation.approver import APPROVER_NAME, VERSION_JUDGED
 from dpsplit.simulation.deployment import build_budget_plan
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.feed_observer import FeedObserver
@@ -79,6 +81,8 @@ class Host:
         self._device_process_count = len(plans)
         if plans and not scenario.fleet.forks_for_training:
             self._names_by_process |= {(Role.DEVICE, name): [] for name in list_trainer_names(len(self._devices))}
+        if hosts.host_index == 0 and len(fleet.devices) >= MIN_CONTRIBUTOR_COUNT:
+            self._names_by_process[Role.OPERATOR, APPROVER_NAME] = []
         arguments = [str(layout.output_directory), str(layout.deployment_directory), str(len(self._devices))]
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
         self._controllers = {
@@ -127,7 +131,7 @@ class Host:
         if self._is_distributed:
             await asyncio.to_thread(os.sync)  # The credentials must survive a power loss.
         await self._hosts.publish_value("enrolled")
-        await self._start_roles((Role.DEVICE,))
+        await self._start_roles((Role.DEVICE, Role.OPERATOR))
         await self._hosts.broadcast_value("start", lambda: encode_message(time.monotonic() + 3 * START_POLL_INTERVAL_S))
         self._table.start_monotonic_s = self._state.start_monotonic_s = await self._fetch_start_monotonic_s()
 
@@ -229,6 +233,8 @@ class Host:
             self._start_task(self._hosts.rendezvous.put_value(f"leader/{process.role}", 0, process.name.encode()))
         elif kind == "version_committed" and values["contributor_count"]:
             self._display.print_message("version {version} committed from {contributor_count} devices".format(**values))
+        elif kind == VERSION_JUDGED:
+            self._display.print_message(values["message"])
         elif kind == "round_aborted":
             self._display.print_message("round {round_number} aborted: {reason}".format(**values))
 

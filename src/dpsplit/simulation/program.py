@@ -24,10 +24,12 @@ from dpsplit.device.events import CostChosen, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.launcher import roles
+from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.privacy.emission import Observation
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.frame_bank import BankCamera, CameraKind, FrameBank, build_frame_bank
 from dpsplit.simulation import device_memory
+from dpsplit.simulation.approver import run_approver
 from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.layout import Layout, assign_rows
@@ -93,6 +95,11 @@ class SimulationProgram:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             notify(Ready.name)
             self._trainer_pool.serve_jobs()
+        if role is Role.OPERATOR:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            runtime = Runtime(self._configuration, role, OPERATOR_NAME)
+            await run_approver(runtime, self._layout.deployment_directory, notify)
+            return
         row = self._rows[role, name]
         if role is not Role.DEVICE:
             runtime, recorder = self._build_runtime(role, name, row, notify)

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from dpsplit.common.events import Event
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.protocol.messages import RoundParameters
+from dpsplit.protocol.signatures import Signed
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,6 +136,7 @@ class ChannelOpened(Event):
 class ModelDownloaded(Event):
     statement: bytes
     content_digest: bytes | None  # None for a delta
+    approval: Signed | None
 
 
 class KeyAccess(NamedTuple):

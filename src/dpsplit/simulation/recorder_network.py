@@ -117,7 +117,7 @@ class RecordingNetwork(Network):
         if request.is_parent or (model := self._download.add_part(decode_message(response, GetModelResponse))) is None:
             return
         content_digest = hashlib.sha256(model.content).digest() if model.content else None
-        self._append_event(recorded_events.ModelDownloaded(model.version.body, content_digest))
+        self._append_event(recorded_events.ModelDownloaded(model.version.body, content_digest, model.approval))
 
     def _record_upload(self, request: bytes) -> None:
         upload = decode_message(request, Upload)

@@ -95,6 +95,8 @@ def _check_devices(history_directory: Path, first_index: int, step: int) -> Summ
             decoys.check_decoys(history, summary)
             uploads.check_uploads(history, registry, summary)
             versions.check_seen_versions(history, registry, summary)
+            versions.check_parents(history, registry, summary)
+            versions.check_approvals(history, state, summary)
             budgets.check_budgets(history, state.accounts.get(device.device_id), summary)
         except InvalidInputError as error:
             summary.add_violation("P2", f"{device.device_id} exchanged a message outside the protocol: {error}")

@@ -1,12 +1,15 @@
-"""M1 to M5 and M9: the committed versions, and the versions that each process saw."""
+"""P7, M1 to M5 and M9: the committed and the approved versions, and the versions that each process saw."""
 
 import collections
+import contextlib
 import itertools
 
 import numpy as np
 
-from dpsplit.device.events import ModelActivated
+from dpsplit.common.errors import PermissionDeniedError
+from dpsplit.device.events import ModelActivated, ParentSelected
 from dpsplit.protocol import budget_messages, messages
+from dpsplit.protocol.approval import verify_approval
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, join_records
@@ -146,6 +149,35 @@ def check_seen_versions(history: DeviceHistory, registry: Registry, summary: Sum
             f"{device_id}: the result of frame {{}} has an older version than an earlier result",
             results["frame_index"],
         )
+
+
+def check_parents(history: DeviceHistory, registry: Registry, summary: Summary) -> None:
+    """The versions that a device trains from are a sequence of their own."""
+    device_id, parents = history.device.device_id, [event for _, event in history.list_events(ParentSelected)]
+    for parent in parents:
+        registry.check_acknowledgement(parent.version, parent.digest, device_id, summary)
+    if numbers := [parent.version for parent in parents]:
+        summary.check_item("M5", numbers == sorted(numbers), f"{device_id} trained from the versions {numbers}")
+
+
+def check_approvals(history: DeviceHistory, state: FinalState, summary: Summary) -> None:
+    """Verify each approval that reached the device, and require one before every use of a model not installed."""
+    approved_at_s = dict.fromkeys(map(get_digest_prefix, state.installed_digests), -np.inf)
+    for time_s, download in history.list_events(ModelDownloaded):
+        with contextlib.suppress(PermissionDeniedError):
+            if download.approval:
+                digest = verify_approval(download.approval, state.approval_key).model_digest
+                approved_at_s.setdefault(get_digest_prefix(digest), time_s)
+    for run in history.runs:
+        for name, records in (("release", run.releases), ("result", run.results)):
+            prefixes, indexes = np.unique(records["model_prefix"], return_inverse=True)
+            start_times_s = np.array([approved_at_s.get(prefix, np.inf) for prefix in prefixes.tolist()])
+            summary.check_items(
+                "P7",
+                records["time_s"] >= start_times_s[indexes],
+                f"{run.label}: the {name} of frame {{}} derives from a model that is neither installed nor approved",
+                records["frame_index"],
+            )
 
 
 def _check_repeated_downloads(run: ProcessRun, summary: Summary) -> None:
