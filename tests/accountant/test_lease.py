@@ -6,12 +6,11 @@ import time
 
 import pytest
 
-from dpsplit.accountant import lease_clock
 from dpsplit.accountant.lease_clock import LEASE_MARGIN_S, LeaseClock
 from dpsplit.common.errors import FencedError
+from dpsplit.device import board
 from dpsplit.protocol.budget_messages import (
     CLOSE_INCARNATION,
-    LEASE_S,
     OPEN_INCARNATION,
     CloseIncarnationRequest,
     OpenIncarnationRequest,
@@ -28,8 +27,8 @@ async def open_run(runtime, board_id):
     return run
 
 
-async def is_refused(run, board_id):
-    request = OpenIncarnationRequest(run.incarnation, bytes(32), board_id=board_id)
+async def is_refused(run, board_id, hardware_id=None):
+    request = OpenIncarnationRequest(run.incarnation, bytes(32), board_id=board_id, hardware_id=hardware_id)
     response = await run.call_method(OPEN_INCARNATION, request, replica_index=1)
     return response.is_leased and not response.is_opened
 
@@ -48,28 +47,50 @@ async def test_same_board_restarts_at_once_and_another_only_after_a_close(device
 
 async def test_other_board_waits_a_whole_lease_after_the_last_unchanged_reservation(device_run, monkeypatch):
     run = await open_run(device_run.runtime, FIRST_BOARD)
-    await run.reserve_budget(10)
+    await run.reserve_budget(10, lease_s=3)
     await asyncio.sleep(3)
     sent_at_s = time.monotonic()
-    await run.reserve_budget(10)
-    monkeypatch.setattr(lease_clock, "LEASE_S", 1)
+    await run.reserve_budget(10, lease_s=1)
+    monkeypatch.setattr("dpsplit.protocol.budget_messages.MIN_LEASE_S", 1)
     await open_run(device_run.runtime, SECOND_BOARD)
-    assert time.monotonic() > sent_at_s + 1 + LEASE_MARGIN_S
+    assert time.monotonic() > sent_at_s + 3 + LEASE_MARGIN_S
     with pytest.raises(FencedError):
         await run.reserve_budget(10)
 
 
-def test_restored_store_restarts_every_lease():
-    clock, duration_s = LeaseClock(), LEASE_S + LEASE_MARGIN_S
-    for revision, now_s, expected_revision in [
-        (100, 0, 0),
-        (200, duration_s - 1, 0),
-        (300, duration_s, 100),
-        (5, 3 * duration_s, 0),
-        (9, 4 * duration_s, 5),
-    ]:
-        clock.observe_revision(revision, now_s=now_s)
-        assert clock.expired_revision == expected_revision
+def test_each_lease_has_its_own_duration_and_a_restored_store_restarts_all():
+    clock = LeaseClock()
+    for now_s in range(1300):
+        clock.observe_revision(1000 + now_s, now_s=now_s)
+    assert [clock.is_expired(revision, lease_s=1200) for revision in (5, 1095, 1096, 9999)] == [
+        True,
+        True,
+        False,
+        False,
+    ]
+    assert [clock.is_expired(revision, lease_s=90) for revision in (2206, 2207)] == [True, False]
+    clock.observe_revision(5, now_s=5000)
+    assert not clock.is_expired(5, lease_s=90)
+
+
+async def test_rebooted_board_takes_over_at_once_only_with_its_serial_number_and_the_lock(
+    device_run, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(board, "SERIAL_NUMBER_PATHS", [tmp_path / "missing", path := tmp_path / "serial-number"])
+    credentials = device_run.runtime.credentials
+    for placeholder in "0000000000000000\0", "Default string\n", "03000200-0400-0500-0006-000700080009":
+        path.write_text(placeholder)
+        assert board.HardwareLock(credentials).hardware_id is None
+    path.write_text("10000000a3f7c2d1\0")
+    lock = board.HardwareLock(credentials)
+    await (run := DeviceRun(device_run.runtime)).open_incarnation(board_id=FIRST_BOARD, hardware_id=lock.hardware_id)
+    await run.reserve_budget(10, lease_s=1200)
+    assert await is_refused(run, SECOND_BOARD, board.HardwareLock(credentials).hardware_id)
+    del lock
+    path.write_text("10000000a3f7c2d2\0")
+    assert await is_refused(run, SECOND_BOARD, board.HardwareLock(credentials).hardware_id)
+    path.write_text("10000000a3f7c2d1\0")
+    assert not await is_refused(run, SECOND_BOARD, board.HardwareLock(credentials).hardware_id)
 
 
 async def test_copied_key_releases_nothing_until_the_first_board_stops(tmp_path):

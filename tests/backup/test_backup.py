@@ -37,7 +37,7 @@ from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.pki.helper_keys import HelperKeys
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
-from dpsplit.protocol.budget_messages import FIRST_BLOCK_S, MAX_BLOCK_S, MAX_GRANT_S
+from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
 from dpsplit.store.rollback import UPTIME_KEY
@@ -126,7 +126,7 @@ async def test_board_replacement_during_a_backup_is_restored_whole(deployment, b
 
 
 async def test_restore_covers_the_spend_and_numbers_of_the_lost_period(deployment, backup_path):
-    factory, hour_total = UploadFactory(deployment), 3600 * MAX_RATE_PER_S
+    factory, hour_total = UploadFactory(deployment), (3600 + MAX_GRANT_S) * MAX_RATE_PER_S
     lost_round = factory.build_round(700)
     async with serve_account_roles(deployment):
         for _ in range(3):
@@ -343,8 +343,7 @@ def test_charge_follows_the_account_and_stops_at_its_budget():
     ]
     snapshots = map(AccountSnapshot, accounts)
     balanced, accurate, small, file_reader = restore_accounts(accounts, snapshots, period, PrivacySettings())
-    frame_count = 5 * (600 + 2 * FIRST_BLOCK_S + MAX_BLOCK_S)
-    assert MAX_GRANT_S >= 2 * FIRST_BLOCK_S + MAX_BLOCK_S
+    frame_count = 5 * (600 + MAX_GRANT_S)
     assert balanced.feature_spend >= frame_count * CAP
     assert balanced.training_spend == 140
     assert accurate.feature_spend >= frame_count * get_profile("accurate").cap

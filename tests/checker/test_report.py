@@ -173,6 +173,19 @@ def test_l5_is_the_longest_wait_with_budget_and_a_working_edge(script, faults, r
 
 
 @pytest.mark.parametrize(
+    ("is_steady", "lost_seconds", "expected_figure"),
+    [(True, (), (1, True)), (True, range(20, 25), (0.75, False)), (False, range(20, 25), None)],
+)
+def test_l6_is_the_share_of_steady_runs_frames_without_a_control_plane(
+    script, is_steady, lost_seconds, expected_figure
+):
+    script.run_fields["has_steady_grants"] = is_steady
+    script.faults.append(FaultRecord("kill", "store", ["store-0"], 10, None))
+    figure = record_devices(script, [lost_seconds], reason=Reason.BUDGET_UNAVAILABLE)["figures"].get("L6")
+    assert (figure and (figure["value"], figure["is_met"])) == expected_figure
+
+
+@pytest.mark.parametrize(
     ("crashes", "lost_seconds", "expected_statuses"),
     [([], (), ["held"]), (["edge-0 ended"], (), ["violated"]), ([], [1], ["missed"])],
 )

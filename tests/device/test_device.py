@@ -4,12 +4,11 @@ import itertools
 import shutil
 import socket
 import threading
+import time
 
 import msgspec
 import numpy as np
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.ledger import BudgetPlan
@@ -147,13 +146,6 @@ async def test_unreachable_accountant_is_not_exhaustion_and_costs_nothing_within
         assert 0 <= recorded_spend - running.network.transmissions[-1][1].cumulative_spend < min_cost
         await cluster.start_server(Role.ACCOUNTANT, "accountant-0")
         await running.detect_until_offloaded()
-
-
-@given(st.integers(0, 10**13), st.sampled_from([1, 5, 15, 60]))
-def test_forfeit_is_within_the_stated_bounds(spent_total, fps):
-    first_block = budget.FIRST_BLOCK_S * fps * LIMITS.cap
-    forfeit = budget.compute_reservation_total(spent_total=spent_total, first_block=first_block) - spent_total
-    assert 2 * first_block <= forfeit <= min(80 * fps * LIMITS.cap, spent_total + 2 * first_block)
 
 
 async def test_repeated_stale_and_overdue_frames_are_not_released(cluster):
@@ -428,17 +420,23 @@ async def test_log_names_an_expired_certificate_and_the_reason_of_local_results(
     assert any("expired" in record.message for record in caplog.records if record.name.startswith("dpsplit.device"))
 
 
-async def test_device_with_slack_in_its_grant_waits_longer_for_an_accountant(cluster, monkeypatch):
-    monkeypatch.setattr("dpsplit.protocol.budget_messages.LEASE_RENEWAL_S", 0.1)
-    runtime, timeouts_s = await cluster.enroll_device(), []
+async def test_outage_adds_no_calls_while_the_grant_lasts(cluster):
+    runtime, method_names = await cluster.enroll_device(), []
     call_method = runtime.client.call_method
 
-    async def record_timeout(endpoint, method, request, **options):
-        if method.name == "reserve_budget":
-            timeouts_s.append(options["timeout_s"])
+    async def record_call(endpoint, method, request, **options):
+        method_names.append(method.name)
         return await call_method(endpoint, method, request, **options)
 
-    runtime.client.call_method = record_timeout
-    async with cluster.run_device(runtime):
-        await wait_until(lambda: len(set(timeouts_s)) > 1)
-    assert (timeouts_s[0], timeouts_s[-1]) == (3, 5)  # without a grant, and with one of 20 s
+    runtime.client.call_method = record_call
+    async with cluster.run_device(runtime) as running:
+        await running.detect_until_offloaded()
+        run_budget = running.device.driver.machine.budget
+        run_budget.initial_age_s = budget.STEADY_AGE_S
+        await running.detect_until(lambda _: run_budget.compute_slack_s(time.monotonic()) > 900)
+        await cluster.stop_server("accountant-0")
+        method_names.clear()
+        run_budget.initial_age_s, run_budget.renewal_advance = 3600, 2  # every frame asks for a renewal
+        for _ in range(60):
+            await running.detect_until_offloaded()
+        assert method_names.count("reserve_budget") == 1

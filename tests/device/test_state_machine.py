@@ -23,7 +23,7 @@ from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile
-from dpsplit.protocol.budget_messages import LEASE_S, ReserveBudgetResponse
+from dpsplit.protocol.budget_messages import MIN_LEASE_S, ReserveBudgetResponse
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
 from dpsplit.protocol.signatures import Signed
 
@@ -83,7 +83,7 @@ class World:
         total = max(self.granted_totals[request.incarnation], min(request.cumulative_total, max_total))
         self.granted_totals[request.incarnation], self.frame_limit = total, max(self.frame_limit, request.frame_limit)
         response = ReserveBudgetResponse(Signed(b"", b""), 10**15 if max_total == math.inf else 0, 1)
-        return transitions.GrantReceived(request, response, total, self.now_s + LEASE_S)
+        return transitions.GrantReceived(request, response, total, self.now_s + MIN_LEASE_S)
 
     def receive_grant(self, grant):
         self.lease_ends_at_s = max(self.lease_ends_at_s, grant.lease_ends_at_s)
@@ -338,7 +338,7 @@ def test_silent_edge_is_closed_within_two_seconds():
 
 def test_no_frame_is_released_after_the_lease_until_it_is_renewed():
     world = World().go_online()
-    world.now_s += LEASE_S
+    world.now_s += MIN_LEASE_S
     world.run_frames(3)
     assert {outcome.reason for outcome in world.outcomes} == {Reason.BUDGET_UNAVAILABLE}
     world.receive_grant(world.reserve_budget())

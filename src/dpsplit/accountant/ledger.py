@@ -80,6 +80,8 @@ class Account(Struct, frozen=True, kw_only=True):
     last_parameters_digest: bytes = b""
     last_upload_digest: bytes = b""
     board_id: bytes | None = None  # of the board that holds the lease, unless that has expired
+    hardware_id: bytes | None = None  # of the same board
+    lease_s: int = 0  # the longest that the open run was given
     restore_version: int = 0  # of the open run's grants
     certificate_expires_at_s: int = 0
     settings: CameraSettings | None = None
@@ -140,7 +142,8 @@ def fence_incarnation(account: Account, *, increment: int = 1) -> Account:
 
 def is_leased(account: Account, request: OpenIncarnationRequest) -> bool:
     """Return whether another board than the request's may still be using frames."""
-    return account.board_id not in (None, request.board_id)
+    is_same_hardware = account.hardware_id is not None and account.hardware_id == request.hardware_id
+    return account.board_id not in (None, request.board_id) and not is_same_hardware
 
 
 def open_incarnation(
@@ -162,6 +165,8 @@ def open_incarnation(
         fence_incarnation(account),
         nonce=request.nonce,
         board_id=request.board_id,
+        hardware_id=request.hardware_id,
+        lease_s=0,
         restore_version=restore_version,
         certificate_expires_at_s=request.certificate_expires_at_s or account.certificate_expires_at_s,
         settings=request.settings,
@@ -214,6 +219,7 @@ def reserve_budget(account: Account, request: ReserveBudgetRequest, *, is_offloa
         incarnation_total=account.incarnation_total + charge,
         incarnation_spend=max(account.incarnation_spend, min(request.spent_total, account.incarnation_total)),
         incarnation_frame_count=max(account.incarnation_frame_count, frame_count),
+        lease_s=max(account.lease_s, request.lease_s),
         frame_limits=frame_limits,
         has_unreported_runs=account.has_unreported_runs or (charge > 0 and account.settings is None),
     )

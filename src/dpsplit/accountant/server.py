@@ -237,7 +237,8 @@ class _Accountant:
             ledger.check_device_key(account, caller.key_digest)
             if caller.key_digest in self._revocations[1]:  # the operator's write of the account is still to come
                 raise PermissionDeniedError(f"device {caller.name} is revoked")
-            state = _AccountState(account, is_stopped, entry.revision <= self._lease_clock.expired_revision)
+            lease_s = max(account.lease_s, budget_messages.MIN_LEASE_S)
+            state = _AccountState(account, is_stopped, self._lease_clock.is_expired(entry.revision, lease_s=lease_s))
             new_account = transition(state)
             if new_account == account and not renews_lease:
                 return state

@@ -16,16 +16,18 @@ from dpsplit.common.errors import DpsplitError, PermissionDeniedError, Unavailab
 from dpsplit.common.files import read_small_file, write_file_atomically
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.device import transitions
-from dpsplit.device.budget import Budget
+from dpsplit.device.board import HardwareLock, get_suspended_s
+from dpsplit.device.budget import Budget, compute_grant_s
 from dpsplit.device.camera_reports import build_camera_settings
 from dpsplit.device.frames import Camera
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import budget_messages
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.protocol.signatures import Signed, verify_statement
 from dpsplit.transport.credentials import describe_expiry
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, ReplicaClient, generate_backoff_delays
+from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 GRANT_FILE_NAME = "grant-1.msgpack"  # the number is the format's version
@@ -33,9 +35,12 @@ _FRAME_LIMIT_FILE_NAME = "frame-limit-1-{}.txt"
 _MAX_RETRY_DELAY_S = 30.0
 _LEASE_RETRY_DELAY_S = 5.0
 _CLOSE_TIMEOUT_S = 1.0
-# A timeout closes the connection, and a fleet needs minutes to reconnect. A device with slack therefore waits longer.
-_TIMEOUT_SLACK_FRACTION, _MAX_TIMEOUT_S = 0.25, 10.0
-_MAX_RENEWAL_ADVANCE_FRACTION = 0.8
+_MAX_RENEWAL_ADVANCE_FRACTION = 0.25
+_MAX_RENEWAL_INTERVAL_S, _RENEWAL_LEASE_FRACTION = 300.0, 0.4
+_SUSPENSION_POLL_INTERVAL_S = 5.0
+# Once every accountant has failed, a device waits for this share of the time that its grant still lasts.
+_RETRY_SLACK_FRACTION = 1 / 3
+_MAX_BACKOFF_DELAY_S = 4.0
 
 _logger = logging.getLogger(__name__)
 
@@ -60,11 +65,13 @@ class AccountLink:
         self._runtime = runtime
         self._settings = build_camera_settings(camera, runtime.configuration.privacy)
         self._budget = budget
-        if camera.source_digest is None:
-            budget.advance_renewals(_MAX_RENEWAL_ADVANCE_FRACTION * zlib.crc32(runtime.name.encode()) / 2**32)
+        budget.renewal_advance = _MAX_RENEWAL_ADVANCE_FRACTION * zlib.crc32(runtime.name.encode()) / 2**32
+        budget.get_suspended_s = get_suspended_s
+        self._hardware_lock = HardwareLock(runtime.credentials)
+        self._started_at_s = time.monotonic()
         self._handle_input = handle_input
         self._on_revocation = on_revocation
-        self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
+        self._accountant_index = random.randrange(2**16)
         self._problems = ProblemLog(_logger)
         self._source_id, self._file_id = (
             digest and runtime.credentials.compute_keyed_digest(digest)
@@ -72,8 +79,10 @@ class AccountLink:
         )
         self._grant_path = runtime.data_directory / GRANT_FILE_NAME
         self._held_grant: Signed | None = None  # shows an accountant that its store was rolled back
+        self._held_incarnation = 0  # probably the account's, which saves a call
         with contextlib.suppress(OSError, ValueError, DpsplitError):
             self._held_grant = decode_message(read_small_file(self._grant_path), Signed)
+            self._held_incarnation = decode_message(self._held_grant.body, budget_messages.Grant).incarnation
         # With this record, an accountant's false frame limit cannot make a file's frames leave twice.
         self._frame_limit_path = runtime.data_directory / _FRAME_LIMIT_FILE_NAME.format((self._source_id or b"").hex())
         self._frame_limit = 0
@@ -94,7 +103,7 @@ class AccountLink:
         credentials = self._runtime.credentials
         self.has_grant.clear()
         request = budget_messages.OpenIncarnationRequest(
-            self._incarnation,
+            self._incarnation or self._held_incarnation,
             secrets.token_bytes(32),
             source_id=self._source_id,
             is_reopening=self._incarnation > 0,
@@ -102,6 +111,7 @@ class AccountLink:
             settings=self._settings,
             certificate_expires_at_s=credentials.expires_at_s,
             board_id=credentials.compute_board_id(),
+            hardware_id=self._hardware_lock.hardware_id,
             held_grant=self._held_grant,
             held_version=held_version,
         )
@@ -114,7 +124,7 @@ class AccountLink:
                 return response.latest_version
             if response.is_leased:
                 self._problems.log_problem("another board uses this device's key; results are local until it stops")
-                await asyncio.sleep(_LEASE_RETRY_DELAY_S)
+                await asyncio.sleep(_LEASE_RETRY_DELAY_S * random.uniform(0.5, 1))
             request = replace(request, expected_incarnation=response.incarnation)
 
     async def close_incarnation(self) -> None:
@@ -122,35 +132,51 @@ class AccountLink:
         if self._incarnation:
             request = budget_messages.CloseIncarnationRequest(self._incarnation)
             with contextlib.suppress(DpsplitError):
-                call = self._accountants.call_method(budget_messages.CLOSE_INCARNATION, request)
+                call = self._call_accountants(budget_messages.CLOSE_INCARNATION, request)
                 await wait_with_timeout(call, _CLOSE_TIMEOUT_S)
 
     async def maintain_reservation(self) -> None:
         """Reserve until cancelled. Raise FencedError if a later run exists, and PermissionDeniedError if revoked."""
         budget, delays_s = self._budget, generate_backoff_delays(max_delay_s=_MAX_RETRY_DELAY_S)
         while True:
-            request = replace(budget.build_request(self._source_id), held_grant=self._held_grant)
+            lease_s = self._compute_lease_s()
+            request = replace(budget.build_request(self._source_id), held_grant=self._held_grant, lease_s=lease_s)
             await self._reserve_budget(request)
-            renewal_at_s = time.monotonic() + budget_messages.LEASE_RENEWAL_S * random.uniform(0.75, 1)
+            interval_s = min(_MAX_RENEWAL_INTERVAL_S, _RENEWAL_LEASE_FRACTION * lease_s) * random.uniform(0.75, 1)
             if budget.granted_total >= request.cumulative_total:
                 delays_s = generate_backoff_delays(max_delay_s=_MAX_RETRY_DELAY_S)
             elif not budget.needs_frame_limit:
                 # The budget is spent or offloading is stopped. Only an operator changes either, so poll slowly.
                 delay_s = next(delays_s) if budget.unreserved_budget else _MAX_RETRY_DELAY_S
-                await asyncio.sleep(min(delay_s, 1) if self._source_id else delay_s)
+                await asyncio.sleep(min(delay_s, 1) if self._source_id else delay_s * random.uniform(0.75, 1))
             if not budget.needs_reservation:
                 self._is_low.clear()
-                await wait_with_timeout(self._is_low.wait(), renewal_at_s - time.monotonic())
+                await self._wait_for_renewal(min_lease_s=lease_s - interval_s)
+
+    def _compute_lease_s(self) -> int:
+        """A young run has a short lease, so that a crash loop delays another board no longer than that."""
+        age_s = self._budget.initial_age_s + time.monotonic() - self._started_at_s
+        return max(budget_messages.MIN_LEASE_S, int(compute_grant_s(age_s)))
+
+    async def _wait_for_renewal(self, *, min_lease_s: float) -> None:
+        while not self._is_low.is_set():
+            if (delay_s := self._budget.lease_ends_at_s - min_lease_s - time.monotonic()) <= 0:
+                return
+            await wait_with_timeout(self._is_low.wait(), min(delay_s, _SUSPENSION_POLL_INTERVAL_S))
 
     async def _reserve_budget(self, request: budget_messages.ReserveBudgetRequest) -> None:
         credentials = self._runtime.credentials
-        response, sent_at_s = await self._call_accountants(budget_messages.RESERVE_BUDGET, request)
-        grant = verify_statement(response.grant, budget_messages.Grant, credentials.trust)
-        if (grant.device_id, grant.incarnation) != (self._runtime.name, request.incarnation):
-            raise PermissionDeniedError(f"the accountant returned another run's grant: {grant}")
+
+        def verify_grant(response: budget_messages.ReserveBudgetResponse) -> None:
+            grant = verify_statement(response.grant, budget_messages.Grant, credentials.trust)
+            if (grant.device_id, grant.incarnation) != (self._runtime.name, request.incarnation):
+                raise PermissionDeniedError(f"the accountant returned another run's grant: {grant}")
+
+        response, sent_at_s = await self._call_accountants(budget_messages.RESERVE_BUDGET, request, verify_grant)
+        grant = decode_message(response.grant.body, budget_messages.Grant)
         if request.frame_limit > self._frame_limit:
             await self._save_frame_limit(request.frame_limit)
-        lease_ends_at_s = sent_at_s + budget_messages.LEASE_S
+        lease_ends_at_s = sent_at_s + request.lease_s
         self._handle_input(transitions.GrantReceived(request, response, grant.cumulative_total, lease_ends_at_s))
         self.has_grant.set()
         if response.is_closed:
@@ -177,18 +203,39 @@ class AccountLink:
             self._problems.log_problem(f"the frame limit is not saved, and offloading continues: {error}")
 
     async def _call_accountants(
-        self, method: Method[RequestT, ResponseT], request: RequestT
+        self,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        verify_response: Callable[[ResponseT], None] | None = None,
     ) -> tuple[ResponseT, float]:
-        """Repeat the request until it is answered. Return the response, and the start time of its attempt."""
-        delays_s = generate_backoff_delays()
+        """Repeat the request until it is answered. Return the response, and the boot time at which its attempt started.
+
+        Each attempt goes to one accountant, and the next to another. A denial is raised only when every accountant has
+        denied the request, so that no single one can end this run.
+        """
+        runtime, delays_s = self._runtime, generate_backoff_delays(max_delay_s=_MAX_BACKOFF_DELAY_S)
+        failure_count, denying_names = 0, set()
         while True:
-            if warning := describe_expiry(self._runtime.credentials.expires_at_s, self._runtime.get_wall_time_s()):
-                self._problems.log_problem(f"{self._runtime.credentials.certificate_path}: {warning}")
-            sent_at_s = time.monotonic()
-            timeout_s = _TIMEOUT_SLACK_FRACTION * self._budget.compute_slack_s(sent_at_s)
-            timeout_s = min(max(timeout_s, DEFAULT_TIMEOUT_S), _MAX_TIMEOUT_S)
+            if warning := describe_expiry(runtime.credentials.expires_at_s, runtime.get_wall_time_s()):
+                self._problems.log_problem(f"{runtime.credentials.certificate_path}: {warning}")
+            endpoints = runtime.configuration.get_endpoints(Role.ACCOUNTANT)
+            sent_at_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+            endpoint = endpoints[self._accountant_index % len(endpoints)]
             try:
-                return await self._accountants.call_method(method, request, timeout_s=timeout_s), sent_at_s
-            except UnavailableError as error:
-                self._problems.log_problem(f"no accountant serves this device: {error}")
-            await asyncio.sleep(next(delays_s))
+                response = await runtime.client.call_method(endpoint, method, request)
+                if verify_response:
+                    verify_response(response)
+                return response, sent_at_s
+            except (UnavailableError, PermissionDeniedError) as error:
+                if isinstance(error, PermissionDeniedError):
+                    denying_names.add(endpoint.name)
+                    if all(item.name in denying_names for item in endpoints):
+                        raise
+                self._problems.log_problem(f"retrying: {error}")
+            self._accountant_index += 1
+            failure_count += 1
+            delay_s = next(delays_s)
+            if failure_count >= len(endpoints):
+                slack_s = self._budget.compute_slack_s(time.monotonic())
+                delay_s = max(delay_s, _RETRY_SLACK_FRACTION * slack_s * random.uniform(0.5, 1))
+            await asyncio.sleep(delay_s)

@@ -1,22 +1,28 @@
-"""One run's feature budget: charged ahead at the accountant in blocks, and spent from a counter in memory. No I/O."""
+"""One run's feature budget: charged ahead at the accountant, and spent from a counter in memory. No I/O."""
 
 import math
+from collections.abc import Callable
 
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.transitions import GrantReceived
 from dpsplit.privacy.spending import SpendingLimits
-from dpsplit.protocol.budget_messages import FIRST_BLOCK_S, MAX_BLOCK_S, ReserveBudgetRequest
+from dpsplit.protocol.budget_messages import MAX_GRANT_S, ReserveBudgetRequest
 from dpsplit.protocol.signatures import Signed
 
+# All in seconds of frames at the cap. A run renews once less than its reserve is unspent, which it then has for an
+# outage of the control plane.
+FIRST_GRANT_S, _FIRST_RESERVE_S, _MAX_RESERVE_S = 30, 10, 900
+_GRANT_PER_AGE, _RESERVE_PER_AGE = 2, 0.75
+STEADY_AGE_S = 900  # from which the reserve is above 10 minutes
+_FRAME_LIMIT_BLOCK_S = 10
+_MIN_RESERVE_FRAME_COUNT = 2
+# A restart forfeits the unspent grant, so a grant above the first size takes at most this share of what is left.
+_MAX_BUDGET_FRACTION = 0.25
 
-def compute_reservation_total(*, spent_total: int, first_block: int) -> int:
-    """Return the total to reserve: the spend, two first blocks, and the spend again up to `MAX_BLOCK_S` seconds.
 
-    The part that a restart forfeits is therefore at most `2 * FIRST_BLOCK_S + MAX_BLOCK_S` seconds of frames at the
-    cap, and at most the run's spend plus two first blocks. Smaller totals make a fleet that started together overload
-    its accountants (journal/real-machines.md).
-    """
-    return spent_total + 2 * first_block + min(spent_total, first_block * MAX_BLOCK_S // FIRST_BLOCK_S)
+def compute_grant_s(age_s: float) -> float:
+    """Return how far ahead a run of this age reserves. It about doubles with each renewal."""
+    return min(MAX_GRANT_S, FIRST_GRANT_S + _GRANT_PER_AGE * age_s)
 
 
 class Budget:
@@ -24,8 +30,11 @@ class Budget:
         self.limits = limits
         self._is_recorded = is_recorded
         # A file's `fps` has no limit, and a restore charges for an unspent grant at `MAX_FPS`.
-        self._block_frame_count = max(2, math.ceil(FIRST_BLOCK_S * min(fps, MAX_FPS)))
-        self._renewal_frame_count = self._block_frame_count + 1
+        self._fps = min(fps, MAX_FPS)
+        self._block_frame_count = max(2, math.ceil(_FRAME_LIMIT_BLOCK_S * self._fps))
+        self.renewal_advance = 0.0  # the share of the interval by which it renews early, unlike other devices
+        self.initial_age_s = 0.0  # a simulation starts its devices with the grants of older runs
+        self.get_suspended_s: Callable[[], float] = lambda: 0.0
         self.next_frame_index = 0
         self.first_frame_index = 0
         self.incarnation = 0
@@ -45,6 +54,11 @@ class Budget:
         return self._planned_frame_count - self.frame_count
 
     @property
+    def lease_ends_at_s(self) -> float:
+        """On the monotonic clock, which stands still while the board is suspended, although the lease runs on."""
+        return self._lease_ends_at_boot_s - self.get_suspended_s()
+
+    @property
     def is_exhausted(self) -> bool:
         return self.grant is not None and not self.is_closed and self.remaining_budget < self.limits.levels[0]
 
@@ -59,20 +73,17 @@ class Budget:
 
     @property
     def needs_reservation(self) -> bool:
-        return self.unspent_grant < self._renewal_frame_count * self.limits.cap or self.needs_frame_limit
+        grant, reserve = self._compute_sizes()
+        return self.unspent_grant < reserve + self.renewal_advance * (grant - reserve) or self.needs_frame_limit
 
     def compute_slack_s(self, now_s: float) -> float:
         """Return the least time for which a live camera can release without another grant. A recording has none."""
-        grant_s = self.unspent_grant / (self._block_frame_count * self.limits.cap) * FIRST_BLOCK_S
+        grant_s = self.unspent_grant / (self._fps * self.limits.cap)
         return 0.0 if self._is_recorded else max(0.0, min(grant_s, self.lease_ends_at_s - now_s))
-
-    def advance_renewals(self, block_fraction: float) -> None:
-        """Renew earlier by `block_fraction` of a first block, below 1, so that devices do not all renew at once."""
-        self._renewal_frame_count += math.floor(block_fraction * (self._block_frame_count - 1))
 
     def forfeit_grant(self) -> None:
         self.grant: Signed | None = None
-        self.lease_ends_at_s = -math.inf
+        self._lease_ends_at_boot_s = -math.inf
         self.granted_total = self.spent_total = self.unreserved_budget = 0
         self.frame_count = self._planned_frame_count = self._frame_limit = 0
 
@@ -84,9 +95,7 @@ class Budget:
         return self.spent_total
 
     def build_request(self, source_id: bytes | None) -> ReserveBudgetRequest:
-        total = compute_reservation_total(
-            spent_total=self.spent_total, first_block=self._block_frame_count * self.limits.cap
-        )
+        total = self.spent_total + self._compute_sizes()[0]
         frame_limit = self.next_frame_index + 2 * self._block_frame_count if self._is_recorded else 0
         return ReserveBudgetRequest(
             self.incarnation, total, self.frame_count, source_id, frame_limit, spent_total=self.spent_total
@@ -96,10 +105,22 @@ class Budget:
         """Return whether the grant replaces the one that is held."""
         request, response = received.request, received.response
         self._frame_limit = max(self._frame_limit, request.frame_limit)
-        self.lease_ends_at_s = max(self.lease_ends_at_s, received.lease_ends_at_s)
+        self._lease_ends_at_boot_s = max(self._lease_ends_at_boot_s, received.lease_ends_at_s)
         self.unreserved_budget, self.is_closed = response.unreserved_budget, response.is_closed
         self._planned_frame_count = request.frame_count + response.remaining_frame_count
         if self.grant is not None and received.granted_total <= self.granted_total:
             return False
         self.grant, self.granted_total = response.grant, received.granted_total
         return True
+
+    def _compute_sizes(self) -> tuple[int, int]:
+        """Return the cost to reserve ahead, and the reserve. A file renews with its frame limit, so both stay small."""
+        age_s = 0.0 if self._is_recorded else self.initial_age_s + self.frame_count / self._fps
+        if self.grant is not None:
+            max_grant_s = _MAX_BUDGET_FRACTION * self.remaining_budget / (self._fps * self.limits.cap)
+            if max_grant_s < MAX_GRANT_S:
+                age_s = max(0.0, min(age_s, (max_grant_s - FIRST_GRANT_S) / _GRANT_PER_AGE))
+        reserve_s = min(_MAX_RESERVE_S, _FIRST_RESERVE_S + _RESERVE_PER_AGE * age_s)
+        reserve_frame_count = max(_MIN_RESERVE_FRAME_COUNT, math.ceil(reserve_s * self._fps))
+        grant_frame_count = max(reserve_frame_count + 1, math.floor(compute_grant_s(age_s) * self._fps))
+        return grant_frame_count * self.limits.cap, reserve_frame_count * self.limits.cap

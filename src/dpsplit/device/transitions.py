@@ -62,7 +62,7 @@ class GrantReceived(Struct, frozen=True):
     request: ReserveBudgetRequest
     response: ReserveBudgetResponse
     granted_total: int  # of the verified grant
-    lease_ends_at_s: float  # another board with this key may be given the device from then on
+    lease_ends_at_s: float  # on the clock that counts suspended time; another board may be admitted from then on
 
 
 class ModelLoaded(Struct, frozen=True):

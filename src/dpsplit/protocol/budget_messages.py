@@ -10,15 +10,11 @@ from dpsplit.protocol.messages import Count, Digest, Empty, Name
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.signatures import Signed, Statement
 
-# A device uses a frame only within this time of sending a reservation that was answered. Another board with the same
-# key is admitted once the account has not been written for as long.
-LEASE_S = 90
-LEASE_RENEWAL_S = 40
-# The sizes of a reservation's blocks, in seconds of frames at the cap.
-FIRST_BLOCK_S = 10
-MAX_BLOCK_S = 60
-# For how long a device can go on spending after its last reservation.
-MAX_GRANT_S = max(LEASE_S, 2 * FIRST_BLOCK_S + MAX_BLOCK_S)
+# The longest grant, in seconds of frames at the cap, and the longest lease. A device uses a frame only within its lease
+# of sending a reservation that was answered. Another board with the same key is admitted once the account has not been
+# written for as long.
+MAX_GRANT_S = 1200
+MIN_LEASE_S = 90
 MAX_SOURCE_COUNT = 1000  # recorded sources per account
 # The name of a total on the wire states its unit, so a program that counts in another unit cannot decode the message.
 _TOTAL_FIELD_NAME = "total_milliepsilon"
@@ -53,6 +49,7 @@ class OpenIncarnationRequest(Struct, frozen=True):
     file_id: Digest | None = None  # the identifier under which release 0.1 recorded the same source
     board_id: Digest | None = None  # equal for runs that a file lock keeps from overlapping
     settings: CameraSettings | None = None
+    hardware_id: Digest | None = None  # the same for a lock and a serial number, which also outlasts a reboot
     certificate_expires_at_s: Annotated[int, Meta(ge=0, le=2**35)] = 0
     # The latest signed statements that the device has. One that the store lacks proves that it was rolled back.
     held_grant: Signed | None = None
@@ -85,6 +82,7 @@ class ReserveBudgetRequest(Struct, frozen=True):
     frame_limit: Count = 0  # this run releases only frames of the source below this index
     held_grant: Signed | None = None
     spent_total: Count = 0  # the part of the earlier grants that the run has used, for forecasts only
+    lease_s: Annotated[int, Meta(ge=1, le=MAX_GRANT_S)] = MIN_LEASE_S
 
 
 class ReserveBudgetResponse(Struct, frozen=True):

@@ -73,6 +73,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     fps: float
     round_interval_s: float
     round_trip_ms: float = 0
+    has_steady_grants: bool = False
     start_monotonic_s: float
     profile: Profile
     district_count: int

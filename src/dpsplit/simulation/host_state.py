@@ -92,6 +92,7 @@ def build_run_record(
         duration_s=scenario.duration_s,
         fps=scenario.fleet.fps,
         round_interval_s=scenario.cluster.round_interval_s,
+        has_steady_grants=scenario.fleet.has_steady_grants,
         round_trip_ms=scenario.network.round_trip_ms,
         start_monotonic_s=state.start_monotonic_s,
         profile=configuration.privacy.build_profile(),

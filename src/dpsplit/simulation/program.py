@@ -19,6 +19,7 @@ from dpsplit.detector.frames import Pixels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.view import CameraView
+from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
 from dpsplit.device.events import CostChosen, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
@@ -197,6 +198,8 @@ class SimulationProgram:
             else functools.partial(PrecomputedDetector, self._clip_observations[clip_index], scene),
         )
 
+        if self._scenario.fleet.has_steady_grants:
+            device.driver.machine.budget.initial_age_s = STEADY_AGE_S
         recorder.get_candidates = device.processor.get_candidates
 
         def submit_frame(frame: Frame) -> None:

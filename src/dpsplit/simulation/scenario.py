@@ -160,6 +160,7 @@ class FleetSettings(Settings):
     low_budget_fraction: Number = Field(default=0, ge=0, le=1)
     clip_count: Integer | None = Field(default=None, ge=1, le=4096)  # default: from device_count
     has_labels: bool = True
+    has_steady_grants: bool = False
     # True runs the production path, a process per gradient. It is off because it needs several times the CPU for
     # training; turn it on to test or measure that path (journal/simulated-training.md).
     forks_for_training: bool = False

@@ -15,9 +15,11 @@ from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.checker.training_budgets import check_training_spend
 from dpsplit.simulation.history_frames import Records
 
-# The declared bound on the unused part of one run's grant, in seconds of frames at the cap.
-FIRST_BLOCK_S = 10
-MAX_FORFEITED_S = 90
+# The declared bound on the unused part of a run's grants, in seconds of frames at the cap: the first grant and twice
+# the run's age, up to one steady grant.
+FIRST_GRANT_S = 30
+MAX_GRANT_S = 1200
+_MIN_GRANT_FRAME_COUNT = 3
 
 
 @dataclass
@@ -36,6 +38,7 @@ class _Incarnation(NamedTuple):
     reservations: list[_Reservation]
     releases: Records
     transmissions: Records
+    frame_count: int  # that the process captured
 
 
 def _list_incarnations(run: ProcessRun) -> list[_Incarnation]:
@@ -50,6 +53,7 @@ def _list_incarnations(run: ProcessRun) -> list[_Incarnation]:
             [item for item in reservations if item.request.incarnation == number],
             run.releases[run.releases["value"] == number],
             run.transmissions[sent_numbers == number],
+            len(run.captures),
         )
         for number in sorted(numbers)
     ]
@@ -122,10 +126,9 @@ def _check_incarnations(history: DeviceHistory, account: Account, summary: Summa
 def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summary) -> None:
     """One process runs at a time, and it makes one reservation at a time, so each reply is a later read."""
     device_id, run_record = history.device.device_id, history.run_record
-    first_block = max(2, math.ceil(FIRST_BLOCK_S * run_record.fps)) * history.limits.cap
     earlier_granted = earlier_requested = spent = max_forfeited = 0
     for incarnation in (incarnation for run in history.runs for incarnation in _list_incarnations(run)):
-        label, reservations, releases, _ = incarnation
+        label, reservations, releases, _, frame_count = incarnation
         granted = requested = 0
         for reservation in reservations:
             requested = max(requested, reservation.request.cumulative_total)
@@ -144,7 +147,9 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
         earlier_granted, earlier_requested = earlier_granted + granted, earlier_requested + requested
         spent += run_spend
         if reservations:
-            max_forfeited += min(first_block * MAX_FORFEITED_S // FIRST_BLOCK_S, run_spend + 2 * first_block)
+            age_s = math.inf if run_record.has_steady_grants else frame_count / run_record.fps
+            grant_frame_count = math.ceil(min(MAX_GRANT_S, FIRST_GRANT_S + 2 * age_s) * run_record.fps)
+            max_forfeited += max(_MIN_GRANT_FRAME_COUNT, grant_frame_count) * history.limits.cap
     recorded = account.feature_spend
     summary.check_item(
         "B1", recorded >= earlier_granted, f"{device_id}: {earlier_granted} was granted, {recorded} is stored"
@@ -172,7 +177,7 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
 
 def _check_coverage(incarnation: _Incarnation, summary: Summary) -> None:
     """Each distinct payload is paid for by a grant that arrived before it left."""
-    label, reservations, releases, sent = incarnation
+    label, reservations, releases, sent, _ = incarnation
     summary.check_items(
         "B9",
         np.cumsum(releases["cost"]) == releases["spend"],
@@ -205,7 +210,7 @@ def _check_exhaustion(history: DeviceHistory, account: Account, summary: Summary
         )
         if len(exhausted):
             granted = spent = 0
-            for _, reservations, releases, _ in _list_incarnations(run)[-1:]:
+            for _, reservations, releases, *_ in _list_incarnations(run)[-1:]:
                 granted = max((reservation.granted_total for reservation in reservations), default=0)
                 spent = int(releases["cost"][releases["time_s"] < exhausted["time_s"][0]].sum())
             remaining = granted - spent + account.feature_budget - account.feature_spend

@@ -1,4 +1,4 @@
-"""One device's part of what each fault cost (L1, L3), and its longest wait for a working edge (L5)."""
+"""One device's part of what each fault cost (L1, L3, L6), and its longest wait for a working edge (L5)."""
 
 import math
 from typing import NamedTuple
@@ -14,6 +14,8 @@ RECOVERY_LIMIT_S = 10
 # A device must go on offloading under these, so they exempt it from nothing.
 _TRANSPARENT_ACTIONS = ("clock_skew", "fill_disk")
 _GRANTING_ROLES = ("accountant", "store")
+# A run of this age must outlast the control plane for this long.
+_STEADY_AGE_S, _OUTAGE_LIMIT_S = 900, 600
 
 
 class EligibleFrames(NamedTuple):
@@ -44,7 +46,9 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames, summary: Su
             counts = count_in_bins(frames.times_s[is_counted], second_count)
             summary.add_total(f"{group_name}/{name}/{history.device.district}", counts)
 
-    add_frame_counts("unaffected", ~(is_in_window & is_own).any(axis=0))
+    is_affected = (is_in_window & is_own).any(axis=0)
+    add_frame_counts("unaffected", ~is_affected)
+    _add_outage_frames(history, frames, is_affected, summary)
 
     # L1 judges the devices that a fault exempts from L3, until a later fault of their own or of their grants.
     is_grant_fault = np.array([fault.role in _GRANTING_ROLES for fault in faults], bool)[:, None]
@@ -72,6 +76,29 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames, summary: Su
     wait_starts_s = np.where(is_waiting & ~continues_wait[:-1], frames.times_s, -np.inf)
     waits_s = (frames.times_s - np.maximum.accumulate(wait_starts_s))[is_waiting] + 1 / history.run_record.fps
     summary.add_maximum("offloading_wait_s", float(waits_s.max(initial=0)))
+
+
+def _add_outage_frames(
+    history: DeviceHistory, frames: EligibleFrames, is_excused: NDArray[np.bool_], summary: Summary
+) -> None:
+    """Count a steady run's frames during a fault of the control plane, and in the recovery after it."""
+    run_record, times_s = history.run_record, frames.times_s
+    is_counted = np.zeros(len(times_s), bool)
+    for fault in run_record.faults:
+        if fault.role in (*_GRANTING_ROLES, "coordinator"):
+            end_s = min(
+                math.inf if fault.end_s is None else fault.end_s + RECOVERY_LIMIT_S, fault.start_s + _OUTAGE_LIMIT_S
+            )
+            min_age_s = 0 if run_record.has_steady_grants else _STEADY_AGE_S
+            was_running = fault.start_s >= min_age_s and not any(
+                own.start_s <= end_s and (own.end_s or math.inf) + RECOVERY_LIMIT_S >= fault.start_s - min_age_s
+                for own in history.own_faults
+                if own.action not in _TRANSPARENT_ACTIONS
+            )
+            is_counted |= was_running & (times_s >= fault.start_s) & (times_s <= end_s) & ~is_excused
+    summary.add_total("outage_frame_count", int(is_counted.sum()))
+    summary.add_total("outage_offloaded_count", int((is_counted & frames.is_offloaded).sum()))
+    summary.add_total("outage_without_grant_count", int((is_counted & frames.lacks_grant).sum()))
 
 
 def _is_own_fault(history: DeviceHistory, fault: FaultRecord) -> bool:

@@ -1,9 +1,10 @@
 """B1, B3 to B6 and B9 for one device's training budget: its receipts, its uploads and its account."""
 
+import functools
 import math
 
 from dpsplit.accountant.ledger import Account
-from dpsplit.common.errors import BudgetExhaustedError
+from dpsplit.common.errors import BudgetExhaustedError, UnavailableError
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.codec import decode_message
 from dpsplit.simulation.checker.arithmetic import compute_upload_cost
@@ -16,6 +17,7 @@ def check_training_spend(history: DeviceHistory, account: Account, summary: Summ
     device_id = history.device.device_id
     requested_costs: dict[int, int] = {}
     acknowledged_costs: dict[int, int] = {}
+    unanswered_costs: dict[int, int] = {}  # of the requests that may have taken effect without a reply
     receipt_times_s: dict[tuple[int, bytes], float] = {}
     for run in history.runs:
         for call in run.get_calls(budget_messages.CHARGE_UPDATE.name):
@@ -26,6 +28,8 @@ def check_training_spend(history: DeviceHistory, account: Account, summary: Summ
             if call.answered_at_s is not None:
                 acknowledged_costs[round_number] = cost
                 receipt_times_s.setdefault((round_number, request.upload_digest), call.answered_at_s)
+            elif call.error_code in (None, "", UnavailableError.code):
+                unanswered_costs[round_number] = cost
             elif call.error_code == BudgetExhaustedError.code:
                 summary.check_item(
                     "B6",
@@ -51,6 +55,15 @@ def check_training_spend(history: DeviceHistory, account: Account, summary: Summ
             recorded >= acknowledged,
             f"{device_id}: its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored",
         )
+    # Bit n is set if some of the rounds whose receipts were all lost cost n together.
+    lost_costs = [cost for number, cost in unanswered_costs.items() if number not in acknowledged_costs]
+    lost_sums = functools.reduce(lambda sums, cost: sums | sums << cost, lost_costs, 1)
+    summary.check_item(
+        "B6",
+        recorded <= acknowledged or lost_sums >> (recorded - acknowledged) & 1,
+        f"{device_id}: {recorded - acknowledged} is stored beyond its receipts, and no lost replies explain that",
+    )
+    summary.add_total("lost_receipt_account_count", int(recorded > acknowledged))
     requested = sum(requested_costs.values())
     for condition in ("B5", "B6"):
         summary.check_item(

@@ -1,4 +1,4 @@
-"""The metrics that depend on free CPU: D5, F1, L1 to L3, L5, and each fault's cost. Rates are by whole seconds."""
+"""The metrics that depend on free CPU: D5, F1, L1 to L3, L5, L6, and each fault's cost. Rates are by second."""
 
 import math
 from typing import Any
@@ -151,4 +151,9 @@ def build_metrics(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, 
         add_metric("L3", min(values), min(values) >= MIN_RATE_FRACTION, f"{min(values):.1%} of their rate")
     if (wait_s := checked_run.summary.maxima.get("offloading_wait_s")) is not None:
         add_metric("L5", wait_s, wait_s <= RECOVERY_LIMIT_S, f"{wait_s:.1f} s at most")
+    totals = checked_run.summary.totals
+    if frame_count := totals.get("outage_frame_count"):
+        value, lost_count = totals["outage_offloaded_count"] / frame_count, totals["outage_without_grant_count"]
+        is_met = value >= MIN_OFFLOADED_FRACTION and not lost_count
+        add_metric("L6", value, is_met, f"{value:.2%} offloaded, {lost_count:,} without a grant")
     return metrics

@@ -1,0 +1,60 @@
+"""Identifies the board that a device runs on, so that a run after a power cut need not wait for its own lease."""
+
+import contextlib
+import socket
+import time
+import weakref
+from pathlib import Path
+
+from dpsplit.transport.credentials import Credentials
+
+SERIAL_NUMBER_PATHS = (
+    Path("/sys/firmware/devicetree/base/serial-number"),
+    Path("/sys/devices/soc0/serial_number"),
+    Path("/sys/class/dmi/id/product_uuid"),
+)
+_NETWORK_NAMESPACE_PATH = Path("/proc/self/ns/net")
+_MAX_SERIAL_NUMBER_BYTES = 256
+# Firmware that has no serial number reports one of these, or a few repeated digits.
+_PLACEHOLDERS = (
+    b"03000200-0400-0500-0006-000700080009",
+    b"00020003-0004-0005-0006-000700080009",
+    b"123456",
+    b"default",
+)
+_MIN_DISTINCT_CHARACTER_COUNT = 4
+
+
+class HardwareLock:
+    """Two live processes never have one `hardware_id`. It is None without a serial number, or without the lock.
+
+    The lock is an abstract socket's name, which is exclusive within a network namespace, whatever the file systems.
+    The identifier includes that namespace, so two containers on one board differ.
+    """
+
+    def __init__(self, credentials: Credentials) -> None:
+        self.hardware_id: bytes | None = None
+        if (serial_number := read_serial_number()) is None:
+            return
+        lock_socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        weakref.finalize(self, lock_socket.close)
+        with contextlib.suppress(OSError):
+            lock_socket.bind(b"\0dpsplit/" + credentials.compute_keyed_digest(b"board lock").hex().encode())
+            namespace_id = _NETWORK_NAMESPACE_PATH.stat().st_ino
+            self.hardware_id = credentials.compute_keyed_digest(b"hardware/%d/%b" % (namespace_id, serial_number))
+
+
+def read_serial_number() -> bytes | None:
+    for path in SERIAL_NUMBER_PATHS:
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            serial_number = file.read(_MAX_SERIAL_NUMBER_BYTES).strip(b"\0 \n").lower()
+            is_placeholder = any(placeholder in serial_number for placeholder in _PLACEHOLDERS)
+            if len(set(serial_number)) >= _MIN_DISTINCT_CHARACTER_COUNT and not is_placeholder:
+                return serial_number
+    return None
+
+
+def get_suspended_s() -> float:
+    """Return for how long this board has been suspended since it booted. The monotonic clock omits that time."""
+    monotonic_s = time.monotonic()
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - monotonic_s
