@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from dpsplit.common.errors import UnavailableError
 from dpsplit.device.frames import Reason
-from dpsplit.privacy.profiles import build_profile
-from dpsplit.protocol.round_messages import GET_ROUND, RoundAnnouncement
+from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
 from dpsplit.simulation.checker import check_history
 from tests.support.scripted_history import (
     FIRST_BLOCK,
@@ -64,7 +64,7 @@ def test_crash_loop_is_within_the_forfeit_bound(script):
 def test_crash_loop_with_larger_blocks_is_a_violation(script, assert_violation):
     with script.record_history():
         for _ in range(5):
-            start_device(script).reserve_budget(3 * FIRST_BLOCK)
+            start_device(script).reserve_budget(3 * FIRST_BLOCK + 1)
     assert_violation("B6", "differ by more than")
 
 
@@ -92,15 +92,14 @@ def test_process_that_opens_a_second_incarnation_has_no_violation(script):
     assert check_history(script.directory).violations == []
 
 
-def test_training_frames_count_towards_the_window_bound(script, assert_violation):
-    script.run_fields = {"profile": build_profile(epsilon=8, rate_fraction=0.5, burst_frame_count=75)}
+@pytest.mark.parametrize(
+    ("is_steady", "excess", "has_violation"), [(True, 0, False), (True, 1, True), (False, 0, True)]
+)
+def test_only_a_steady_run_may_forfeit_one_long_grant(script, is_steady, excess, has_violation):
+    script.run_fields["has_steady_grants"] = is_steady
     with script.record_history():
-        device = start_device(script)
-        parameters = add_dummy_signature(replace(PARAMETERS, noise_multiplier=1.4))
-        device.record_call(GET_ROUND, 1, RoundAnnouncement(parameters, 10))
-        for index in range(200):
-            device.deliver_result(device.capture_frame(index), reason=Reason.TRAINING)
-    assert_violation("B2", "token bucket's bound")
+        start_device(script, plan=replace(PLAN, feature_budget=2**50)).reserve_budget(120 * FIRST_BLOCK + excess)
+    assert bool(check_history(script.directory).violations) == has_violation
 
 
 def test_true_exhaustion_is_counted_and_is_no_violation(script):
@@ -110,3 +109,15 @@ def test_true_exhaustion_is_counted_and_is_no_violation(script):
         device.deliver_result(device.capture_frame(2), reason=Reason.BUDGET_EXHAUSTED)
     checked_run = check_history(script.directory)
     assert (checked_run.violations, checked_run.summary.totals["exhausted_device_count"]) == ([], 1)
+
+
+@pytest.mark.parametrize(("recorded_fraction", "has_violation"), [(0, False), (1, False), (0.5, True)])
+def test_training_spend_without_a_receipt_must_equal_the_charges_of_lost_replies(
+    script, recorded_fraction, has_violation
+):
+    request = ChargeUpdateRequest(add_dummy_signature(replace(PARAMETERS, noise_multiplier=2)), bytes(32))
+    with script.record_history():
+        device = start_device(script)
+        device.record_call(CHARGE_UPDATE, request, UnavailableError("no answer"))
+        device.change_account(training_spend=int(125_000 * recorded_fraction))
+    assert bool(check_history(script.directory).violations) == has_violation

@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
+from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.device.events import CostChosen, ModelActivated, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import DetectionResult, Frame, Reason
@@ -121,10 +122,12 @@ class ScriptedProcess:
 
     def record_call(self, method, request, response):
         async def send():
+            if isinstance(response, UnavailableError):
+                raise response
             return encode_message(response)
 
         body = request if isinstance(request, bytes) else encode_message(request)
-        with contextlib.suppress(StopIteration):
+        with contextlib.suppress(StopIteration, UnavailableError):
             self.network.exchange(ENDPOINT, method.name, body, send).send(None)
 
 
