@@ -47,7 +47,7 @@ FIRST_BLOCK_FRAME_COUNT = 150
 START_DELAY_S = 1
 # The headers that the production client sends.
 REQUEST_HEAD = (
-    b"POST /v1/%b HTTP/1.1\r\nHost: 127.0.0.1:%d\r\nAccept: */*\r\nAccept-Encoding: gzip, deflate\r\n"
+    b"POST /v2/%b HTTP/1.1\r\nHost: 127.0.0.1:%d\r\nAccept: */*\r\nAccept-Encoding: gzip, deflate\r\n"
     b"User-Agent: Python/3 aiohttp/3\r\nContent-Length: %d\r\nContent-Type: application/octet-stream\r\n\r\n"
 )
 CONTENT_LENGTH_PATTERN = re.compile(rb"Content-Length: (\d+)")

@@ -6,12 +6,10 @@ from msgspec.structs import replace
 
 from dpsplit.accountant.client import Enrollment
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
-from dpsplit.protocol.budget_messages import GET_FLEET_POLICY
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.messages import Empty
 from dpsplit.store.interface import Transaction
 from dpsplit.transport.network import Network
-from tests.support.accountant import SMALL_PLAN, DeviceRun, open_operator
+from tests.support.accountant import SMALL_PLAN, open_operator
 from tests.support.store import open_store
 
 
@@ -98,11 +96,8 @@ async def test_raise_keeps_a_charge_that_commits_between_its_read_and_its_write(
 
 
 async def test_device_cannot_prevent_its_revocation_by_writing_its_account(deployment, device_run, operator):
-    edge = DeviceRun(deployment.build_runtime(Role.EDGE))
-
     class InterleavingNetwork(Network):
         async def exchange(self, endpoint, method_name, request, send):
-            await edge.call_method(GET_FLEET_POLICY, Empty())
             with contextlib.suppress(PermissionDeniedError):
                 await device_run.reserve_budget(1)
             return await send()

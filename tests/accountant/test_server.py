@@ -20,6 +20,7 @@ from dpsplit.protocol.signatures import Signed, Signer, verify_statement
 from dpsplit.store.interface import LATEST_VERSION_KEY, MIN_VERSION_KEY, Transaction
 from dpsplit.transport.device_list import fetch_fleet_summary
 from dpsplit.transport.network import Network
+from dpsplit.transport.statement_relay import fetch_statement
 from tests.support.accountant import SMALL_PLAN, DeviceRun, enroll_devices, open_operator
 from tests.support.deployment import run_role
 from tests.support.store import serve_store
@@ -217,11 +218,15 @@ async def test_only_an_enrolled_device_can_charge_and_only_its_own_account(deplo
     assert [account.feature_spend for account in (await operator.read_accounts()).values()] == [0, 0]
 
 
+async def fetch_fleet_state(deployment, replica_index=0):
+    edge = deployment.build_runtime(Role.EDGE)
+    await fetch_statement(edge, deployment.configuration.accountants[replica_index], timeout_s=60)
+    return edge.fleet
+
+
 async def test_revocation_applies_at_once_on_every_replica(deployment, device_run, operator):
     await device_run.reserve_budget(100)
-    assert (
-        await call_method_as(deployment, Role.EDGE, budget_messages.GET_FLEET_POLICY) == budget_messages.FleetPolicy()
-    )
+    assert not (await fetch_fleet_state(deployment)).revoked_device_keys
     await operator.revoke_devices(["bus"])
     for call in (
         device_run.reserve_budget(100),
@@ -230,8 +235,9 @@ async def test_revocation_applies_at_once_on_every_replica(deployment, device_ru
     ):
         with pytest.raises(PermissionDeniedError, match="revoked"):
             await call
-    policy = await call_method_as(deployment, Role.EDGE, budget_messages.GET_FLEET_POLICY)
-    assert policy.revoked_key_digests == {device_run.runtime.credentials.identity.key_digest}
+    assert (await fetch_fleet_state(deployment)).revoked_device_keys == {
+        device_run.runtime.credentials.identity.key_digest
+    }
 
 
 async def test_replaced_board_keeps_the_spend_and_invalidates_the_old_key(deployment, device_run, operator):
@@ -242,12 +248,13 @@ async def test_replaced_board_keeps_the_spend_and_invalidates_the_old_key(deploy
         await new_run.open_incarnation()
     enrollment = Enrollment(new_run.runtime.credentials.identity.key_digest, replace(SMALL_PLAN, feature_budget=9999))
     await operator.enroll_devices({"bus": enrollment}, replace_keys=True)
-    with pytest.raises(PermissionDeniedError, match="not the enrolled key"):
+    with pytest.raises(PermissionDeniedError, match="is revoked"):
         await device_run.reserve_budget(900)
     await new_run.open_incarnation()
     assert (await new_run.reserve_budget(900))[0] == 100
-    policy = await call_method_as(deployment, Role.EDGE, budget_messages.GET_FLEET_POLICY)
-    assert policy.revoked_key_digests == {device_run.runtime.credentials.identity.key_digest}
+    assert (await fetch_fleet_state(deployment)).revoked_device_keys == {
+        device_run.runtime.credentials.identity.key_digest
+    }
 
 
 async def test_no_grant_rises_while_offloading_is_stopped(deployment, device_run, operator):
@@ -260,8 +267,8 @@ async def test_no_grant_rises_while_offloading_is_stopped(deployment, device_run
     await operator.set_training_paused(True)
     await operator.set_offloading_stopped(False)
     assert (await device_run.reserve_budget(500))[0] == 500
-    policy = await call_method_as(deployment, Role.COORDINATOR, budget_messages.GET_FLEET_POLICY, replica_index=1)
-    assert (policy.is_offloading_stopped, policy.is_training_paused) == (False, True)
+    statement = (await fetch_fleet_state(deployment, replica_index=1)).statement
+    assert (statement.is_offloading_stopped, statement.is_training_paused) == (False, True)
 
 
 async def test_monitor_reads_the_fleet_summary(deployment, device_run):

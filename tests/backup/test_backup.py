@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from dpsplit.accountant.change_log import append_change
 from dpsplit.accountant.client import Enrollment, open_operator_client
 from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, Usage, create_account
-from dpsplit.accountant.records import ACTION_PREFIX, read_revoked_key_digests
+from dpsplit.accountant.records import ACTION_PREFIX
 from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.accountant.server import run_accountant
 from dpsplit.backup.backup_file import read_header, read_verified_pages, write_backup
@@ -122,7 +122,7 @@ async def test_board_replacement_during_a_backup_is_restored_whole(deployment, b
     assert (await replace_store(deployment, path)).repeated_action_count == 1
     async with serve_store(deployment), open_operator(deployment) as operator:
         assert (await operator.read_accounts())["a"].key_digest == bytes(32)
-        assert await read_revoked_key_digests(operator.store) == {old_key_digest}
+        assert (await operator.read_statement()).signed.decode_device_keys() == {old_key_digest}
 
 
 async def test_restore_covers_the_spend_and_numbers_of_the_lost_period(deployment, backup_path):
@@ -168,8 +168,8 @@ async def test_restore_repeats_later_operator_actions(deployment, backup_path):
         accounts = await operator.read_accounts()
         assert accounts["b"].feature_budget == raised_plan.feature_budget
         assert accounts["c"].feature_spend > 0 and accounts["c"].incarnation > 0
-        assert await read_revoked_key_digests(operator.store) == {accounts["a"].key_digest}
-        assert (await operator.read_switches()).is_offloading_stopped
+        assert (await operator.read_statement()).signed.decode_device_keys() == {accounts["a"].key_digest}
+        assert (await operator.read_statement()).signed.decode_body().is_offloading_stopped
         with pytest.raises(PermissionDeniedError, match="revoked"):
             await DeviceRun(deployment.build_runtime(Role.DEVICE, "a")).open_incarnation()
 
@@ -470,4 +470,4 @@ async def test_restore_repeats_no_change_that_the_backup_holds(deployment, tmp_p
         path = await create_backup(deployment, tmp_path / "backup")
     await replace_store(deployment, path, is_change_log_lost=True)
     async with serve_store(deployment), open_operator(deployment) as operator:
-        assert (await operator.read_switches()).is_offloading_stopped
+        assert (await operator.read_statement()).signed.decode_body().is_offloading_stopped

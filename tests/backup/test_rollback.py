@@ -63,6 +63,8 @@ async def test_copy_is_detected_and_reconciled(deployment, tmp_path, evidence):
                     await DeviceRun(run.runtime).open_incarnation(held_version=version)
     async with serve_account_roles(deployment, [Role.ACCOUNTANT], **build_clock(1)):
         with pytest.raises(UnavailableError, match="rolled back"):
+            await DeviceRun(run.runtime).open_incarnation()
+        with pytest.raises(PermissionDeniedError, match="revoked"):  # the accountant's own disk has the statement
             await other_run.open_incarnation()
         result = await reconcile_store(operator_runtime, log_path / "rolled-back.backup", RestoreOptions())
     async with serve_account_roles(deployment), open_operator_client(operator_runtime) as operator:

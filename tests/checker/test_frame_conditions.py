@@ -8,7 +8,7 @@ import pytest
 from dpsplit.device.frames import Reason
 from dpsplit.privacy import emission, release
 from dpsplit.privacy.profiles import get_profile
-from dpsplit.protocol import budget_messages, messages
+from dpsplit.protocol import health_messages, messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import REPLY_STRUCT, Kind, Status
 from dpsplit.protocol.identity import Role
@@ -142,7 +142,7 @@ def test_frame_released_again_after_a_restart_is_a_violation(script, assert_viol
 def test_canary_in_a_servers_traffic_is_a_violation(script, assert_violation):
     with script.record_history():
         edge = ScriptedProcess(script, Role.EDGE, "edge-0")
-        edge.record_call(budget_messages.GET_FLEET_POLICY, messages.Empty(), (get_clip().frames[0] / 255).tobytes())
+        edge.record_call(health_messages.GET_HEALTH, messages.Empty(), (get_clip().frames[0] / 255).tobytes())
     assert_violation("P1", "edge edge-0")
 
 

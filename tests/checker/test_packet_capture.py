@@ -102,7 +102,7 @@ def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path
     messages = [("tls", item, bytes(stream)) for item in connections for stream in item.streams.values()]
     links = {frozenset(item.names & ROLE_NAMES) for _, item, content in messages if content}
     assert links >= EXPECTED_LINKS
-    for marker in (b"POST /v1/send_upload", b"GET /raft/stream/msgapp", b"accounts/camera-"):
+    for marker in (b"POST /v2/send_upload", b"GET /raft/stream/msgapp", b"accounts/camera-"):
         assert any(marker in content for _, _, content in messages), marker
     messages += [("datagram", item.connection, item.plaintext) for item in datagrams]
 

@@ -1,77 +1,27 @@
 """Keys are replaced or revoked in a running fleet."""
 
-import asyncio
-import contextlib
 import json
 import shutil
 
 import pytest
 
-from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.certificate_requests import install_bundle
+from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, ModelVersion
 from dpsplit.protocol.signatures import Signer, verify_statement
+from dpsplit.store.interface import Transaction
 from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.registry_client import RegistryClient
 from tests.support.command import run_command_async
-from tests.support.detection import DetectionCluster, RecordingNetwork
-
-
-class Fleet(DetectionCluster):
-    """The servers of `dpsplit init` in the test's event loop."""
-
-    def __init__(self, tmp_path):
-        super().__init__(tmp_path / "unused")
-        self.directory = tmp_path / "fleet"
-        self.configuration = initialize_deployment(
-            self.directory, build_deployment_table(is_detection_only=True, edge_count=2)
-        )
-        self.deployment.configuration = self.configuration
-        self.deployment.authority = Authority(self.directory / "authority")
-        roles = dict.fromkeys([Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, *Role])
-        self.endpoints = [endpoint for role in roles for endpoint in self.configuration.get_endpoints(role)]
-
-    async def run_command(self, *arguments, **options):
-        return await run_command_async(self.directory, *arguments, **options)
-
-    async def start_servers(self):
-        for endpoint in self.endpoints:
-            await self.start_server(endpoint.role, endpoint.name)
-
-    async def stop_servers(self):
-        for name in reversed(list(self._servers)):
-            await self.stop_server(name)
-
-    def build_runtime(self, directory, role, name):
-        """Return a runtime with the credentials that `directory` holds now."""
-        runtime = self.deployment.build_runtime(Role.MONITOR, network=RecordingNetwork())
-        runtime.configuration, runtime.role, runtime.name = load_configuration(directory), role, name
-        return runtime
-
-
-@pytest.fixture
-async def fleet(tmp_path):
-    async with contextlib.AsyncExitStack() as stack:
-        stack.push_async_callback((fleet := Fleet(tmp_path)).deployment.close)
-        stack.push_async_callback(fleet.stop_servers)
-        await fleet.start_servers()
-        yield fleet
-
-
-async def wait_until_refused(runtime, endpoint):
-    async with asyncio.timeout(60):
-        while True:
-            try:
-                await runtime.client.call_method(endpoint, GET_HEALTH, Empty())
-            except DpsplitError as error:
-                if "revoked" in str(error):
-                    return
-            await asyncio.sleep(0.1)
+from tests.support.fleet import wait_until_refused
+from tests.support.store import open_store
 
 
 async def test_rotation_replaces_every_key_and_loses_nothing(fleet, tmp_path):
@@ -155,3 +105,38 @@ async def test_device_leaves_a_revoked_edge(fleet):
     assert "is revoked" in await fleet.run_command("enroll", "sign", "edge-0.csr", "--role", "edge", expected_status=2)
     assert "not renewed" in await fleet.run_command("enroll", "renew")
     await wait_until_refused(fleet.deployment.build_runtime(Role.MONITOR), fleet.configuration.edges[0])
+
+
+async def test_rotation_from_an_old_copy_seals_no_key_to_a_revoked_server(fleet, tmp_path):
+    old_authority = shutil.copytree(fleet.directory / "authority", tmp_path / "old-authority")
+    await fleet.run_command("revoke", "coordinator-0", "--role", "coordinator")
+    role_key_path = fleet.directory / "credentials/coordinator/coordinator-0/role.key"
+    revoked_role_key = role_key_path.read_bytes()
+    (fleet.directory / "data/operator/operator" / STATEMENT_FILE_NAME).unlink()
+    assert "not renewed" in await fleet.run_command("rotate", "start", "--authority", old_authority)
+    refusal = await fleet.run_command("rotate", "switch", "--force", "--authority", old_authority, expected_status=2)
+    assert "edge edge-0" in refusal and "--yes" in refusal
+    for endpoint in fleet.endpoints:
+        if endpoint.role is not Role.COORDINATOR:
+            await fleet.stop_server(endpoint.name)
+            if endpoint.role is not Role.EDGE:
+                await fleet.start_server(endpoint.role, endpoint.name)
+    await fleet.run_command("rotate", "switch", "--force", "--yes", "--authority", old_authority)
+    assert Authority(old_authority).get_role_key(Role.COORDINATOR) != revoked_role_key == role_key_path.read_bytes()
+    for command in ("rotate", "start"), ("enroll", "renew"):
+        status = 1 if command[0] == "rotate" else 2
+        assert "old" in await fleet.run_command(*command, expected_status=status)
+
+
+async def test_forged_log_entry_cannot_redirect_a_revocation(fleet):
+    honest_identity = fleet.deployment.build_runtime(Role.ACCOUNTANT).credentials.identity
+    changes = {"coordinator-0": {"role": "coordinator", "key_digest": honest_identity.key_digest.hex()}}
+    action = encode_message(OperatorAction(action_id="1", time_s=0, operator="x", action="import", changes=changes))
+    for role, key in (Role.COORDINATOR, "models/actions/1/"), (Role.OPERATOR, "actions/1/"):
+        async with open_store(fleet.deployment, role) as store:
+            await store.commit_transaction(Transaction({}, {key: action, "models/actions/2/": b"not a record"}))
+    await fleet.run_command("revoke", "coordinator-0", "--role", "coordinator")
+    state = fleet.deployment.build_runtime(Role.OPERATOR).fleet
+    assert state.revoked_credential_keys == {
+        fleet.deployment.build_runtime(Role.COORDINATOR).credentials.identity.key_digest
+    }

@@ -104,7 +104,7 @@ async def test_no_round_opens_that_could_not_commit(cluster):
         await operator.set_training_paused(True)
         await cluster.stop_role(Role.ACCOUNTANT)
         cluster.wall_time_s = 0.0
-        await wait_for_idle_reason(cluster, "get_fleet_policy on accountant")
+        await wait_for_idle_reason(cluster, "get_statement on accountant")
         await cluster.start_role(Role.ACCOUNTANT)
         await wait_for_idle_reason(cluster, "paused")
         await cluster.stop_role(Role.AGGREGATION_HELPER)

@@ -92,7 +92,7 @@ def _split_messages(stream):
 
 def decrypt_datagrams(directory, connections):
     """Return every UDP datagram. Each must decrypt with a key that one of `connections` carried."""
-    ciphers, path = collections.defaultdict(list), f"/v1/{OPEN_SESSION.name} ".encode()
+    ciphers, path = collections.defaultdict(list), f"{OPEN_SESSION.path} ".encode()
     for connection in connections:
         responses, requests = sorted([*connection.streams.values(), b"", b""][:2], key=lambda item: item[:4] == b"POST")
         if path in requests:

@@ -25,12 +25,13 @@ _CONTEXT = multiprocessing.get_context("forkserver")
 _CONTEXT.set_forkserver_preload([__name__])
 
 
-def _run_member(configuration, name, connection, signals_by_event, max_file_bytes, first_event, snapshot_count):
+def _run_member(configuration, name, connection, signals_by_event, max_file_bytes, first_event, etcd_setup):
     os.setpgid(0, 0)
-    if snapshot_count:
+    etcd_options, os.environ["PATH"] = etcd_setup
+    if etcd_options:
         from dpsplit.store.etcd import process
 
-        process._FIXED_OPTIONS["snapshot-count"] = snapshot_count
+        process._FIXED_OPTIONS.update(etcd_options)
     if max_file_bytes:
         resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_bytes, resource.RLIM_INFINITY))
 
@@ -60,6 +61,8 @@ class MemberProcess:
         self._configuration = deployment.configuration
         self.process = None
         self.snapshot_count = None  # a small value lets a short test restart from etcd snapshots
+        self.etcd_options = {}
+        self.program_directory = None  # searched first for etcd
         initialize_store(self._configuration, name)
 
     def start(self, signals_by_event=None, max_file_bytes=None, first_event=None):
@@ -67,7 +70,9 @@ class MemberProcess:
         self._connection, child_connection = _CONTEXT.Pipe()
         self._events = []
         arguments = self._configuration, self.name, child_connection, signals_by_event or {}, max_file_bytes
-        self.process = _CONTEXT.Process(target=self.run_member, args=(*arguments, first_event, self.snapshot_count))
+        options = self.etcd_options | ({"snapshot-count": self.snapshot_count} if self.snapshot_count else {})
+        search_path = ":".join(filter(None, [self.program_directory, *os.get_exec_path()]))
+        self.process = _CONTEXT.Process(target=self.run_member, args=(*arguments, first_event, (options, search_path)))
         self.process.start()
 
     def get_events(self):

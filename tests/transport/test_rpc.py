@@ -21,7 +21,7 @@ from dpsplit.monitoring.status import StatusPoller
 from dpsplit.pki import authority
 from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.health_messages import GET_HEALTH
+from dpsplit.protocol.health_messages import GET_HEALTH, LIST_OUTDATED_DEVICES
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
@@ -32,7 +32,7 @@ from dpsplit.transport.rpc_server import serve_methods
 from tests.support.deployment import Deployment, wait_until
 
 ECHO = Method("echo", bytes, bytes, [Role.DEVICE], max_request_bytes=100, max_response_bytes=100)
-ECHO_REQUEST = b"POST /v1/echo HTTP/1.1\r\nHost: server\r\nContent-Length: 3\r\n\r\n\xc4\x01!"
+ECHO_REQUEST = b"POST /v2/echo HTTP/1.1\r\nHost: server\r\nContent-Length: 3\r\n\r\n\xc4\x01!"
 ECHO_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n\xc4\x07camera!"
 
 
@@ -116,10 +116,11 @@ def test_large_response_reaches_a_slow_reader_after_another_reader_resets(tmp_pa
         async with serve_methods(runtime, {dataclasses.replace(ECHO, max_request_bytes=len(body)): handle_echo}):
             for read_size_bytes in (1, len(expected_body)):
                 async with open_stream(deployment, runtime.endpoint) as (reader, writer):
-                    writer.write(b"POST /v1/echo HTTP/1.1\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+                    writer.write(b"POST /v2/echo HTTP/1.1\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
                     assert b"Connection: close" in await reader.readuntil(b"\r\n\r\n")
                     await asyncio.sleep(0.1)
                     assert await reader.readexactly(read_size_bytes) == expected_body[:read_size_bytes]
+        await deployment.close()
 
     run_coroutine(exchange_messages())
     assert not caplog.records
@@ -146,7 +147,7 @@ async def test_requests_are_answered_however_records_divide_them(deployment, end
 )
 async def test_malformed_head_closes_the_connection(deployment, endpoint, header):
     async with open_stream(deployment, endpoint) as (reader, writer):
-        writer.write(b"POST /v1/echo HTTP/1.1\r\n%b\r\n\r\n" % header)
+        writer.write(b"POST /v2/echo HTTP/1.1\r\n%b\r\n\r\n" % header)
         async with asyncio.timeout(30):
             assert await reader.read() == b""
 
@@ -209,7 +210,7 @@ async def test_handshake_fails_without_valid_credentials(deployment, endpoint, t
         context.maximum_version = ssl.TLSVersion.TLSv1_2
     async with aiohttp.ClientSession() as session:
         with pytest.raises(aiohttp.ClientConnectionError):
-            await session.post(f"https://127.0.0.1:{endpoint.port}/v1/echo", data=b"\xc4\x00", ssl=context)
+            await session.post(f"https://127.0.0.1:{endpoint.port}/v2/echo", data=b"\xc4\x00", ssl=context)
 
 
 async def test_replica_client_skips_a_server_that_is_down(deployment, endpoint, client):
@@ -258,7 +259,7 @@ async def test_incomplete_uploads_are_bounded_and_do_not_displace_other_requests
         readers = []
         for index in range(caller_limits.MAX_DEVICE_CONNECTION_COUNT):
             reader, writer = await stack.enter_async_context(open_stream(deployment, runtime.endpoint))
-            writer.write(ECHO_REQUEST + b"POST /v1/echo HTTP/1.1\r\nContent-Length: 4000000\r\n\r\n")
+            writer.write(ECHO_REQUEST + b"POST /v2/echo HTTP/1.1\r\nContent-Length: 4000000\r\n\r\n")
             await reader.readexactly(len(ECHO_RESPONSE))
             assert index < caller_limits.MAX_DEVICE_BODY_COUNT or b"503" in await reader.readline()
             readers.append(reader)
@@ -284,9 +285,29 @@ async def test_revocation_applies_to_open_connections_in_both_directions(deploym
             (server, monitor, PermissionDeniedError),
             (monitor, server, UnavailableError),
         ):
-            holder.credentials.revoked_key_digests.add(revoked.credentials.identity.key_digest)
+            holder.fleet.revoked_credential_keys = {revoked.credentials.identity.key_digest}
             with pytest.raises(error_type, match=f"{revoked.role} {revoked.name} is revoked"):
                 await monitor.client.call_method(server.endpoint, GET_HEALTH, Empty(), timeout_s=30)
+
+
+async def test_other_protocol_version_is_refused_by_name_and_an_old_device_is_listed(deployment):
+    server, device, monitor = map(deployment.build_runtime, (Role.EDGE, Role.DEVICE, Role.MONITOR))
+    method = Method("ping", Empty, Empty, [Role.DEVICE])
+
+    async def answer_ping(caller, request):
+        return request
+
+    async def list_outdated_devices():
+        return await monitor.client.call_method(server.endpoint, LIST_OUTDATED_DEVICES, Empty(), timeout_s=30)
+
+    async with serve_methods(server, {method: answer_ping}):
+        for version, name, expected_devices in (3, "edge-0", {}), (1, "device", {"device": 1}):
+            with pytest.raises(UnavailableError, match=f"ping in version {version}; upgrade dpsplit on {name}$"):
+                other_method = dataclasses.replace(method, version=version)
+                await device.client.call_method(server.endpoint, other_method, Empty(), timeout_s=30)
+            assert await list_outdated_devices() == expected_devices
+        await device.client.call_method(server.endpoint, method, Empty(), timeout_s=30)
+        assert await list_outdated_devices() == {}
 
 
 def build_expiring_runtime(deployment, monkeypatch, role, *, remaining_days):

@@ -6,11 +6,11 @@ is idempotent: an interrupted command is completed by repeating it.
 
 import asyncio
 import contextlib
-import functools
+import logging
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -19,14 +19,24 @@ from dpsplit.accountant.change_log import Confirmation, append_change, list_chan
 from dpsplit.accountant.ledger import Account, BudgetPlan
 from dpsplit.common.errors import ConflictError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
+from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import COMPLETE_KEY, MAX_TRANSACTION_KEY_COUNT, ROLLBACK_KEY, Entry, Store, Transaction
 from dpsplit.store.rollback import describe_rollback
+from dpsplit.store.statement_publisher import (
+    StatementChange,
+    StoredStatement,
+    list_servers,
+    read_stored_statement,
+    sign_successor,
+)
+from dpsplit.store.statement_records import HEADER_KEY, encode_statement
 from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import poll_servers, push_statement
 
 MAX_REASON_LENGTH = 500
 _RETRY_TIMEOUT_S = 10
@@ -34,12 +44,13 @@ _CONFLICT_TIMEOUT_S = 60
 _CONCURRENT_BATCH_COUNT = 32
 _MIN_SCAN_DEVICE_COUNT = 500
 _MAX_SHOWN_ERROR_COUNT = 5
-# Each device takes its account's key and at most one revoked key; the log entry and the marker take two more.
-_BATCH_DEVICE_COUNT = (MAX_TRANSACTION_KEY_COUNT - 2) // 2
+_BATCH_DEVICE_COUNT = MAX_TRANSACTION_KEY_COUNT - 1  # the log entry takes one key
 _LOGGED_FIELDS = ("key_digest", "is_revoked", "training_budget", "planned_frame_count")
 
 ResultT = TypeVar("ResultT")
 _Transition = Callable[[str, Account | None], Account]
+
+_logger = logging.getLogger(__name__)
 
 
 class Enrollment(NamedTuple):
@@ -117,8 +128,25 @@ class OperatorClient:
             return await retry_unavailable(lambda: records.read_accounts(self.store))
         return _apply_transition(await self._read_entries(device_ids), _require_account)
 
-    async def read_switches(self) -> records.Switches:
-        return (await retry_unavailable(lambda: records.read_switches(self.store)))[0]
+    async def read_statement(self, *, accepts_unverified: bool = False) -> StoredStatement:
+        """Bring `runtime.fleet` up to the highest statement of the store and of every server that answers.
+
+        No single one is believed: the store may have been restored, and any server may be compromised.
+        """
+        await poll_servers(self.runtime, list_servers(self.runtime))
+        return await retry_unavailable(
+            lambda: read_stored_statement(self.runtime, self.store, accepts_unverified=accepts_unverified)
+        )
+
+    async def change_statement(self, action: OperatorAction, **fields: Any) -> None:
+        """Sign, store and log a statement with the `fields` of a `StatementChange`, and send it to every server."""
+        # A server that the change removes is told too.
+        servers = await self._commit_statement(action, StatementChange(**fields)) + list_servers(self.runtime)
+        if lagging_servers := await push_statement(self.runtime, servers):
+            _logger.warning(
+                "these servers have not confirmed the change, and apply it once they reach another server: %s",
+                ", ".join(server.name for server in lagging_servers),
+            )
 
     async def read_actions(self) -> list[OperatorAction]:
         """Return the log in time order, with the entries of one command merged."""
@@ -137,11 +165,11 @@ class OperatorClient:
 
         With `replace_keys` every device must have an account, which moves to the new key; the old key is revoked.
         """
-        revoked_key_digests = await retry_unavailable(lambda: records.read_revoked_key_digests(self.store))
+        await retry_unavailable(lambda: read_stored_statement(self.runtime, self.store))
 
         def enroll_device(device_id: str, account: Account | None) -> Account:
             key_digest, plan, expires_at_s = enrollments[device_id]
-            if key_digest in revoked_key_digests:
+            if key_digest in self.runtime.fleet.revoked_device_keys:
                 raise InvalidInputError(f"the key of device {device_id} is revoked; generate a new key")
             if account and account.key_digest == key_digest:
                 return account
@@ -181,11 +209,11 @@ class OperatorClient:
 
     async def set_offloading_stopped(self, is_stopped: bool, *, reason: str = "") -> None:
         action = self.build_action("stop_offloading" if is_stopped else "resume_offloading", reason)
-        await retry_unavailable(lambda: self._set_switch("is_offloading_stopped", is_stopped, action))
+        await self.change_statement(action, is_offloading_stopped=is_stopped)
 
     async def set_training_paused(self, is_paused: bool, *, reason: str = "") -> None:
         action = self.build_action("pause_rounds" if is_paused else "resume_rounds", reason)
-        await retry_unavailable(lambda: self._set_switch("is_training_paused", is_paused, action))
+        await self.change_statement(action, is_training_paused=is_paused)
 
     async def log_action(self, action: OperatorAction, puts: Mapping[str, bytes] | None = None) -> None:
         """Log an action that changes no account, such as signing a server's certificate, and write `puts` with it."""
@@ -209,14 +237,30 @@ class OperatorClient:
             self.confirm_change(next(key for key in transaction.puts if key.startswith(records.ACTION_PREFIX)))
         return bool(revision)
 
-    async def _set_switch(self, name: str, value: bool, action: OperatorAction) -> None:
+    async def _commit_statement(self, action: OperatorAction, change: StatementChange) -> list[Endpoint]:
+        """Return the servers before the change. The store's comparison gives each number to one statement."""
         while True:
-            switches, revision = await records.read_switches(self.store)
-            if getattr(switches, name) == value:
-                return
-            puts = {records.SWITCHES_KEY: encode_message(replace(switches, **{name: value}))} | build_log_put(action)
-            if await self._commit_change(Transaction({records.SWITCHES_KEY: revision}, puts)):
-                return
+            stored, servers = await self.read_statement(), list_servers(self.runtime)
+            signed = sign_successor(self.runtime, stored, change, restore_version=self.restore_version)
+            if signed is None:
+                return servers
+            puts = encode_statement(signed) | build_log_put(action)
+            if await self._commit_change(Transaction({HEADER_KEY: stored.revision}, puts)):
+                await self.runtime.fleet.adopt_statement(signed)
+                return servers
+
+    async def _revoke_replaced_keys(
+        self, entries: Mapping[str, Entry | None], transition: _Transition, action: OperatorAction
+    ) -> None:
+        """This precedes the accounts' writes, which a device could delay by writing its own without pause."""
+        key_digests = set()
+        for device_id, entry in entries.items():
+            if account := _decode_entry(device_id, entry):
+                new_account = transition(device_id, account)
+                if new_account.is_revoked or new_account.key_digest != account.key_digest:
+                    key_digests.add(account.key_digest)
+        if not key_digests <= self.runtime.fleet.revoked_device_keys:
+            await self.change_statement(action, revoked_device_keys=key_digests)
 
     async def _read_entries(self, device_ids: Collection[str]) -> dict[str, Entry | None]:
         keys = [records.get_account_key(device_id) for device_id in device_ids]
@@ -233,6 +277,10 @@ class OperatorClient:
         entries = await self._read_entries(device_ids)
         new_accounts = _apply_transition(entries, transition)
         changed_ids = [name for name, entry in entries.items() if new_accounts[name] != _decode_entry(name, entry)]
+        await self._revoke_replaced_keys(entries, transition, action)
+        # The first change signs a deployment's first statement, with the unsigned revocations of an earlier release.
+        if changed_ids and not await retry_unavailable(lambda: self.store.get_entry(HEADER_KEY)):
+            await push_statement(self.runtime, await self._commit_statement(action, StatementChange()))
         batch_starts = iter(range(0, len(changed_ids), _BATCH_DEVICE_COUNT))
 
         async def commit_batches() -> None:
@@ -252,10 +300,8 @@ class OperatorClient:
                 raise ConflictError(f"the accounts of {list(entries)} kept changing for {_CONFLICT_TIMEOUT_S} s")
             if await self._commit_change(transaction):
                 return
-            # A device could otherwise prevent its revocation, by writing its account without pause.
-            if revocations := {key: value for key, value in transaction.puts.items() if key.startswith("policy/")}:
-                await retry_unavailable(functools.partial(self.store.commit_transaction, Transaction({}, revocations)))
             entries = await self._read_entries(entries)
+            await self._revoke_replaced_keys(entries, transition, action)
 
 
 def check_reason(reason: str) -> None:
@@ -288,9 +334,6 @@ def _build_transaction(
         }
         if not account or new_account.feature_budget != account.feature_budget:  # `feature_budget` in a log is in rho
             changes[device_id]["feature_epsilon"] = f"{new_account.feature_budget / COST_PER_EPSILON:,.15g}"
-        if account and (new_account.is_revoked or new_account.key_digest != account.key_digest):
-            puts[records.REVOKED_KEY_PREFIX + account.key_digest.hex()] = account.key_digest
-            puts[records.REVOCATION_MARKER_KEY] = secrets.token_bytes(16)
     return Transaction(expected_revisions, puts | build_log_put(replace(action, changes=changes))) if puts else None
 
 

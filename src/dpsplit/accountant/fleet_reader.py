@@ -58,12 +58,11 @@ class FleetReader:
     async def _scan_accounts(self) -> FleetSummary | DpsplitError:
         builder = SummaryBuilder(now_s=self._runtime.get_wall_time_s())
         try:
-            switches, _ = await records.read_switches(self._store)
             async for accounts in records.iterate_accounts(self._store):
                 builder.add_accounts(accounts)
         except DpsplitError as error:
             return error
-        summary = builder.build_summary(switches)
+        summary = builder.build_summary()
         account_count = summary.device_count + summary.revoked_count
         self._summary_expires_at_s = time.monotonic() + account_count * _SUMMARY_LIFETIME_S_PER_ACCOUNT
         return summary

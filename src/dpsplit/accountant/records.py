@@ -1,6 +1,6 @@
-"""The keys and encodings of accounts, the fleet policy and the operators' log in the store.
+"""The keys and encodings of accounts and of the operators' log in the store.
 
-Accountants can write accounts only. The policy and the log lie under prefixes that only an operator can write.
+Accountants can write accounts only. The log lies under a prefix that only an operator can write.
 """
 
 import asyncio
@@ -20,23 +20,13 @@ ACCOUNT_PREFIX = "accounts/"
 ACTION_PREFIX = "actions/"
 MODEL_ACTION_PREFIX = "models/actions/"  # written by the coordinator, which commits an operator's model
 LOG_PREFIXES = (ACTION_PREFIX, MODEL_ACTION_PREFIX)
-SWITCHES_KEY = "policy/switches"
-REVOKED_KEY_PREFIX = "policy/revoked/"
-# Gets a new value with every revocation, so that one read validates a cached list of revoked keys.
-REVOCATION_MARKER_KEY = "policy/revocation_marker"
-
-
-class Switches(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = 1
-    is_offloading_stopped: bool = False
-    is_training_paused: bool = False
 
 
 class RecordHeader(msgspec.Struct):
     format_version: int
 
 
-RecordT = TypeVar("RecordT", bound=Account | Switches | OperatorAction)
+RecordT = TypeVar("RecordT", bound=Account | OperatorAction)
 
 
 def get_account_key(device_id: str) -> str:
@@ -95,12 +85,6 @@ async def read_training_budgets(store: Store) -> dict[str, int]:
     }
 
 
-async def read_switches(store: Store) -> tuple[Switches, int]:
-    """Return the fleet-wide switches and the revision of their key."""
-    entry = await store.get_entry(SWITCHES_KEY)
-    return decode_record(SWITCHES_KEY, entry.value, Switches) if entry else Switches(), get_revision(entry)
-
-
 class StoredVersions(NamedTuple):
     required_version: int  # the highest that a device can hold, or 0 if none is committed
     restore_version: int  # the first version after the latest restore, or 0
@@ -113,7 +97,3 @@ async def read_versions(store: Store) -> StoredVersions:
     )
     serving_version = max((await store_records.read_serving_entry(store))[0].version, min_version or 0)
     return StoredVersions(max(latest_version, min_version or 0), min_version or 0, serving_version)
-
-
-async def read_revoked_key_digests(store: Store, prefix: str = REVOKED_KEY_PREFIX) -> frozenset[bytes]:
-    return frozenset(entry.value for entry in (await store.scan_prefix(prefix)).values())

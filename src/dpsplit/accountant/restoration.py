@@ -15,6 +15,7 @@ from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
+from dpsplit.store.statement_records import list_statements, select_highest_statement
 
 # Several times the rate at which one account can commit.
 _INCARNATIONS_PER_S = 10_000
@@ -70,25 +71,21 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
     No spend, budget or number of an account decreases, and no revoked key returns, in whichever order the operators'
     clocks put the changes.
     """
-    merged = dict(values)
+    merged, changes = dict(values), list(changes)
+    statements = list_statements([values, *(change.puts for change in changes)])
     changes = [
         change
         for change in changes
         if not any(key.startswith(records.LOG_PREFIXES) and key in values for key in change.puts)
     ]
-    revoked_key_digests = {
-        value
-        for entries in (values, *(change.puts for change in changes))
-        for key, value in entries.items()
-        if key.startswith(records.REVOKED_KEY_PREFIX)
-    }
+    revoked_key_digests = set().union(*(signed.decode_device_keys() for signed in statements))
     for change in changes:
         for key, value in change.puts.items():
             if key.startswith(records.ACCOUNT_PREFIX) and key in merged:
                 earlier, later = (records.decode_record(key, item, Account) for item in (merged[key], value))
                 value = encode_message(_merge_accounts(earlier, later, revoked_key_digests))
             merged[key] = value
-    return merged
+    return merged | select_highest_statement(statements)
 
 
 def restore_accounts(

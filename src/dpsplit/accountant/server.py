@@ -27,7 +27,7 @@ from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.signatures import Signed, Signer, StatementT, verify_statement
 from dpsplit.store.batching import Batcher
 from dpsplit.store.client import connect_store
-from dpsplit.store.interface import ABSENT_REVISION, REVOKED_CREDENTIAL_PREFIX, Entry, Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
 from dpsplit.store.rollback import describe_rollback
 from dpsplit.transport.edge_list import EdgeList
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
@@ -66,8 +66,6 @@ async def run_accountant(runtime: Runtime) -> None:
             budget_messages.CLOSE_INCARNATION: accountant.close_incarnation,
             budget_messages.RESERVE_BUDGET: accountant.reserve_budget,
             budget_messages.CHARGE_UPDATE: accountant.charge_update,
-            budget_messages.GET_FLEET_POLICY: accountant.get_fleet_policy,
-            budget_messages.GET_REVOKED_CREDENTIALS: accountant.get_revoked_credentials,
             GET_FLEET_SUMMARY: fleet_reader.get_fleet_summary,
             LIST_DEVICES: fleet_reader.list_devices,
         }
@@ -81,9 +79,6 @@ class _Accountant:
         self._runtime = runtime
         self._store = store
         self._signer = Signer(runtime.credentials)
-        # The last revision at which offloading was seen running. Each commit compares it, which saves a read.
-        self._running_revision: int | None = ABSENT_REVISION
-        self._revocations: tuple[Entry | None, frozenset[bytes]] = (None, frozenset())
         self._lease_clock = LeaseClock()
         self._version_batcher = Batcher(
             self._read_versions,
@@ -96,12 +91,10 @@ class _Accountant:
         return await self._store.commit_transaction(Transaction({})) or ABSENT_REVISION
 
     async def follow_store(self) -> None:
-        """Keep the lease clock and the revoked credentials current, until cancelled."""
+        """Keep the lease clock current, until cancelled."""
         while True:
             with contextlib.suppress(DpsplitError):
                 self._lease_clock.observe_revision(await self.read_revision(), now_s=time.monotonic())
-                key_digests = await records.read_revoked_key_digests(self._store, REVOKED_CREDENTIAL_PREFIX)
-                self._runtime.credentials.revoked_key_digests.update(key_digests)
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def open_incarnation(
@@ -147,7 +140,11 @@ class _Accountant:
             renews_lease=True,
         )
         grant = budget_messages.Grant(
-            account.device_id, account.incarnation, account.incarnation_total, account.restore_version
+            account.device_id,
+            account.incarnation,
+            account.incarnation_total,
+            account.restore_version,
+            self._runtime.fleet.statement.device_number,
         )
         frame_count = account.earlier_frame_count + request.frame_count
         return budget_messages.ReserveBudgetResponse(
@@ -155,7 +152,6 @@ class _Accountant:
             unreserved_budget=account.unreserved_budget,
             remaining_frame_count=max(0, account.planned_frame_count - frame_count),
             is_closed=account.is_closed,
-            revoked_key_digests=frozenset(self._runtime.credentials.revoked_key_digests),
         )
 
     async def charge_update(self, caller: Identity, request: budget_messages.ChargeUpdateRequest) -> Signed:
@@ -170,18 +166,6 @@ class _Accountant:
         )
         await self._update_account(caller, lambda state: ledger.charge_update(state.account, receipt, cost=cost))
         return self._signer.sign_statement(receipt)
-
-    async def get_fleet_policy(self, caller: Identity, request: messages.Empty) -> budget_messages.FleetPolicy:
-        switches, _ = await records.read_switches(self._store)
-        marker = await self._store.get_entry(records.REVOCATION_MARKER_KEY)
-        cached_marker, key_digests = self._revocations
-        if marker != cached_marker:
-            key_digests = await records.read_revoked_key_digests(self._store)
-            self._revocations = (marker, key_digests)
-        return budget_messages.FleetPolicy(key_digests, switches.is_offloading_stopped, switches.is_training_paused)
-
-    async def get_revoked_credentials(self, caller: Identity, request: messages.Empty) -> frozenset[bytes]:
-        return frozenset(self._runtime.credentials.revoked_key_digests)
 
     async def _read_versions(self, items: list[None]) -> list[records.StoredVersions]:
         """Devices that start together share one read."""
@@ -223,32 +207,28 @@ class _Accountant:
     ) -> _AccountState:
         """Return the state with the caller's account after `transition`, once that is durable."""
         key = records.get_account_key(caller.name)
-        switches_revision, is_stopped = self._running_revision, False
+        fleet = self._runtime.fleet
+        await fleet.wait_until_current()
         for _ in range(_MAX_COMMIT_ATTEMPT_COUNT):
-            if switches_revision is None:
-                switches, switches_revision = await records.read_switches(self._store)
-                is_stopped = switches.is_offloading_stopped
-                self._running_revision = None if is_stopped else switches_revision
             entry = await self._store.get_entry(key)
             account = records.decode_record(key, entry.value, Account) if entry else None
             await self._check_held_grant(caller.name, account, held_grant)
             if entry is None or account is None:
                 raise PermissionDeniedError(f"device {caller.name} is not enrolled")
             ledger.check_device_key(account, caller.key_digest)
-            if caller.key_digest in self._revocations[1]:  # the operator's write of the account is still to come
+            if fleet.is_revoked(caller):  # the operator's write of the account is still to come
                 raise PermissionDeniedError(f"device {caller.name} is revoked")
             lease_s = max(account.lease_s, budget_messages.MIN_LEASE_S)
+            is_stopped = fleet.statement.is_offloading_stopped
             state = _AccountState(account, is_stopped, self._lease_clock.is_expired(entry.revision, lease_s=lease_s))
             new_account = transition(state)
             if new_account == account and not renews_lease:
                 return state
-            expected_revisions = {key: entry.revision, records.SWITCHES_KEY: switches_revision}
             if await self._store.commit_transaction(
-                Transaction(expected_revisions, {key: encode_message(new_account)})
+                Transaction({key: entry.revision}, {key: encode_message(new_account)})
             ):
                 self._report_charge(account, new_account)
                 return state._replace(account=new_account)
-            switches_revision = None
         raise UnavailableError(f"the account of {caller.name} changed during {_MAX_COMMIT_ATTEMPT_COUNT} attempts")
 
     def _report_charge(self, account: Account, new_account: Account) -> None:

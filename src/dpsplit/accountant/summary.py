@@ -10,7 +10,6 @@ from typing import Any, Literal
 from dpsplit.accountant.budget_options import get_cached_profile
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.plan_changes import infer_usage
-from dpsplit.accountant.records import Switches
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.privacy.accounting import COST_PER_EPSILON, convert_cost_to_rho
 from dpsplit.privacy.levels import LEVEL_COSTS
@@ -69,14 +68,12 @@ class SummaryBuilder:
                 self._first_expiries.append((account.certificate_expires_at_s, account.device_id))
         self._first_expiries = heapq.nsmallest(_MAX_NAMED_DEVICE_COUNT, self._first_expiries)
 
-    def build_summary(self, switches: Switches) -> FleetSummary:
+    def build_summary(self) -> FleetSummary:
         return FleetSummary(
             device_count=self._device_count,
             revoked_count=self._revoked_count,
             features=self._features.build_totals(),
             training=self._training.build_totals(),
-            is_offloading_stopped=switches.is_offloading_stopped,
-            is_training_paused=switches.is_training_paused,
             max_frame_cost=self._max_frame_cost,
             max_window_cost=self._max_window_cost,
             closed_count=self._closed_count,
@@ -85,10 +82,10 @@ class SummaryBuilder:
         )
 
 
-def summarize_fleet(accounts: Collection[Account], switches: Switches) -> FleetSummary:
+def summarize_fleet(accounts: Collection[Account]) -> FleetSummary:
     builder = SummaryBuilder(now_s=time.time())
     builder.add_accounts(accounts)
-    return builder.build_summary(switches)
+    return builder.build_summary()
 
 
 def get_account_state(account: Account) -> Literal["active", "closed", "exhausted", "revoked"]:

@@ -41,6 +41,7 @@ from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
 from dpsplit.store.server import is_member_running, reset_store
+from dpsplit.store.statement_records import decode_statement, list_statements
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.runtime import Runtime
 
@@ -200,12 +201,11 @@ def _could_open_rounds(configuration: Configuration, plan: RestorePlan, account_
         return False
     if plan.options.is_change_log_lost:
         return True
-    switch_values = [plan.values.get(records.SWITCHES_KEY, encode_message(records.Switches()))]
-    switch_values += [
-        change.puts[records.SWITCHES_KEY] for change in plan.changes if records.SWITCHES_KEY in change.puts
-    ]
-    switches = (records.decode_record(records.SWITCHES_KEY, value, records.Switches) for value in switch_values)
-    return account_count >= MIN_CONTRIBUTOR_COUNT and not all(item.is_training_paused for item in switches)
+    stored = decode_statement(plan.values)
+    # An earlier release's revocation counts as an unsigned statement without a pause, which errs on the safe side.
+    statements = [stored, *list_statements(change.puts for change in plan.changes)]
+    is_paused = all(signed and signed.decode_body().is_training_paused for signed in statements)
+    return account_count >= MIN_CONTRIBUTOR_COUNT and not is_paused
 
 
 def _count_new_actions(earlier_values: Mapping[str, bytes], values: Mapping[str, bytes], prefix: str) -> int:

@@ -27,6 +27,7 @@ from dpsplit.cli import (
     serve,
     simulate,
     status,
+    store,
     train,
 )
 from dpsplit.common.errors import DpsplitError, InvalidInputError
@@ -78,10 +79,12 @@ app.add_typer(models.app, name="models")
 app.command("privacy-report")(privacy_report.print_privacy_report)
 app.add_typer(policy.offloading_app, name="offloading")
 app.add_typer(policy.rounds_app, name="rounds")
+app.add_typer(policy.fleet_app, name="fleet")
 app.command("backup")(backup.create_backup)
 app.command("restore")(backup.restore_store)
 app.command("reconcile")(backup.reconcile_store)
 app.command("reset-store")(backup.reset_member)
+app.add_typer(store.app, name="store")
 app.command("calibrate")(calibrate.calibrate_camera)
 app.command("detect")(camera.detect_objects)
 app.command("check")(check.check_recorded_run)

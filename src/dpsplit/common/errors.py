@@ -20,6 +20,12 @@ class PermissionDeniedError(DpsplitError):
     http_status = 403
 
 
+class CallerRefusedError(PermissionDeniedError):
+    """The calling process is revoked, whoever it acts for. A server must not pass this on to its own callers."""
+
+    code = "CALLER_REFUSED"
+
+
 class NotFoundError(DpsplitError):
     code = "NOT_FOUND"
     http_status = 404
@@ -59,5 +65,6 @@ class NoSpareCapacityError(DpsplitError):
 
 
 def build_error(code: str, message: str) -> DpsplitError:
-    error_types = {error_type.code: error_type for error_type in DpsplitError.__subclasses__()}
+    subclasses: list[type[DpsplitError]] = [*DpsplitError.__subclasses__(), CallerRefusedError]
+    error_types = {error_type.code: error_type for error_type in subclasses}
     return error_types.get(code, DpsplitError)(message)

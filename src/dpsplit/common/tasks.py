@@ -1,8 +1,12 @@
 """Running a role's loops side by side."""
 
 import asyncio
-from collections.abc import Awaitable, Coroutine
-from typing import Any
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable
+from typing import Any, TypeVar
+
+ItemT = TypeVar("ItemT", bound=Hashable)
+
+_ITEM_CHECK_INTERVAL_S = 0.5
 
 
 async def run_concurrently(*coroutines: Coroutine[Any, Any, object]) -> None:
@@ -11,6 +15,20 @@ async def run_concurrently(*coroutines: Coroutine[Any, Any, object]) -> None:
         async with asyncio.TaskGroup() as task_group:
             for coroutine in coroutines:
                 task_group.create_task(coroutine)
+    except ExceptionGroup as group:
+        raise group.exceptions[0] from group.exceptions[0].__cause__
+
+
+async def run_for_each(items: Collection[ItemT], function: Callable[[ItemT], Coroutine[Any, Any, object]]) -> None:
+    """Run `function(item)` for as long as `item` is in `items`, which may change. Raise the first error of any."""
+    tasks: dict[ItemT, asyncio.Task[object]] = {}
+    try:
+        async with asyncio.TaskGroup() as task_group:
+            while True:
+                for item in tasks.keys() - set(items):
+                    tasks.pop(item).cancel()
+                tasks |= {item: task_group.create_task(function(item)) for item in items if item not in tasks}
+                await asyncio.sleep(_ITEM_CHECK_INTERVAL_S)
     except ExceptionGroup as group:
         raise group.exceptions[0] from group.exceptions[0].__cause__
 

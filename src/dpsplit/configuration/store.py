@@ -2,7 +2,7 @@
 
 from typing import Annotated, ClassVar, Literal, Self
 
-from pydantic import model_validator
+from pydantic import Field, model_validator
 
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.configuration.settings import Keyword, Port, Settings
@@ -18,6 +18,7 @@ class StoreEndpoint(Endpoint):
 class StoreSettings(Settings):
     kind: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
     members: tuple[StoreEndpoint, ...]
+    quota_mib: int = Field(default=8192, ge=1)  # etcd only: above this size, only operators can write
 
     @model_validator(mode="after")
     def check_members(self) -> Self:

@@ -96,7 +96,7 @@ class Collector:
         await self._verify_uploads()
 
     async def _verify_uploads(self) -> None:
-        [helper] = self._runtime.configuration.get_endpoints(Role.AGGREGATION_HELPER)
+        [helper] = self._runtime.fleet.get_endpoints(Role.AGGREGATION_HELPER)
         unverified_uploads = self._table.list_unverified_uploads()
         for start in range(0, len(unverified_uploads), MAX_VERIFIER_SHARE_COUNT):
             uploads = unverified_uploads[start : start + MAX_VERIFIER_SHARE_COUNT]

@@ -15,6 +15,7 @@ from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.coordinator.planning import compute_poll_interval
 from dpsplit.coordinator.upload_table import UploadTable
 from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import (
     MAX_ROUND_DEVICE_COUNT,
@@ -93,11 +94,13 @@ class Districts:
 
     async def follow_edges(self) -> None:
         """Follow the configured edges, and those that announce themselves to the accountants."""
-        configuration, listings = self._runtime.configuration, list[EdgeListing]()
-        accountants = ReplicaClient(self._runtime.client, configuration.accountants)
+        listings = list[EdgeListing]()
+        accountants = ReplicaClient(self._runtime.client, self._runtime.fleet.get_endpoints(Role.ACCOUNTANT))
         async with asyncio.TaskGroup() as task_group:
             while True:
-                edges = {edge.name: edge for edge in merge_edges(configuration.edges, listings)}
+                edges = {
+                    edge.name: edge for edge in merge_edges(self._runtime.fleet.get_endpoints(Role.EDGE), listings)
+                }
                 for name in edges.keys() - self.edges.keys():
                     task_group.create_task(self._follow_edge(name))
                 self.edges |= edges

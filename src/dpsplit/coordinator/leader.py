@@ -37,7 +37,6 @@ from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.coordinator.round_log import RoundLog, StoredRound, build_transition
 from dpsplit.detector.model import Model
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
-from dpsplit.protocol.budget_messages import GET_FLEET_POLICY
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, RoundParameters
@@ -51,7 +50,6 @@ from dpsplit.protocol.round_messages import (
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
 from dpsplit.store.interface import Store
 from dpsplit.store.numbered_records import read_restore_marker
-from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
 _RETRY_DELAY_S = 0.2
@@ -73,8 +71,7 @@ class Leader:
         self._registry = Registry(store, runtime.credentials)
         self._log = RoundLog(store)
         self._read_budgets = functools.partial(read_training_budgets, store)
-        self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
-        [self._helper] = runtime.configuration.get_endpoints(Role.AGGREGATION_HELPER)
+        self._helpers = runtime.fleet.get_endpoints(Role.AGGREGATION_HELPER)
         self._districts = Districts(runtime)
         self._collector: Collector | None = None
         self._cleaned_round = 0
@@ -161,9 +158,11 @@ class Leader:
         closes_at_s = compute_closing_time(wall_time_s, interval_s)
         if closes_at_s is None or (previous is None and wall_time_s < 0):
             return "the next round opens at the next multiple of rounds.interval_s"
-        if (await self._accountants.call_method(GET_FLEET_POLICY, Empty())).is_training_paused:
+        if error_text := self._runtime.fleet.source_error:  # without an accountant, no device could be charged
+            raise UnavailableError(error_text)
+        if self._runtime.fleet.statement.is_training_paused:
             return "an operator has paused the rounds"
-        answered_round = await self._runtime.client.call_method(self._helper, GET_ANSWERED_ROUND, Empty())
+        answered_round = await self._runtime.client.call_method(self._helpers[0], GET_ANSWERED_ROUND, Empty())
         finished_round_count = previous.record.ordinal if previous else 0
         round_number = max(min_round_number, answered_round + 1, previous.record.round_number + 1 if previous else 1)
         budgets = await self._read_budgets()
@@ -245,7 +244,7 @@ class Leader:
         device_ids = [header.device_id for header in fixed_sum.headers]
         try:
             answer = await self._runtime.client.call_method(
-                self._helper,
+                self._helpers[0],
                 GET_MASK_SUM,
                 HeaderList(record.parameters, fixed_sum.headers),
                 timeout_s=_ANSWER_TIMEOUT_S + _ANSWER_TIMEOUT_PER_UPLOAD_S * len(device_ids),

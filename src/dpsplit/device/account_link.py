@@ -60,7 +60,6 @@ class AccountLink:
         budget: Budget,
         *,
         handle_input: Callable[[transitions.Input], None],
-        on_revocation: Callable[[], None],
     ) -> None:
         self._runtime = runtime
         self._settings = build_camera_settings(camera, runtime.configuration.privacy)
@@ -70,7 +69,6 @@ class AccountLink:
         self._hardware_lock = HardwareLock(runtime.credentials)
         self._started_at_s = time.monotonic()
         self._handle_input = handle_input
-        self._on_revocation = on_revocation
         self._accountant_index = random.randrange(2**16)
         self._problems = ProblemLog(_logger)
         self._source_id, self._file_id = (
@@ -183,9 +181,7 @@ class AccountLink:
             self._problems.log_problem(
                 f"results are local until an operator runs `dpsplit budget open {self._runtime.name}`"
             )
-        if not credentials.revoked_key_digests.issuperset(response.revoked_key_digests):
-            credentials.revoked_key_digests.update(response.revoked_key_digests)
-            self._on_revocation()
+        self._runtime.fleet.report_number(grant.statement_number)
         if response.grant != self._held_grant:
             self._held_grant = response.grant
             try:
@@ -218,7 +214,7 @@ class AccountLink:
         while True:
             if warning := describe_expiry(runtime.credentials.expires_at_s, runtime.get_wall_time_s()):
                 self._problems.log_problem(f"{runtime.credentials.certificate_path}: {warning}")
-            endpoints = runtime.configuration.get_endpoints(Role.ACCOUNTANT)
+            endpoints = runtime.fleet.get_endpoints(Role.ACCOUNTANT)
             sent_at_s = time.clock_gettime(time.CLOCK_BOOTTIME)
             endpoint = endpoints[self._accountant_index % len(endpoints)]
             try:

@@ -24,6 +24,7 @@ from dpsplit.device.trainer import Trainer, UpdateWork
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import follow_statement_on_device
 
 _POLL_INTERVAL_S = 0.02
 _LOCAL_MESSAGE_DELAY_S = 3.0
@@ -93,7 +94,6 @@ class Driver:
             camera,
             self.machine.budget,
             handle_input=self.handle_input,
-            on_revocation=self._link.close_channel,
         )
         self._models = ModelUpdater(
             runtime,
@@ -122,6 +122,11 @@ class Driver:
         except OSError as error:
             _logger.warning("detection continues without a data directory: %s", error)
         self._runtime.emit_event(Ready())
+        await run_concurrently(
+            self._run_incarnations(), follow_statement_on_device(self._runtime, self._link.close_channel)
+        )
+
+    async def _run_incarnations(self) -> None:
         try:
             while True:
                 await self._run_incarnation()

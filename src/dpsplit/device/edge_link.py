@@ -19,6 +19,7 @@ from dpsplit.device.edge_session import HEARTBEAT_RETRY_S
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import datagrams, messages
 from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
+from dpsplit.protocol.identity import Role
 from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.network import Channel
 from dpsplit.transport.rpc_client import ReplicaClient, generate_backoff_delays
@@ -43,11 +44,10 @@ _logger = logging.getLogger(__name__)
 
 def rank_edges(edges: Sequence[Endpoint], *, device_id: str, home_edge: Endpoint) -> list[Endpoint]:
     """Return the home edge, then the others by rendezvous hashing, which spreads a district evenly over them."""
-    other_edges = (edge for edge in edges if edge.name != home_edge.name)
-    return [
-        home_edge,
-        *sorted(other_edges, key=lambda edge: hashlib.sha256(f"{device_id}/{edge.name}".encode()).digest()),
-    ]
+    return sorted(
+        edges,
+        key=lambda edge: (edge.name != home_edge.name, hashlib.sha256(f"{device_id}/{edge.name}".encode()).digest()),
+    )
 
 
 class EdgeLink:
@@ -64,7 +64,7 @@ class EdgeLink:
         on_session: Callable[[], None],
     ) -> None:
         self._runtime = runtime
-        self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
+        self._accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
         self._home_edge = home_edge
         self._camera = camera
         self._budget = budget
@@ -124,7 +124,7 @@ class EdgeLink:
 
     def _list_candidates(self) -> list[Endpoint]:
         """Return the other edges: those of the last listing first, and those that failed recently at the end."""
-        edges = merge_edges(self._runtime.configuration.edges, self._listings)
+        edges = merge_edges(self._runtime.fleet.get_endpoints(Role.EDGE), self._listings)
         listed_names = {listing.name for listing in self._listings}
         oldest_s = time.monotonic() - _FAILURE_MEMORY_S
         ranked_edges = rank_edges(edges, device_id=self._runtime.name, home_edge=self._home_edge)

@@ -27,6 +27,7 @@ from dpsplit.device.uploads import StoredUpload, build_upload, check_round
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD, Upload
 from dpsplit.protocol.signatures import Signed
@@ -97,7 +98,7 @@ class Trainer:
         self._get_frame_count = get_frame_count
         self._fetch_parent = fetch_parent
         self._get_edge = get_edge
-        self._accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
+        self._accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
         self._path = runtime.data_directory / UPLOAD_FILE_NAME
         self._invited_round = 0
         self._has_invitation_changed = asyncio.Event()

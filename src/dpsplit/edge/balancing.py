@@ -10,12 +10,13 @@ import time
 from collections.abc import Callable
 
 from dpsplit.common.errors import DpsplitError
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, run_for_each
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.worker_messages import RequestMoves, SetFleetUtilization
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LISTING_LIFETIME_S, EdgeListing
+from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
 _ANNOUNCEMENT_INTERVAL_S = 1.0
@@ -40,7 +41,7 @@ class Balancer:
         self._peers: dict[str, tuple[float, EdgeListing]] = {}
 
     async def run_forever(self) -> None:
-        await run_concurrently(self._move_devices(), *map(self._announce_edge, self._runtime.configuration.accountants))
+        await run_concurrently(self._move_devices(), self._announce_to_accountants())
 
     def is_outdated(self) -> bool:
         """Return whether devices are better served elsewhere. An outage of the control plane is no such reason."""
@@ -53,6 +54,10 @@ class Balancer:
 
     def _list_peers(self) -> list[EdgeListing]:
         return [peer for expires_at_s, peer in self._peers.values() if time.monotonic() < expires_at_s]
+
+    async def _announce_to_accountants(self) -> None:
+        accountants = self._runtime.fleet.get_endpoints(Role.ACCOUNTANT)
+        await run_for_each(accountants, self._announce_edge)
 
     async def _announce_edge(self, accountant: Endpoint) -> None:
         endpoint = self._runtime.endpoint

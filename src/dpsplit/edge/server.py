@@ -6,7 +6,6 @@ import collections
 import prometheus_client
 
 from dpsplit.common.errors import (
-    DpsplitError,
     InvalidInputError,
     NoSpareCapacityError,
     PermissionDeniedError,
@@ -28,17 +27,15 @@ from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, MAX_LISTED_IDLE_COUN
 from dpsplit.protocol.health_messages import Problem
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.signatures import verify_statement
-from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
-_POLICY_INTERVAL_S = 2.0
-_POLICY_RETRY_INTERVAL_S = 0.5
+_SOURCE_CHECK_INTERVAL_S = 0.1
 _START_POLL_INTERVAL_S = 0.02
 
 
 async def run_edge(runtime: Runtime) -> None:
-    """Serve until cancelled. An edge has no durable state: it takes the policy and the models from other servers."""
+    """Serve until cancelled. An edge takes the fleet statement and the models from other servers."""
     await _Edge(runtime).serve_forever()
 
 
@@ -46,8 +43,7 @@ class _Edge:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
         self._pool = pool = WorkerPool(runtime, lambda digest_prefix: self._models.request_model(digest_prefix))
-        self._policy = budget_messages.FleetPolicy()
-        self._policy_dependency = Dependency(Role.ACCOUNTANT, "the policy")
+        self._policy_dependency = Dependency(Role.ACCOUNTANT, "the fleet statement")
         self._federation: EdgeFederation = EdgeFederation(
             runtime,
             get_online_devices=pool.get_online_devices,
@@ -88,7 +84,7 @@ class _Edge:
 
     async def _balance_when_ready(self) -> None:
         """An edge also starts, unhealthy, with a version that it cannot run, so that an operator can replace that."""
-        while not (self._policy_dependency.has_succeeded and self._models.dependency.has_answered):  # noqa: ASYNC110
+        while not (self._runtime.fleet.current.is_set() and self._models.dependency.has_answered):  # noqa: ASYNC110
             await asyncio.sleep(_START_POLL_INTERVAL_S)
         self._runtime.emit_event(Ready())
         await self._balancer.run_forever()
@@ -107,10 +103,8 @@ class _Edge:
 
     def _check_caller(self, caller: Identity) -> None:
         """An edge serves no device before it knows the revocations."""
-        if caller.role is Role.DEVICE and not self._policy_dependency.has_succeeded:
+        if caller.role is Role.DEVICE and not self._runtime.fleet.current.is_set():
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {self._describe_problems()}")
-        if caller.key_digest in self._policy.revoked_key_digests:
-            raise PermissionDeniedError(f"the certificate of {caller.role} {caller.name} is revoked")
 
     async def _open_session(self, caller: Identity, request: messages.OpenSessionRequest) -> messages.SessionTicket:
         if request.protocol_version < MIN_PROTOCOL_VERSION:
@@ -155,18 +149,20 @@ class _Edge:
         await self._pool.load_model(version.version, model)
 
     async def _follow_policy(self) -> None:
-        """The last known policy stays in force while no accountant answers."""
-        accountants = ReplicaClient(self._runtime.client, self._runtime.configuration.accountants)
+        """The last known statement stays in force while no accountant answers."""
+        fleet = self._runtime.fleet
+        fleet.add_listener(self._apply_statement)
+        self._apply_statement()
         while True:
-            try:
-                policy = await accountants.call_method(budget_messages.GET_FLEET_POLICY, messages.Empty())
-            except DpsplitError as error:
-                self._policy_dependency.record_failure(error)
-                await asyncio.sleep(_POLICY_RETRY_INTERVAL_S)
-                continue
-            if policy != self._policy:
-                self._policy = policy
-                self._pool.close_revoked_sessions(policy.revoked_key_digests)
-                self._pool.set_offloading_stopped(policy.is_offloading_stopped)
-            self._policy_dependency.record_success()
-            await asyncio.sleep(_POLICY_INTERVAL_S)
+            if fleet.source_error:
+                self._policy_dependency.record_failure(UnavailableError(fleet.source_error))
+            else:
+                self._policy_dependency.record_success()
+            await asyncio.sleep(_SOURCE_CHECK_INTERVAL_S)
+
+    def _apply_statement(self) -> None:
+        """A revoked edge closes every session, so that its devices move at once."""
+        fleet = self._runtime.fleet
+        is_revoked = fleet.is_revoked(self._runtime.credentials.identity)
+        self._pool.close_revoked_sessions(lambda key_digest: is_revoked or key_digest in fleet.revoked_device_keys)
+        self._pool.set_offloading_stopped(fleet.statement.is_offloading_stopped)

@@ -118,9 +118,9 @@ class WorkerPool:
             raise UnavailableError(f"a worker of the edge {self._runtime.name} failed: {error}") from error
         return SessionTicket(session_id, key, worker.datagram_port)
 
-    def close_revoked_sessions(self, revoked_key_digests: Collection[bytes]) -> None:
+    def close_revoked_sessions(self, is_revoked: Callable[[bytes], bool]) -> None:
         for device_id, assignment in list(self._assignments.items()):
-            if assignment.key_digest in revoked_key_digests:
+            if is_revoked(assignment.key_digest):
                 self._close_session(device_id)
 
     def set_invitations(self, get_invited_round: Callable[[str], int]) -> None:

@@ -28,7 +28,6 @@ from dpsplit.feed.state import FeedState, StoredReport
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol import feed_messages
-from dpsplit.protocol.budget_messages import GET_FLEET_POLICY
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.feed_messages import FeedReport, ReadFramesRequest, ReadFramesResponse, ReportAcknowledgement
 from dpsplit.protocol.identity import Identity, Role
@@ -37,14 +36,13 @@ from dpsplit.store.batching import Batcher
 from dpsplit.transport.device_list import fetch_device_records
 from dpsplit.transport.feed_client import get_feed_endpoint
 from dpsplit.transport.mqtt import CrossingMessage, FeedClient, connect_broker
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, ReplicaClient
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
 _GROUP_COMMIT_INTERVAL_S = 0.05
 _MAINTENANCE_INTERVAL_S = 1
 _METRICS_INTERVAL_S = 5
-_POLICY_INTERVAL_S = 5
 _ACCOUNT_READS_PER_S = 2000
 _MAX_CONCURRENT_QUERY_COUNT = 2
 _MAX_QUERY_WAIT_S = 2
@@ -75,8 +73,6 @@ class _FeedService:
         self._state, self._table = thread.state, thread.state.table
         self._instance_id = secrets.randbits(52)
         self._live_frames = LiveFrames()
-        self._revoked_device_keys: frozenset[bytes] | None = None
-        self._policy_time_s = 0.0
         self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
         self._batcher = Batcher(
             self._store_reports, lambda items: len(list(items)), max_running_count=1, max_wait_s=DEFAULT_TIMEOUT_S
@@ -149,24 +145,10 @@ class _FeedService:
     async def _read_frames(self, caller: Identity, request: ReadFramesRequest) -> ReadFramesResponse:
         if caller.role is Role.DEVICE and caller.name != request.device_id:
             raise PermissionDeniedError(f"the device {caller.name} may not read the feed of {request.device_id}")
-        if caller.role is Role.DEVICE and caller.key_digest in await self._get_revoked_device_keys():
-            raise PermissionDeniedError(f"the certificate of device {caller.name} is revoked")
+        if caller.role is Role.DEVICE:
+            await self._runtime.fleet.wait_until_current()
         await self._require_devices([request.device_id])
         return self._live_frames.read_frames(request, is_device=caller.role is Role.DEVICE)
-
-    async def _get_revoked_device_keys(self) -> frozenset[bytes]:
-        """Ask an accountant at most every few seconds. The last known list applies while none answers."""
-        if self._revoked_device_keys is None or time.monotonic() > self._policy_time_s + _POLICY_INTERVAL_S:
-            self._policy_time_s = time.monotonic()
-            accountants = ReplicaClient(self._runtime.client, self._runtime.configuration.accountants)
-            try:
-                self._revoked_device_keys = (
-                    await accountants.call_method(GET_FLEET_POLICY, Empty())
-                ).revoked_key_digests
-            except UnavailableError:
-                if self._revoked_device_keys is None:
-                    raise
-        return self._revoked_device_keys
 
     async def _query_counts(self, caller: Identity, request: messages.CountsRequest) -> messages.CountsResponse:
         await self._require_devices([request.device_id] if request.device_id else [])
@@ -188,7 +170,7 @@ class _FeedService:
 
     async def _change_cameras(self, caller: Identity, request: messages.ChangeRequest) -> list[str]:
         await self._require_devices([*request.layouts, *request.acknowledged_device_ids])
-        revoked_keys = self._runtime.credentials.revoked_key_digests
+        revoked_keys = self._runtime.fleet.revoked_credential_keys
         return await self._thread.run_transaction(
             functools.partial(self._state.change_cameras, caller, request, revoked_keys)
         )

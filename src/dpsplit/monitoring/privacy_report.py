@@ -93,7 +93,7 @@ async def build_privacy_report(client: OperatorClient, region_size: int | None) 
         "limits": LIMITS,
         "retention_days": configuration.feed_service.retention_days if configuration.feed_service else None,
         "has_broker": configuration.feed is not None,
-        "fleet": msgspec.to_builtins(summarize_fleet(accounts, await client.read_switches())),
+        "fleet": msgspec.to_builtins(summarize_fleet(accounts)),
         "max_spend": {kind: {"rho": rho, "epsilon": compute_epsilon(rho=rho)} for kind, rho in max_spent_rhos.items()},
         "trained_version_count": len(contributor_counts),
         "min_contributor_count": min(contributor_counts, default=None),

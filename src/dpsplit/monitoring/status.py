@@ -13,7 +13,6 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.monitoring.server_states import Observation, describe_servers
 from dpsplit.protocol.account_messages import FleetSummary
-from dpsplit.protocol.budget_messages import GET_FLEET_POLICY
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, LIST_EDGES, EdgeStatus
 from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S
 from dpsplit.protocol.identity import Role
@@ -26,16 +25,17 @@ from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS, describe_expiry
 from dpsplit.transport.device_list import fetch_fleet_summary
 from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import poll_servers
 
 _ROLES = (Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.AGGREGATION_HELPER, Role.FEED)
 _STATUS_METHODS: dict[Role, Method[Empty, Any]] = {
-    Role.ACCOUNTANT: GET_FLEET_POLICY,
     Role.COORDINATOR: GET_COORDINATOR_STATUS,
     Role.EDGE: GET_EDGE_STATUS,
 }
 _CALL_TIMEOUT_S = HEALTH_CHECK_TIMEOUT_S + 2
 _SAMPLE_TIMEOUT_S = 2.0
 _SUMMARY_INTERVAL_S = 30
+_WARNING_QUOTA_FRACTION = 0.6
 _DISTRICT_FIELDS = (
     "session_count",
     "idle_session_count",
@@ -52,36 +52,43 @@ class StatusPoller:
 
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
-        self._edges = list(runtime.configuration.edges)
+        self._edges = list(runtime.fleet.get_endpoints(Role.EDGE))
         self._previous_statuses: dict[Endpoint, Any] = {}
         self._summary: FleetSummary | None = None
         self._next_summary_s = 0.0
         self._expires_at_s = OwnValidity(runtime.credentials).expires_at_s
 
     async def sample_edges(self) -> None:
+        await poll_servers(self._runtime, self._runtime.fleet.get_endpoints(Role.ACCOUNTANT))
         await self._list_edges()
         statuses = await self._call_servers(self._edges, GET_EDGE_STATUS)
         self._previous_statuses = dict(zip(self._edges, statuses, strict=True))
 
     async def poll_servers(self, *, summary_timeout_s: float | None = 1.0) -> dict[str, Any]:
         """Return the status. With a `summary_timeout_s` of None, wait until an accountant has read all accounts."""
-        endpoints = [endpoint for role in _ROLES for endpoint in self._runtime.configuration.get_endpoints(role)]
+        fleet = self._runtime.fleet
+        endpoints = [endpoint for role in _ROLES for endpoint in fleet.get_endpoints(role)]
         edges = self._edges
-        observations, _ = await asyncio.gather(
-            asyncio.gather(*map(self._observe_server, [*endpoints, *edges])), self._list_edges()
+        observations, numbers, _ = await asyncio.gather(
+            asyncio.gather(*map(self._observe_server, [*endpoints, *edges])),
+            poll_servers(self._runtime, [*endpoints, *edges]),
+            self._list_edges(),
         )
         statuses = {item.endpoint: item.status for item in observations if item.status is not None}
-        policy = next((status for endpoint, status in statuses.items() if endpoint.role is Role.ACCOUNTANT), None)
+        statement = fleet.statement if numbers else None
+        has_accountant = any(
+            item.endpoint.role is Role.ACCOUNTANT and not item.list_problems() for item in observations
+        )
         coordinators = [status for endpoint, status in statuses.items() if endpoint.role is Role.COORDINATOR]
         districts = [
             _describe_district(edge.name, statuses.get(edge), self._previous_statuses.get(edge)) for edge in edges
         ]
         self._previous_statuses = statuses
         is_healthy = not any(item.list_problems() for item in observations)
-        summary, budgets_error = None, None if policy else "no accountant can read the store"
+        summary, budgets_error = None, None if has_accountant else "no accountant can read the store"
         try:
             async with asyncio.timeout(summary_timeout_s):
-                summary = await self._fetch_summary() if policy else None
+                summary = await self._fetch_summary() if has_accountant else None
         except TimeoutError:
             summary, budgets_error = self._summary, None if self._summary else "an accountant is reading the accounts"
         except DpsplitError as error:
@@ -91,11 +98,12 @@ class StatusPoller:
             "time_s": time_s,
             "is_healthy": is_healthy,
             "servers": describe_servers(observations),
-            "warnings": self._list_certificate_warnings(observations, summary, time_s),
+            "warnings": self._list_certificate_warnings(observations, summary, time_s)
+            + _list_server_warnings(observations, self._runtime.fleet.statement.number),
             "certificate_days_left": (self._expires_at_s - time_s) / 86400,
             "districts": districts,
-            "is_offloading_stopped": policy and policy.is_offloading_stopped,
-            "is_training_paused": policy and policy.is_training_paused,
+            "is_offloading_stopped": statement and statement.is_offloading_stopped,
+            "is_training_paused": statement and statement.is_training_paused,
             "budgets": msgspec.to_builtins(summary),
             "budgets_error": budgets_error,
             "rounds": msgspec.to_builtins(max(coordinators, key=lambda status: status.is_leader, default=None)),
@@ -117,9 +125,11 @@ class StatusPoller:
             return None, str(error)
 
     async def _list_edges(self) -> None:
-        configuration = self._runtime.configuration
-        answers = await self._call_servers(configuration.accountants, LIST_EDGES)
-        self._edges = merge_edges(configuration.edges, (listing for answer in answers for listing in answer or ()))
+        fleet = self._runtime.fleet
+        answers = await self._call_servers(fleet.get_endpoints(Role.ACCOUNTANT), LIST_EDGES)
+        self._edges = merge_edges(
+            fleet.get_endpoints(Role.EDGE), (listing for answer in answers for listing in answer or ())
+        )
 
     async def _observe_server(self, endpoint: Endpoint) -> Observation:
         is_etcd_member = endpoint.role is Role.STORE and self._runtime.configuration.store.kind == "etcd"
@@ -158,6 +168,23 @@ class StatusPoller:
                 f"{EXPIRY_WARNING_DAYS} days, among them {', '.join(summary.expiring_device_ids)}"
             )
         return warnings
+
+
+def _list_server_warnings(observations: list[Observation], statement_number: int) -> list[str]:
+    warnings = []
+    for endpoint, health, status, _ in observations:
+        if health and health.statement_number < statement_number:
+            warnings.append(
+                f"{endpoint.name} applies fleet statement {health.statement_number}, not {statement_number}"
+            )
+        if health and health.outdated_device_count:
+            warnings.append(f"{endpoint.name} refuses {health.outdated_device_count:,} devices with an old dpsplit")
+        if isinstance(status, MemberStatus) and status.used_bytes > _WARNING_QUOTA_FRACTION * status.quota_bytes:
+            warnings.append(
+                f"{endpoint.name} uses {status.used_bytes / status.quota_bytes:.0%} of store.quota_mib; "
+                "run `dpsplit store compact`, or raise the quota"
+            )
+    return warnings
 
 
 def _describe_district(name: str, status: EdgeStatus | None, previous: EdgeStatus | None) -> dict[str, Any]:

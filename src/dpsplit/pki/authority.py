@@ -6,7 +6,7 @@ import secrets
 import shutil
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, Self
+from typing import Literal, Self, get_args
 
 import msgspec
 from cryptography import x509
@@ -18,10 +18,13 @@ from msgspec.structs import replace
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file, synchronize_directory, write_files_atomically
-from dpsplit.protocol.identity import Role, build_subject
+from dpsplit.protocol.identity import Identity, Role, build_subject, read_identity
 from dpsplit.protocol.signatures import Trust
 from dpsplit.transport import credentials
 
+Step = Literal["start", "switch", "finish"]
+
+STEPS: tuple[Step, ...] = get_args(Step)
 CERTIFICATE_LIFETIME_DAYS = 2 * 365
 _AUTHORITY_LIFETIME_DAYS = 30 * 365
 # A board without a battery-backed clock starts in 1970.
@@ -30,6 +33,7 @@ _PEM = serialization.Encoding.PEM
 _SIGNING_ROLES = (Role.ACCOUNTANT, Role.COORDINATOR)
 _ROTATION_FILE_NAME = "rotation.json"
 _NEXT_DIRECTORY_NAME = "next"
+_CERTIFIED_DIRECTORY_NAME = "certified-1"  # the number is the format's version
 _AUTHORITY_KEY_USAGE = x509.KeyUsage(
     key_cert_sign=True,
     crl_sign=True,
@@ -65,9 +69,11 @@ def read_tls_key(path: Path) -> ec.EllipticCurvePrivateKey:
 class Rotation(msgspec.Struct, frozen=True):
     """The latest step of a rotation. Every certificate issued from `started_at_s` on belongs to it."""
 
-    step: Literal["start", "switch", "finish"]
+    step: Step
     started_at_s: int
     format_version: Literal[1] = 1
+    finished_count: int = 0  # of earlier rotations
+    is_adopted: bool = False  # the next keys of a finished rotation have replaced the old ones
 
 
 class _KeySet:
@@ -118,7 +124,8 @@ class Authority:
             if (directory / _ROTATION_FILE_NAME).exists():
                 self.rotation = msgspec.json.decode(read_small_file(directory / _ROTATION_FILE_NAME), type=Rotation)
             step = self.rotation.step if self.rotation else None
-            if step == "finish" and (self._next_directory / credentials.TRUST_FILE_NAME).exists():
+            is_adopted = self.rotation and self.rotation.is_adopted
+            if step == "finish" and not is_adopted and (self._next_directory / credentials.TRUST_FILE_NAME).exists():
                 self._adopt_next_keys()
             self._key_sets = [_KeySet(directory)]  # all are trusted, and the first signs
             self._stored_trust = self._key_sets[0].trust
@@ -137,26 +144,45 @@ class Authority:
         return self._stored_trust.revoked_key_digests
 
     @property
+    def number(self) -> int:
+        """The number of the credentials that this authority issues: 1, plus 1 for each step of a rotation."""
+        rotation = self.rotation
+        return 2 + len(STEPS) * rotation.finished_count + STEPS.index(rotation.step) if rotation else 1
+
+    @property
     def trust_json(self) -> bytes:
         signing_set, *other_sets = self._key_sets
         rotation_keys = other_sets[0].trust.public_keys if other_sets else {}
-        return msgspec.json.encode(_replace_keys(self._stored_trust, signing_set.trust.public_keys, rotation_keys))
+        trust = _replace_keys(self._stored_trust, signing_set.trust.public_keys, rotation_keys)
+        return msgspec.json.encode(replace(trust, number=self.number))
 
     def get_role_key(self, role: Role) -> bytes | None:
         return self._key_sets[0].role_keys.get(role)
 
     def add_revocations(self, key_digests: frozenset[bytes]) -> None:
         """Put `key_digests` into all later credentials, so that a process knows them before it asks any server."""
-        self._stored_trust = replace(self._stored_trust, revoked_key_digests=self.revoked_key_digests | key_digests)
-        write_files_atomically({self.directory / credentials.TRUST_FILE_NAME: msgspec.json.encode(self._stored_trust)})
+        if not key_digests <= self.revoked_key_digests:
+            self._stored_trust = replace(self._stored_trust, revoked_key_digests=self.revoked_key_digests | key_digests)
+            trust_path = self.directory / credentials.TRUST_FILE_NAME
+            write_files_atomically({trust_path: msgspec.json.encode(self._stored_trust)})
+
+    def record_identities(self, identities: Iterable[Identity]) -> None:
+        """Remember the keys of servers, operators and monitors, so that no store can hide one from a revocation."""
+        directory = self.directory / _CERTIFIED_DIRECTORY_NAME
+        write_files_atomically({directory / item.role / item.name / item.key_digest.hex(): b"" for item in identities})
+
+    def list_identities(self) -> set[Identity]:
+        paths = self.directory.glob(f"{_CERTIFIED_DIRECTORY_NAME}/*/*/[!.]*")
+        return {Identity(Role(path.parts[-3]), path.parts[-2], bytes.fromhex(path.name)) for path in paths}
 
     def write_rotation(self, rotation: Rotation) -> None:
         """Take the next step. It applies to each `Authority` that is opened afterwards."""
+        rotation_path = self.directory / _ROTATION_FILE_NAME
         if rotation.step == "start":
-            (self.directory / _ROTATION_FILE_NAME).unlink(missing_ok=True)
-            synchronize_directory(self.directory)
+            if self.rotation:  # at the step `finish`, an `Authority` would adopt the next keys
+                write_files_atomically({rotation_path: msgspec.json.encode(replace(self.rotation, is_adopted=True))})
             _create_key_set(self._next_directory)
-        write_files_atomically({self.directory / _ROTATION_FILE_NAME: msgspec.json.encode(rotation)})
+        write_files_atomically({rotation_path: msgspec.json.encode(rotation)})
 
     def sign_bundle(self, content: bytes) -> list[bytes]:
         """Return a signature by each key set, so that a host can verify it with whichever it trusts."""
@@ -209,6 +235,8 @@ class Authority:
 
     def issue_credentials(self, directory: Path, role: Role, name: str, hosts: Iterable[str] = ()) -> x509.Certificate:
         certificate, contents = self.build_credentials(directory, role, name, hosts)
+        if role is not Role.DEVICE:
+            self.record_identities([read_identity(certificate)])
         write_files_atomically(contents)
         return certificate
 
@@ -224,6 +252,11 @@ class Authority:
         next_trust_path.unlink()
         synchronize_directory(self._next_directory)
         shutil.rmtree(self._next_directory)
+
+
+def get_step(number: int) -> Step:
+    """Return the step of a rotation to which the credentials of `number` belong."""
+    return STEPS[(number - 2) % len(STEPS)]
 
 
 def _replace_keys(trust: Trust, public_keys: dict[Role, bytes], rotation_keys: dict[Role, bytes]) -> Trust:

@@ -5,15 +5,15 @@ key is sealed to the request's key. The host installs the bundle.
 """
 
 import contextlib
-import itertools
+import functools
 import logging
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature, InvalidTag, UnsupportedAlgorithm
+from cryptography.exceptions import InvalidTag, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, hpke, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
@@ -21,8 +21,9 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file, write_files_atomically
 from dpsplit.common.parallel import map_in_batches
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.pki.authority import Authority, encode_tls_key, generate_tls_key, read_tls_key
+from dpsplit.pki.authority import Authority, encode_tls_key, generate_tls_key, get_step, read_tls_key
 from dpsplit.pki.enrollment import check_name
+from dpsplit.protocol.fleet_statement import is_certified, is_signed_by_authority
 from dpsplit.protocol.identity import Identity, Role, build_subject, read_identity
 from dpsplit.protocol.signatures import Trust
 from dpsplit.transport import credentials
@@ -50,7 +51,7 @@ class Bundle(msgspec.Struct, frozen=True):
     authority: str
     trust: str
     sealed_role_key: bytes
-    signatures: tuple[bytes, ...] = ()  # of `encode_content()`, by each key set of the authority
+    signatures: tuple[bytes, ...] = ()  # of `encode_content()`, by each key set; a bundle without any is only renewed
 
     def encode_content(self) -> bytes:
         fields = (self.certificate, self.authority, self.trust, self.sealed_role_key)
@@ -87,6 +88,7 @@ def read_requests(paths: Iterable[Path], role: Role) -> dict[str, Applicant]:
 def write_bundles(
     configuration: Configuration, authority: Authority, applicants: list[Applicant], directory: Path
 ) -> None:
+    authority.record_identities(item.identity for item in applicants if item.identity.role is not Role.DEVICE)
     contents = map_in_batches(lambda item: _encode_bundle(configuration, authority, item), applicants, _BATCH_SIZE)
     for applicant, content in zip(applicants, contents, strict=True):
         _get_bundle_path(directory, applicant).write_bytes(content)
@@ -119,17 +121,21 @@ def install_bundle(configuration: Configuration, path: Path) -> x509.Certificate
         raise InvalidInputError(f"{path}: the certificate is not for the key in {directory}")
     authority_path = directory / credentials.AUTHORITY_FILE_NAME
     installed_roots = read_small_file(authority_path) if authority_path.exists() else bundle.authority.encode()
-    needs_signature = bundle.signatures or installed_roots != bundle.authority.encode()  # release 0.1 signed none
-    if needs_signature and not _is_signed(bundle.encode_content(), bundle.signatures, installed_roots):
+    if not bundle.signatures:
+        raise InvalidInputError(
+            f"{path}: has no signature; the operator replaces it with `dpsplit enroll renew BUNDLE`"
+        )
+    if not is_signed_by_authority(bundle.encode_content(), bundle.signatures, installed_roots):
         raise InvalidInputError(
             f"{path}: is damaged, or comes from another deployment's authority than {authority_path}; "
             "if this host missed a whole rotation, delete that file first"
         )
     _verify_certificate(certificate, bundle.authority.encode(), path)
+    trust_json = _advance_trust(directory, bundle.trust.encode(), path)
     contents = {
         credentials.AUTHORITY_FILE_NAME: bundle.authority.encode(),
         credentials.CERTIFICATE_FILE_NAME: bundle.certificate.encode(),
-        credentials.TRUST_FILE_NAME: bundle.trust.encode(),
+        credentials.TRUST_FILE_NAME: trust_json,
     }
     if bundle.sealed_role_key:
         try:
@@ -170,7 +176,9 @@ def renew_local_credentials(configuration: Configuration, authority: Authority) 
             return {}
         shared_contents = {
             path.with_name(credentials.AUTHORITY_FILE_NAME): authority.get_trusted_roots(applicant.identity.role),
-            path.with_name(credentials.TRUST_FILE_NAME): authority.trust_json,
+            path.with_name(credentials.TRUST_FILE_NAME): _advance_trust(
+                path.parent, authority.trust_json, authority.directory
+            ),
             path.with_name(credentials.ROLE_KEY_FILE_NAME): authority.get_role_key(applicant.identity.role),
         }
         return {
@@ -181,6 +189,41 @@ def renew_local_credentials(configuration: Configuration, authority: Authority) 
 
     paths = configuration.credentials_directory.glob(f"*/*/{credentials.CERTIFICATE_FILE_NAME}")
     return _write_renewals(build_files, sorted(paths))
+
+
+def _advance_trust(directory: Path, trust_json: bytes, source: Path) -> bytes:
+    """Return the next trust file of `directory`. Raise if `trust_json` would bring back a retired key."""
+    try:
+        installed_json = read_small_file(directory / credentials.TRUST_FILE_NAME)
+        return _merge_trust(installed_json, trust_json)
+    except (FileNotFoundError, ValueError, msgspec.DecodeError):  # nothing valid is installed
+        return trust_json
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{source}: is older than the credentials in {directory}: {error}") from error
+
+
+@functools.lru_cache(maxsize=16)
+def _merge_trust(installed_json: bytes, trust_json: bytes) -> bytes:
+    installed, trust = (msgspec.json.decode(content, type=Trust) for content in (installed_json, trust_json))
+    if installed.deployment_id != trust.deployment_id:
+        return trust_json
+    has_same_signer = trust.public_keys == installed.public_keys
+    has_same_keys = has_same_signer and trust.rotation_keys == installed.rotation_keys
+    # The keys show whether a step is undone, even if an earlier release gave the installed one no number.
+    undoes_step = {
+        "start": trust.rotation_keys == installed.public_keys,
+        "switch": has_same_signer,
+        "finish": trust.number == 1,
+    }[get_step(trust.number)]
+    if trust.number < installed.number or (not has_same_keys and (trust.number == installed.number or undoes_step)):
+        raise InvalidInputError(
+            f"it has the number {trust.number}, and those have {installed.number}; "
+            "run `dpsplit enroll renew` with the current authority"
+        )
+    if installed.revoked_key_digests <= trust.revoked_key_digests:
+        return trust_json
+    revoked_key_digests = installed.revoked_key_digests | trust.revoked_key_digests
+    return msgspec.json.encode(msgspec.structs.replace(trust, revoked_key_digests=revoked_key_digests))
 
 
 def _write_renewals(build_files: Callable[[Path], dict[Path, bytes]], paths: list[Path]) -> int:
@@ -257,14 +300,5 @@ def _read_bundle(path: Path) -> tuple[Bundle, x509.Certificate]:
 
 
 def _verify_certificate(certificate: x509.Certificate, roots_pem: bytes, path: Path) -> None:
-    if not _is_signed(certificate.tbs_certificate_bytes, [certificate.signature], roots_pem):
+    if not is_certified(certificate, roots_pem):
         raise InvalidInputError(f"{path}: the deployment's authority did not sign this certificate")
-
-
-def _is_signed(content: bytes, signatures: Iterable[bytes], roots_pem: bytes) -> bool:
-    with contextlib.suppress(*_PARSE_ERRORS):
-        for signature, root in itertools.product(signatures, x509.load_pem_x509_certificates(roots_pem)):
-            with contextlib.suppress(InvalidSignature):
-                cast(ec.EllipticCurvePublicKey, root.public_key()).verify(signature, content, ec.ECDSA(hashes.SHA256()))
-                return True
-    return False

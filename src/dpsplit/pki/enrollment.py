@@ -11,7 +11,6 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_files_atomically
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.pki.authority import Authority
-from dpsplit.pki.revocation import read_revoked_credentials
 from dpsplit.protocol.identity import NAME_PATTERN, Identity, Role, read_identity
 from dpsplit.transport.credentials import TRUST_FILE_NAME, Credentials
 from dpsplit.transport.runtime import Runtime
@@ -57,9 +56,9 @@ async def enroll_local_devices(
 async def log_certificates(client: OperatorClient, identities: Iterable[Identity], reason: str) -> None:
     """Log the keys of servers, operators or monitors before they are certified."""
     action = client.build_action("issue_certificate", reason)
-    revoked_key_digests = await read_revoked_credentials(client)
+    await client.read_statement()
     for identity in identities:
-        if identity.key_digest in revoked_key_digests:
+        if client.runtime.fleet.is_revoked(identity):
             raise InvalidInputError(
                 f"the key of {identity.role} {identity.name} is revoked; delete its credential directory on its host, "
                 "and repeat `dpsplit enroll request`"

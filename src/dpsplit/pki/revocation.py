@@ -5,63 +5,58 @@ from collections.abc import Collection
 
 from cryptography import x509
 
+from dpsplit.accountant import records
 from dpsplit.accountant.client import OperatorClient, retry_unavailable
-from dpsplit.accountant.records import read_revoked_key_digests
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file
 from dpsplit.pki.authority import Authority
+from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.identity import Identity, Role, read_identity
-from dpsplit.store.interface import REVOKED_CREDENTIAL_PREFIX
 from dpsplit.transport.credentials import CERTIFICATE_FILE_NAME
-
-MAX_REVOKED_CREDENTIAL_COUNT = 1000  # every grant and every trust file carries the list
-
-
-async def read_revoked_credentials(client: OperatorClient) -> frozenset[bytes]:
-    return await retry_unavailable(lambda: read_revoked_key_digests(client.store, REVOKED_CREDENTIAL_PREFIX))
 
 
 async def revoke_credentials(
     client: OperatorClient, authority: Authority, role: Role, names: Collection[str], reason: str = ""
 ) -> list[str]:
     """Revoke every key that has been certified for each name, and return the names that had an unrevoked key."""
-    identities = await _list_certified_keys(client, role, names)
+    runtime, fleet = client.runtime, client.runtime.fleet
+    identities = {
+        item for item in await _list_identities(client, authority) if item.role is role and item.name in names
+    }
     if unknown_names := sorted(set(names) - {identity.name for identity in identities}):
-        path = client.runtime.configuration.get_credentials_directory(role, unknown_names[0]) / CERTIFICATE_FILE_NAME
+        path = runtime.configuration.get_credentials_directory(role, unknown_names[0]) / CERTIFICATE_FILE_NAME
         raise InvalidInputError(f"the log has no certificate of {role} {unknown_names[0]}, and {path} is not one")
-    if client.runtime.credentials.identity in identities:
+    if runtime.credentials.identity in identities:
         raise InvalidInputError(
-            f"operator {client.runtime.name} cannot revoke its own key; enrol another operator, and pass --operator"
+            f"operator {runtime.name} cannot revoke its own key; enrol another operator, and pass --operator"
         )
-    if role is Role.STORE and 2 * len(names) > len(client.runtime.configuration.store.members):
+    if role is Role.STORE and 2 * len(names) > len(fleet.get_endpoints(Role.STORE)):
         raise InvalidInputError(
             f"without {', '.join(names)}, no store could record a new certificate; enrol a new key under the same "
             "name, then retire the old one with `dpsplit rotate`"
         )
-    revoked_key_digests = await read_revoked_credentials(client)
-    identities = {identity for identity in identities if identity.key_digest not in revoked_key_digests}
-    if len(revoked_key_digests) + len(identities) > MAX_REVOKED_CREDENTIAL_COUNT:
-        raise InvalidInputError(
-            f"at most {MAX_REVOKED_CREDENTIAL_COUNT} keys of other roles than devices can be revoked"
-        )
-    for identity in identities:
-        action, key_digest = client.build_action("revoke_certificate", reason), identity.key_digest
-        action.changes[identity.name] = {"role": role.value, "key_digest": key_digest.hex()}
-        await client.log_action(action, {REVOKED_CREDENTIAL_PREFIX + key_digest.hex(): key_digest})
-    authority.add_revocations(revoked_key_digests.union(identity.key_digest for identity in identities))
-    return sorted({identity.name for identity in identities})
+    await client.read_statement()
+    new_identities = [identity for identity in identities if not fleet.is_revoked(identity)]
+    action = client.build_action("revoke_certificate", reason)
+    action.changes.update({item.name: {"role": role.value, "key_digest": item.key_digest.hex()} for item in identities})
+    await client.change_statement(action, revoked_credential_keys=[item.key_digest for item in identities])
+    authority.add_revocations(fleet.revoked_credential_keys)
+    return sorted({identity.name for identity in new_identities})
 
 
-async def _list_certified_keys(client: OperatorClient, role: Role, names: Collection[str]) -> set[Identity]:
-    """`enroll sign` logs each key. The certificates from `init` and `enroll helper` stay on the operator's machine."""
-    identities = {
-        Identity(role, name, bytes.fromhex(str(fields["key_digest"])))
-        for action in await client.read_actions()
-        for name, fields in action.changes.items()
-        if name in names and fields.get("role") == role
-    }
-    for name in names:
-        path = client.runtime.configuration.get_credentials_directory(role, name) / CERTIFICATE_FILE_NAME
-        with contextlib.suppress(FileNotFoundError, ValueError):
-            identities.add(read_identity(x509.load_pem_x509_certificate(read_small_file(path))))
-    return {identity for identity in identities if identity.role is role and identity.name in names}
+async def _list_identities(client: OperatorClient, authority: Authority) -> set[Identity]:
+    """Return the certified keys that this machine knows, and those that `enroll sign` has logged on other machines.
+
+    The log is the store's word, so it cannot give a known key another name. What coordinators log is not read at all.
+    """
+    identities = authority.list_identities()
+    for role in set(Role) - {Role.DEVICE}:
+        for path in (client.runtime.configuration.credentials_directory / role).glob(f"*/{CERTIFICATE_FILE_NAME}"):
+            with contextlib.suppress(ValueError):
+                identities.add(read_identity(x509.load_pem_x509_certificate(read_small_file(path))))
+    known_keys = {identity.key_digest for identity in identities}
+    for key, entry in (await retry_unavailable(lambda: client.store.scan_prefix(records.ACTION_PREFIX))).items():
+        for name, fields in records.decode_record(key, entry.value, OperatorAction).changes.items():
+            if "role" in fields and (key_digest := bytes.fromhex(str(fields["key_digest"]))) not in known_keys:
+                identities.add(Identity(Role(str(fields["role"])), name, key_digest))
+    return identities

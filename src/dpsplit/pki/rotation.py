@@ -6,43 +6,60 @@ set alone. Hosts at two adjacent steps work together, so each can be renewed and
 
 import asyncio
 import time
-from typing import Literal
+from collections.abc import Callable
 
 from dpsplit.accountant.client import OperatorClient
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation
+from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation, Step
 from dpsplit.protocol.health_messages import GET_HEALTH
-from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
-
-Step = Literal["start", "switch", "finish"]
+from dpsplit.store.statement_publisher import list_servers
 
 _PREVIOUS_STEPS: dict[Step, Step] = {"start": "finish", "switch": "start", "finish": "switch"}
 _MAX_NAMED_HOST_COUNT = 10
 
 
 async def advance_rotation(
-    client: OperatorClient, authority: Authority, step: Step, *, is_forced: bool = False, reason: str = ""
+    client: OperatorClient,
+    authority: Authority,
+    step: Step,
+    *,
+    confirm_lagging_hosts: Callable[[list[str]], None] | None = None,
+    reason: str = "",
 ) -> Authority:
-    """Return the authority at `step`. Unless `is_forced`, every host must run with the previous step's credentials."""
+    """Return the authority at `step`, which knows every revocation even if its directory is an old copy.
+
+    Every host must run with the previous step's credentials, unless `confirm_lagging_hosts` accepts the others.
+    """
+    if (number := client.runtime.credentials.trust.number) > authority.number:
+        raise ConflictError(
+            f"{authority.directory} is an old copy: it issues credentials with the number {authority.number}, and "
+            f"operator {client.runtime.name} has {number}"
+        )
+    await client.read_statement()
+    authority.add_revocations(client.runtime.fleet.revoked_credential_keys)
     rotation = authority.rotation
     current_step = rotation.step if rotation else "finish"
     if rotation is None or current_step != step:
         if current_step != _PREVIOUS_STEPS[step]:
             next_step = next(name for name, previous in _PREVIOUS_STEPS.items() if previous == current_step)
             raise ConflictError(f"the next step is `dpsplit rotate {next_step}`, not {step}")
-        if rotation and step != "start" and not is_forced and (names := await list_lagging_hosts(client, rotation)):
-            raise ConflictError(
-                f"{len(names):,} hosts have not run with credentials from after `dpsplit rotate {current_step}`, first "
-                f"{', '.join(names[:_MAX_NAMED_HOST_COUNT])}; install their credentials and restart them, or pass "
-                "--force, which cuts them off until then"
-            )
-        await client.log_action(client.build_action(f"{step}_rotation", reason))
+        if rotation and step != "start" and (names := await list_lagging_hosts(client, rotation)):
+            if confirm_lagging_hosts is None:
+                raise ConflictError(
+                    f"{len(names):,} hosts have not run with credentials from after `dpsplit rotate {current_step}`, "
+                    f"first {', '.join(names[:_MAX_NAMED_HOST_COUNT])}; install their credentials and restart them, "
+                    "or pass --force, which cuts them off until then"
+                )
+            confirm_lagging_hosts(names)
+        # At `finish`, this signs the statement with a certificate of the new authority, before the old one goes.
+        await client.change_statement(client.build_action(f"{step}_rotation", reason), is_forced=True)
         # A certificate's times are whole seconds, and must tell on which side of the step it was issued.
         started_at_s = int(time.time()) + 1
         await asyncio.sleep(1)
-        authority.write_rotation(Rotation(step, started_at_s))
+        finished_count = rotation.finished_count + (step == "start") if rotation else 0
+        authority.write_rotation(Rotation(step, started_at_s, finished_count=finished_count))
     return Authority(authority.directory)
 
 
@@ -57,7 +74,7 @@ async def list_lagging_hosts(client: OperatorClient, rotation: Rotation) -> list
             return True
         return health.certificate_expires_at_s < min_expiry_s
 
-    endpoints = [endpoint for role in Role for endpoint in runtime.configuration.get_endpoints(role)]
+    endpoints = list_servers(runtime)
     results = await asyncio.gather(*map(is_lagging, endpoints))
     names = [f"{endpoint.role} {endpoint.name}" for endpoint, result in zip(endpoints, results, strict=True) if result]
     return names + [

@@ -110,8 +110,6 @@ class FleetSummary(Struct, frozen=True):
     revoked_count: int
     features: BudgetTotals
     training: BudgetTotals
-    is_offloading_stopped: bool
-    is_training_paused: bool
     max_frame_cost: int  # of any camera's weakest settings
     max_window_cost: int
     expiring_count: int  # devices whose certificate has expired or is about to

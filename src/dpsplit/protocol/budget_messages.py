@@ -28,6 +28,7 @@ class Grant(Statement, frozen=True):
     incarnation: Count
     cumulative_total: Count = field(name=_TOTAL_FIELD_NAME)
     restore_version: Count = 0  # the first model version after the store's latest restore, or 0
+    statement_number: Count = 0  # the `device_number` of the accountant's fleet statement
 
 
 class Receipt(Statement, frozen=True):
@@ -92,7 +93,6 @@ class ReserveBudgetResponse(Struct, frozen=True):
     unreserved_budget: Count
     remaining_frame_count: Count  # the rest of the planned lifetime, as of the request's `frame_count`
     is_closed: bool = False  # the budget waits for `dpsplit budget open`
-    revoked_key_digests: frozenset[bytes] = frozenset()  # of every role but the devices
 
 
 class ChargeUpdateRequest(Struct, frozen=True):
@@ -100,27 +100,7 @@ class ChargeUpdateRequest(Struct, frozen=True):
     upload_digest: Digest
 
 
-class FleetPolicy(Struct, frozen=True):
-    """Operator decisions that edges and coordinators enforce."""
-
-    revoked_key_digests: frozenset[bytes] = frozenset()
-    is_offloading_stopped: bool = False
-    is_training_paused: bool = False
-
-
 OPEN_INCARNATION = Method("open_incarnation", OpenIncarnationRequest, OpenIncarnationResponse, [Role.DEVICE])
 CLOSE_INCARNATION = Method("close_incarnation", CloseIncarnationRequest, Empty, [Role.DEVICE])
-RESERVE_BUDGET = Method(
-    "reserve_budget", ReserveBudgetRequest, ReserveBudgetResponse, [Role.DEVICE], max_response_bytes=2**16
-)
-GET_REVOKED_CREDENTIALS = Method(
-    "get_revoked_credentials", Empty, frozenset[bytes], list(Role), max_response_bytes=2**16
-)
+RESERVE_BUDGET = Method("reserve_budget", ReserveBudgetRequest, ReserveBudgetResponse, [Role.DEVICE])
 CHARGE_UPDATE = Method("charge_update", ChargeUpdateRequest, Signed, [Role.DEVICE])
-GET_FLEET_POLICY = Method(
-    "get_fleet_policy",
-    Empty,
-    FleetPolicy,
-    [Role.EDGE, Role.COORDINATOR, Role.OPERATOR, Role.MONITOR, Role.FEED],
-    max_response_bytes=16 * 2**20,
-)

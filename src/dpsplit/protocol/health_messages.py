@@ -24,8 +24,11 @@ class ServerHealth(Struct, frozen=True):
     certificate_expires_at_s: float  # of the server's certificate or its authority's, whichever is first
     caller_expiry_times_s: dict[str, float]  # by "ROLE NAME": callers other than devices that expire soon
     rejected_handshakes: dict[str, str]  # by address: why the certificates of recent callers were rejected
+    statement_number: int = 0
+    outdated_device_count: int = 0  # see `LIST_OUTDATED_DEVICES`
 
 
-GET_HEALTH = Method(
-    "get_health", Empty, ServerHealth, [Role.OPERATOR, Role.MONITOR, Role.FEED], max_response_bytes=2**16
-)
+_READERS = [Role.OPERATOR, Role.MONITOR, Role.FEED]
+GET_HEALTH = Method("get_health", Empty, ServerHealth, _READERS, max_response_bytes=2**16, version=1)
+# The devices whose latest call this server refused for its protocol version, with that version.
+LIST_OUTDATED_DEVICES = Method("list_outdated_devices", Empty, dict[str, int], _READERS, max_response_bytes=2**25)

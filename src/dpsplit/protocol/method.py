@@ -9,10 +9,16 @@ from dpsplit.protocol.identity import Role
 RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")
 
+# Releases 0.1 and 0.2 speak version 1.
+PROTOCOL_VERSION = 2
+
 
 @dataclass(frozen=True, eq=False)
 class Method(Generic[RequestT, ResponseT]):
-    """The server refuses other roles than `callers`, and each side refuses a message above its size limit."""
+    """The server refuses other roles than `callers`, and each side refuses a message above its size limit.
+
+    An incompatible change gets a new `version`. While servers serve both, callers can be upgraded gradually.
+    """
 
     name: str
     request_type: type[RequestT]
@@ -20,3 +26,9 @@ class Method(Generic[RequestT, ResponseT]):
     callers: Collection[Role]
     max_request_bytes: int = 4096
     max_response_bytes: int = 4096
+    version: int = PROTOCOL_VERSION
+    allows_revoked_peer: bool = False
+
+    @property
+    def path(self) -> str:
+        return f"/v{self.version}/{self.name}"

@@ -21,6 +21,7 @@ class Trust(msgspec.Struct, frozen=True, omit_defaults=True):
     rotation_keys: dict[Role, bytes] = {}  # also accepted during a rotation: the next signing keys, then the previous
     revoked_key_digests: frozenset[bytes] = frozenset()  # of every role but the devices
     first_accountant_key: bytes = b""  # set by the first rotation
+    number: int = 0  # grows with each step of a rotation; 0 in the credentials of releases 0.1 and 0.2
 
     @property
     def deployment_id(self) -> bytes:

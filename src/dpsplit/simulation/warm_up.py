@@ -22,8 +22,8 @@ from dpsplit.privacy.emission import select_cells
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.release import create_release
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechanism
-from dpsplit.protocol.budget_messages import GET_FLEET_POLICY, FleetPolicy
-from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.health_messages import GET_HEALTH
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
@@ -61,14 +61,11 @@ def warm_procedure_calls(configuration: Configuration) -> None:
     )
     configuration = configuration.model_copy(update={"accountants": (endpoint,)})
 
-    async def get_policy(caller: Identity, request: Empty) -> FleetPolicy:
-        return FleetPolicy()
-
     async def call_listener() -> None:
-        async with serve_methods(Runtime(configuration, endpoint.role, endpoint.name), {GET_FLEET_POLICY: get_policy}):
+        async with serve_methods(Runtime(configuration, endpoint.role, endpoint.name), {}):
             for _ in range(_REPETITION_COUNT):
                 client = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME).client
-                await client.call_method(endpoint, GET_FLEET_POLICY, Empty(), timeout_s=60)
+                await client.call_method(endpoint, GET_HEALTH, Empty(), timeout_s=60)
                 await client.close()
 
     asyncio.run(call_listener())

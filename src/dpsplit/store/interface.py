@@ -26,8 +26,6 @@ MIN_VERSION_KEY = "policy/min_version"
 COMPLETE_KEY = "store/complete"
 # Holds the evidence that the store lacks acknowledged writes. A store with this key serves operators only.
 ROLLBACK_KEY = "store/rollback"
-# The revoked keys of every role but the devices.
-REVOKED_CREDENTIAL_PREFIX = "policy/revoked_credentials/"
 
 
 class Entry(NamedTuple):

@@ -71,11 +71,14 @@ class RemoteBackend:
 
     def __init__(self, runtime: Runtime) -> None:
         self._client = runtime.client
-        self._endpoints = runtime.configuration.store.members
-        self._is_replicated = len(self._endpoints) > 1
+        self._endpoints = runtime.fleet.get_endpoints(Role.STORE)
         self._index = random.randrange(len(self._endpoints))
         self._is_member_confirmed = False
         self._timeout_count = 0
+
+    @property
+    def _is_replicated(self) -> bool:
+        return len(self._endpoints) > 1
 
     async def get_entries(self, keys: list[str]) -> list[Entry | None]:
         return await self._read_from_any_member(GET_ENTRIES, GetRequest(keys))
@@ -113,6 +116,7 @@ class RemoteBackend:
             await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _call_member(self, method: Method[RequestT, ResponseT], request: RequestT, size_bytes: int) -> ResponseT:
+        self._index %= len(self._endpoints)
         index, timeout_s = self._index, DEFAULT_TIMEOUT_S
         if self._is_replicated:
             timeout_s = min(timeout_s, _FAILOVER_TIMEOUT_S * (1 + self._timeout_count // len(self._endpoints)))

@@ -17,6 +17,7 @@ from dpsplit.store.rollback import Witness, get_witness_path
 from dpsplit.store.service import StoreService
 from dpsplit.store.sqlite_backend import SqliteBackend
 from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
+from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.listener import open_listener
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
@@ -42,6 +43,13 @@ def initialize_store(configuration: Configuration, name: str, *, awaits_restore:
 
 def reset_store(configuration: Configuration, name: str) -> Path | None:
     """Give the stopped member `name` an empty state that awaits a restore. Return the path of its old state."""
+    kept_path = set_store_aside(configuration, name)
+    initialize_store(configuration, name, awaits_restore=True)
+    return kept_path
+
+
+def set_store_aside(configuration: Configuration, name: str) -> Path | None:
+    """Move the state of the stopped member `name`, if it has any, into a subdirectory, and return that."""
     if is_member_running(configuration.get_endpoint(Role.STORE, name)):
         raise ConflictError(f"the store member {name} is running; stop it first")
     directory, kept_path = configuration.get_data_directory(Role.STORE, name), None
@@ -50,7 +58,6 @@ def reset_store(configuration: Configuration, name: str) -> Path | None:
         kept_path = Path(tempfile.mkdtemp(prefix=time.strftime(f"{_KEPT_PREFIX}%Y%m%d-%H%M%S-"), dir=directory))
         for path in paths:
             path.rename(kept_path / path.name)
-    initialize_store(configuration, name, awaits_restore=True)
     return kept_path
 
 
@@ -77,7 +84,8 @@ async def run_store(runtime: Runtime) -> None:
 
 
 def _list_state_paths(directory: Path) -> list[Path]:
-    return [path for path in directory.glob("*") if not path.name.startswith((_KEPT_PREFIX, "lost+found"))]
+    kept_names = (_KEPT_PREFIX, "lost+found", STATEMENT_FILE_NAME)  # no reset may undo a revocation
+    return [path for path in directory.glob("*") if not path.name.startswith(kept_names)]
 
 
 async def _run_sqlite_server(runtime: Runtime) -> None:

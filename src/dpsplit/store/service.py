@@ -6,17 +6,17 @@ import logging
 import time
 from collections.abc import Sequence
 
-from dpsplit.common.errors import PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import CallerRefusedError, DpsplitError, UnavailableError
 from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.fleet_statement import GET_STATEMENT, StatementRequest, StatementResponse
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.store import access, remote_backend
-from dpsplit.store.backend import NO_SNAPSHOT, Backend, Page
+from dpsplit.store.backend import NEW_SNAPSHOT, Backend, Page
 from dpsplit.store.interface import (
     ABSENT_REVISION,
     COMPLETE_KEY,
     MIN_VERSION_KEY,
-    REVOKED_CREDENTIAL_PREFIX,
     ROLLBACK_KEY,
     Entry,
     Transaction,
@@ -30,8 +30,10 @@ from dpsplit.store.rollback import (
     describe_rollback,
     record_heartbeat,
 )
+from dpsplit.store.statement_records import HEADER_KEY, POLICY_PREFIX, decode_statement
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import StatementServer
 
 _STATE_LIFETIME_S = 1.0
 _HEARTBEAT_INTERVAL_S = 5.0
@@ -44,14 +46,16 @@ class StoreService:
 
     def __init__(self, backend: Backend, runtime: Runtime, witness: Witness | None = None) -> None:
         self._backend = backend
-        self._revoked_key_digests = runtime.credentials.revoked_key_digests
+        self._statement_revision: int | None = None
         self._runtime = runtime
         self._witness = witness
         self._restore_version = 0
         self._refusal = ""
+        self.space_problem = ""  # while it is set, only operators add values
         self._state_expires_at_s = 0.0
         self._state_change_count = 0
         self.handlers: Handlers = {
+            GET_STATEMENT: self._get_statement,
             remote_backend.GET_ENTRIES: self._get_entries,
             remote_backend.COMMIT_TRANSACTIONS: self._commit_transactions,
             remote_backend.SCAN_PAGE: self._scan_page,
@@ -87,23 +91,48 @@ class StoreService:
     async def check_health(self) -> None:
         await self._backend.check_health()
         await self.refresh_state()
-        if self._refusal:
-            raise UnavailableError(self._refusal)
+        if problem := self._refusal or self.space_problem:
+            raise UnavailableError(problem)
 
     async def refresh_state(self) -> None:
         """Read the keys that decide who is served, which another member may have written."""
         while (now_s := time.monotonic()) >= self._state_expires_at_s or self._refusal:
             change_count = self._state_change_count
-            completion, rollback, version = await self._backend.get_entries(
-                [COMPLETE_KEY, ROLLBACK_KEY, MIN_VERSION_KEY]
+            completion, rollback, version, header = await self._backend.get_entries(
+                [COMPLETE_KEY, ROLLBACK_KEY, MIN_VERSION_KEY, HEADER_KEY]
             )
-            page = await self._backend.scan_page(REVOKED_CREDENTIAL_PREFIX, "", NO_SNAPSHOT)
-            self._revoked_key_digests.update(entry.value for entry in page.entries.values())
+            if completion:
+                await self._load_statement(header.revision if header else ABSENT_REVISION, is_current=not rollback)
+            else:
+                self._statement_revision = None
             if change_count == self._state_change_count:
                 self._refusal = _describe_refusal(completion, rollback)
                 self._restore_version = decode_record(MIN_VERSION_KEY, version.value, int) if version else 0
                 self._state_expires_at_s = now_s + _STATE_LIFETIME_S
                 return
+
+    async def _load_statement(self, revision: int, *, is_current: bool) -> None:
+        fleet = self._runtime.fleet
+        if revision != self._statement_revision:
+            page = await self._backend.scan_page(POLICY_PREFIX, "", NEW_SNAPSHOT)
+            entries = dict(page.entries)
+            while not page.is_last:
+                page = await self._backend.scan_page(POLICY_PREFIX, next(reversed(entries)), page.snapshot_id)
+                entries |= page.entries
+            try:
+                if signed := decode_statement({key: entry.value for key, entry in entries.items()}):
+                    await fleet.adopt_statement(signed, is_from_store=True)
+            except DpsplitError as error:
+                _logger.error("the stored fleet statement is ignored: %s", error)
+            self._statement_revision = revision
+        # An invalid record, such as one from before a rotation, is no proof that nothing is revoked.
+        if is_current and (revision == ABSENT_REVISION or fleet.statement.number):
+            fleet.current.set()
+
+    async def _get_statement(self, caller: Identity, request: StatementRequest) -> StatementResponse:
+        with contextlib.suppress(UnavailableError):
+            await self.refresh_state()
+        return await StatementServer(self._runtime).get_statement(caller, request)
 
     def _invalidate_state(self) -> None:
         self._state_change_count += 1
@@ -111,8 +140,8 @@ class StoreService:
 
     async def _check_caller(self, caller: Identity) -> None:
         await self.refresh_state()
-        if caller.key_digest in self._revoked_key_digests:
-            raise PermissionDeniedError(f"the certificate of {caller.role} {caller.name} is revoked")
+        if self._runtime.fleet.is_revoked(caller):
+            raise CallerRefusedError(f"the certificate of {caller.role} {caller.name} is revoked")
         if self._refusal and caller.role is not Role.OPERATOR:
             raise UnavailableError(self._refusal)
 
@@ -128,15 +157,13 @@ class StoreService:
         for transaction in request.transactions:
             access.check_transaction(caller.role, transaction)
         await self._check_caller(caller)
+        if self.space_problem and caller.role is not Role.OPERATOR and any(item.puts for item in request.transactions):
+            raise UnavailableError(self.space_problem)
         witness = None if self._refusal else self._witness
         revisions = await self._backend.commit_transactions(request.transactions)
         if witness:
             witness.record_position((self._restore_version, max(filter(None, revisions), default=0)))
-        if caller.role is Role.OPERATOR and any(
-            key.startswith(REVOKED_CREDENTIAL_PREFIX)
-            for transaction in request.transactions
-            for key in transaction.puts
-        ):
+        if caller.role is Role.OPERATOR and any(HEADER_KEY in item.puts for item in request.transactions):
             self._invalidate_state()
         return revisions
 

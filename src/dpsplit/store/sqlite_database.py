@@ -6,13 +6,14 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.common.files import write_file_atomically
+from dpsplit.common.sqlite_support import require_sqlite, write_new_database
 from dpsplit.store.access import PREFIX_END
 from dpsplit.store.backend import ENTRY_OVERHEAD_BYTES, TARGET_BATCH_BYTES
 from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, Entry, Transaction
 
 FORMAT_VERSION = 1
 DATABASE_FILE_NAME = "store.sqlite"
+_MIN_SQLITE_VERSION = (3, 24)  # for ON CONFLICT
 _MAX_IDLE_WAL_BYTES = 16 * 2**20
 _SCHEMA = f"""
     CREATE TABLE entries (key TEXT PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL);
@@ -23,18 +24,16 @@ _SCHEMA = f"""
 
 
 def create_database(path: Path, *, awaits_restore: bool = False) -> None:
-    with contextlib.closing(sqlite3.connect(":memory:")) as connection:
-        connection.executescript(_SCHEMA)
-        if not awaits_restore:
-            with connection:
-                connection.execute("INSERT INTO entries VALUES (?, 1, x'')", [COMPLETE_KEY])
-        write_file_atomically(path, connection.serialize())
+    require_sqlite(_MIN_SQLITE_VERSION, "the store")
+    completion = "" if awaits_restore else f"INSERT INTO entries VALUES ('{COMPLETE_KEY}', 1, x'');"
+    write_new_database(path, _SCHEMA + completion)
 
 
 class Database:
     """One connection, for one thread at a time. It never creates the file."""
 
     def __init__(self, path: Path) -> None:
+        require_sqlite(_MIN_SQLITE_VERSION, "the store")
         self._path = path
         with self._translate_errors():
             self._connection = sqlite3.connect(

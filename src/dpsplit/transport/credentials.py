@@ -6,9 +6,12 @@ import functools
 import hmac
 import ssl
 from pathlib import Path
+from typing import cast
 
 import msgspec
 from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file
@@ -36,6 +39,7 @@ class Credentials:
             certificate = x509.load_pem_x509_certificate(read_small_file(self.certificate_path))
             self.identity = read_identity(certificate)
             self._key_bytes = read_small_file(self.key_path)
+            self.authority_pem = read_small_file(self.authority_path)
         except (OSError, ValueError, KeyError, msgspec.DecodeError) as error:
             raise InvalidInputError(f"{directory}: cannot read the credentials: {error}") from error
         if self.trust.format_version != FORMAT_VERSION:
@@ -44,8 +48,11 @@ class Credentials:
                 f"got {self.trust.format_version}"
             )
         self.expires_at_s = int(certificate.not_valid_after_utc.timestamp())
-        # The revoked keys of every role but the devices. The set grows while the process runs.
-        self.revoked_key_digests = set(self.trust.revoked_key_digests)
+        self.certificate_der = certificate.public_bytes(serialization.Encoding.DER)
+
+    @functools.cached_property
+    def private_key(self) -> ec.EllipticCurvePrivateKey:
+        return cast(ec.EllipticCurvePrivateKey, serialization.load_pem_private_key(self._key_bytes, None))
 
     @functools.cached_property
     def role_key(self) -> bytes:

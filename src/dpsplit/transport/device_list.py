@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dpsplit.common.errors import UnavailableError
 from dpsplit.protocol import account_messages
 from dpsplit.protocol.account_messages import DeviceRecord, FleetSummary, ListDevicesRequest
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
@@ -16,7 +17,7 @@ _SUMMARY_TIMEOUT_S = 300
 
 async def fetch_device_records(runtime: Runtime, device_ids: Sequence[str] | None = None) -> list[DeviceRecord]:
     """Return the records of `device_ids`, which must be enrolled, or those of all devices in name order."""
-    accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
+    accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
     records: list[DeviceRecord] = []
 
     async def fetch_page(request: ListDevicesRequest) -> bool:
@@ -36,7 +37,7 @@ async def fetch_device_records(runtime: Runtime, device_ids: Sequence[str] | Non
 
 async def fetch_fleet_summary(runtime: Runtime) -> FleetSummary:
     """Return the summary, after waiting for an accountant's scan of all accounts if it has no recent one."""
-    accountants = ReplicaClient(runtime.client, runtime.configuration.accountants)
+    accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
     deadline_s = time.monotonic() + _SUMMARY_TIMEOUT_S
     while time.monotonic() < deadline_s:
         response = await accountants.call_method(

@@ -4,13 +4,13 @@ import time
 from collections.abc import Iterable
 
 from dpsplit.common.errors import PermissionDeniedError
-from dpsplit.configuration.endpoints import EdgeEndpoint
+from dpsplit.configuration.endpoints import EdgeEndpoint, Endpoint
 from dpsplit.protocol.edge_messages import LISTING_LIFETIME_S, EdgeListing
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import Empty
 
 
-def merge_edges(configured_edges: Iterable[EdgeEndpoint], listings: Iterable[EdgeListing]) -> list[EdgeEndpoint]:
+def merge_edges(configured_edges: Iterable[Endpoint], listings: Iterable[EdgeListing]) -> list[Endpoint]:
     """Return the configured edges, then the other listed ones. A configured address takes precedence."""
     edges = {edge.name: edge for edge in configured_edges}
     for listing in listings:

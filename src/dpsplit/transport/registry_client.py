@@ -7,6 +7,7 @@ import math
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, ModelVersion, ServingVersion
 from dpsplit.protocol.round_messages import (
     CommitModelRequest,
@@ -29,7 +30,7 @@ class RegistryClient:
 
     def __init__(self, runtime: Runtime) -> None:
         self._trust = runtime.credentials.trust
-        self._coordinators = ReplicaClient(runtime.client, runtime.configuration.coordinators)
+        self._coordinators = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.COORDINATOR))
 
     def verify_version(self, signed: Signed) -> ModelVersion:
         return verify_statement(signed, ModelVersion, self._trust)

@@ -1,10 +1,12 @@
 """Procedure calls over HTTP and mutual TLS 1.3."""
 
 import asyncio
+import contextvars
 import functools
 import logging
 import random
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import aiohttp
@@ -12,13 +14,21 @@ from aiohttp.connector import Connection
 from cryptography import x509
 from yarl import URL
 
-from dpsplit.common.errors import DpsplitError, UnavailableError, build_error
+from dpsplit.common.errors import (
+    CallerRefusedError,
+    DpsplitError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+    build_error,
+)
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.fleet_state import FleetState
 from dpsplit.transport.network import Network
 from dpsplit.transport.resolver import HttpResolver, is_awaiting_first_answer
 
@@ -29,7 +39,20 @@ _KEEPALIVE_TIMEOUT_S = 15
 # Longer than the usual time between a device's reservations, so that a renewal needs no handshake.
 _ACCOUNTANT_KEEPALIVE_TIMEOUT_S = 300
 
+_CLIENT_ROLES = (Role.DEVICE, Role.OPERATOR, Role.MONITOR)
+_UNKNOWN_PROCEDURE_TEXT = b"this server has no procedure at"  # how releases 0.1 and 0.2 refuse a later version
+
 _logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Call:
+    allows_revoked_peer: bool
+    server: Identity | None = None
+
+
+# aiohttp passes no argument of a request on to its connector.
+_current_call: contextvars.ContextVar[_Call] = contextvars.ContextVar("current_call")
 
 
 def get_keepalive_timeout_s(server_role: Role) -> float:
@@ -45,15 +68,20 @@ def _read_server_identity(der_bytes: bytes) -> Identity:
 class _Connector(aiohttp.TCPConnector):
     """Refuses a revoked server before each request is sent, on new and on pooled connections."""
 
-    def __init__(self, credentials: Credentials, **options: Any) -> None:
+    def __init__(self, credentials: Credentials, fleet: FleetState, **options: Any) -> None:
         super().__init__(ssl=credentials.client_context, **options)
-        self._credentials = credentials
+        self._fleet = fleet
 
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         connection = await super().connect(*arguments, **options)
-        if self._credentials.revoked_key_digests and connection.transport:
-            server = _read_server_identity(connection.transport.get_extra_info("ssl_object").getpeercert(True))
-            if server.key_digest in self._credentials.revoked_key_digests:
+        call = _current_call.get()
+        if self._fleet.revoked_credential_keys or call.allows_revoked_peer:
+            tls = connection.transport.get_extra_info("ssl_object") if connection.transport else None
+            if tls is None:
+                connection.close()
+                raise ConnectionResetError("the server closed the connection")
+            call.server = server = _read_server_identity(tls.getpeercert(True))
+            if self._fleet.is_revoked(server) and not call.allows_revoked_peer:
                 connection.close()
                 raise ConnectionAbortedError(f"the certificate of {server.role} {server.name} is revoked")
         return connection
@@ -62,8 +90,9 @@ class _Connector(aiohttp.TCPConnector):
 class RpcClient:
     """A pool of connections. A server is accepted only if its certificate names the endpoint's role."""
 
-    def __init__(self, credentials: Credentials, network: Network) -> None:
+    def __init__(self, credentials: Credentials, network: Network, fleet: FleetState) -> None:
         self._credentials = credentials
+        self._fleet = fleet
         self._validity = OwnValidity(credentials)
         self._network = network
         self._sessions: dict[Role, aiohttp.ClientSession] = {}
@@ -77,8 +106,14 @@ class RpcClient:
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> ResponseT:
         """Make one attempt. Raise the server's error, or UnavailableError if no answer arrives in `timeout_s`."""
-        body = encode_message(request)
-        send = functools.partial(self._post_request, endpoint, method, body)
+        return (await self.call_identified_method(endpoint, method, request, timeout_s=timeout_s))[1]
+
+    async def call_identified_method(
+        self, endpoint: Endpoint, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float
+    ) -> tuple[Identity | None, ResponseT]:
+        """Like `call_method`. For a method that `allows_revoked_peer`, also return the identity of the server."""
+        body, call = encode_message(request), _Call(method.allows_revoked_peer)
+        send = functools.partial(self._post_request, endpoint, method, body, call)
         try:
             async with asyncio.timeout(timeout_s):
                 response = await self._network.exchange(endpoint, method.name, body, send)
@@ -89,7 +124,15 @@ class RpcClient:
             raise UnavailableError(
                 f"{method.name} on {endpoint.role} {endpoint.name} at {endpoint.host}:{endpoint.port} failed: {cause}"
             ) from error
-        return decode_message(response, method.response_type)
+        except CallerRefusedError as error:
+            if self._credentials.identity.role in _CLIENT_ROLES:
+                raise
+            # To this server's own callers, its refusal is an outage, and never a verdict on them.
+            raise UnavailableError(f"{endpoint.role} {endpoint.name} refuses this server: {error}") from error
+        try:
+            return call.server, decode_message(response, method.response_type)
+        except InvalidInputError as error:  # the server is at fault, not the request
+            raise UnavailableError(f"{method.name} on {endpoint.role} {endpoint.name} failed: {error}") from error
 
     async def close(self) -> None:
         while self._sessions:
@@ -99,6 +142,7 @@ class RpcClient:
         if server_role not in self._sessions:
             connector = _Connector(
                 self._credentials,
+                self._fleet,
                 resolver=HttpResolver(),
                 use_dns_cache=False,
                 limit=0,
@@ -113,8 +157,11 @@ class RpcClient:
             )
         return self._sessions[server_role]
 
-    async def _post_request(self, endpoint: Endpoint, method: Method[RequestT, ResponseT], body: bytes) -> bytes:
-        url = URL.build(scheme="https", host=endpoint.host, port=endpoint.port, path=f"/v1/{method.name}")
+    async def _post_request(
+        self, endpoint: Endpoint, method: Method[RequestT, ResponseT], body: bytes, call: _Call
+    ) -> bytes:
+        _current_call.set(call)
+        url = URL.build(scheme="https", host=endpoint.host, port=endpoint.port, path=method.path)
         async with self._get_session(endpoint.role).post(
             url, data=body, server_hostname=endpoint.role.server_name, allow_redirects=False
         ) as response:
@@ -125,6 +172,11 @@ class RpcClient:
                 )
             content = await response.read()
         if not response.ok:
+            if content.startswith(_UNKNOWN_PROCEDURE_TEXT):
+                raise UnavailableError(
+                    f"{endpoint.role} {endpoint.name} does not serve {method.name} in protocol version "
+                    f"{method.version}; upgrade that server"
+                )
             code = response.headers.get(ERROR_CODE_HEADER, UnavailableError.code)
             raise build_error(code, content.decode(errors="replace"))
         return content
@@ -141,15 +193,22 @@ class ReplicaClient:
     async def call_method(
         self, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> ResponseT:
-        """Try each server once, for `timeout_s` each. Raise UnavailableError if none answers."""
-        first_index, error_texts = self._index, []
-        for offset in range(len(self._endpoints)):
-            self._index = index = (first_index + offset) % len(self._endpoints)
+        """Try each server once, for `timeout_s` each. Raise UnavailableError if none answers.
+
+        A denial counts only if no other server accepts the request, so that one server cannot lock a caller out.
+        """
+        endpoints, first_index, error_texts, denial = list(self._endpoints), self._index, [], None
+        for offset in range(len(endpoints)):
+            self._index = index = (first_index + offset) % len(endpoints)
             try:
-                return await self._client.call_method(self._endpoints[index], method, request, timeout_s=timeout_s)
+                return await self._client.call_method(endpoints[index], method, request, timeout_s=timeout_s)
             except UnavailableError as error:
                 error_texts.append(str(error))
-        raise UnavailableError("; ".join(sorted(error_texts)))  # a stable text lets callers log an outage once
+            except PermissionDeniedError as error:
+                denial = error
+        raise denial or UnavailableError(
+            "; ".join(sorted(error_texts))
+        )  # a stable text lets callers log an outage once
 
     async def call_until_answered(
         self, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = DEFAULT_TIMEOUT_S

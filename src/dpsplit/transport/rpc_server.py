@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import re
 import secrets
 import socket
 import ssl
@@ -13,21 +14,28 @@ from typing import Any
 import prometheus_client
 from cryptography import x509
 
-from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import (
+    CallerRefusedError,
+    DpsplitError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.common.version import get_software_version
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S, ServerHealth
+from dpsplit.protocol.fleet_statement import GET_STATEMENT, PUSH_STATEMENT
+from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S, LIST_OUTDATED_DEVICES, ServerHealth
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.messages import Empty
-from dpsplit.protocol.method import Method
+from dpsplit.protocol.method import PROTOCOL_VERSION, Method
 from dpsplit.transport.caller_limits import CallerLimits
 from dpsplit.transport.certificate_validity import EXPIRY_WARNING_S, CallerCertificates, OwnValidity
 from dpsplit.transport.http_connection import HttpConnection, RequestHead, Response
 from dpsplit.transport.listener import accept_connections, open_listeners
-from dpsplit.transport.revocations import follow_revocations
 from dpsplit.transport.rpc_client import ERROR_CODE_HEADER, MAX_ERROR_BYTES, get_keepalive_timeout_s
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import StatementServer, follow_statement_on_server, synchronize_server
 from dpsplit.transport.tls_stream import TlsStream
 
 Handler = Callable[[Identity, Any], Awaitable[Any]]
@@ -39,6 +47,7 @@ _MAX_KEEPALIVE_RESPONSE_BYTES = 2**16
 _KEEPALIVE_MARGIN_S = 30
 _MAX_LONG_LIVED_CONNECTION_COUNT = 2  # per caller
 _EXPIRY_LOG_INTERVAL_S = 3600
+_PATH_PATTERN = re.compile(r"/v([0-9]{1,4})/(\w{1,64})")
 
 _logger = logging.getLogger(__name__)
 
@@ -62,10 +71,10 @@ async def serve_methods(
     with contextlib.ExitStack() as stack:
         listeners = await asyncio.to_thread(open_listeners, runtime.endpoint.bind_host, runtime.endpoint.bind_port)
         coroutines = [accept_connections(stack.enter_context(item), server.serve_connection) for item in listeners]
-        if runtime.role not in (Role.STORE, Role.ACCOUNTANT):  # these read the revocations from the store
-            coroutines.append(follow_revocations(runtime))
         tasks = [asyncio.create_task(coroutine) for coroutine in (*coroutines, server.log_certificate_expiry())]
         try:
+            await synchronize_server(runtime)
+            tasks.append(asyncio.create_task(follow_statement_on_server(runtime)))
             yield
         finally:
             for task in tasks:
@@ -83,15 +92,24 @@ class _Server:
         check_caller: Callable[[Identity], None] | None,
     ) -> None:
         self._context = runtime.credentials.server_context
-        self._revoked_key_digests = runtime.credentials.revoked_key_digests
+        self._identity = runtime.credentials.identity
+        self._fleet = runtime.fleet
+        self._outdated_devices: dict[str, int] = {}
         self._validity = OwnValidity(runtime.credentials)
         self._keepalive_timeout_s = get_keepalive_timeout_s(runtime.role)
         self._instance_id = secrets.token_hex(8)
         self._started_at_s = time.monotonic()
         self._limits = CallerLimits()
         self._caller_certificates = CallerCertificates()
-        handlers = {GET_HEALTH: self._get_health, **handlers}
-        self._routes = {f"/v1/{method.name}": (method, handler) for method, handler in handlers.items()}
+        statement_server = StatementServer(runtime)
+        handlers = {
+            GET_HEALTH: self._get_health,
+            LIST_OUTDATED_DEVICES: self._list_outdated_devices,
+            GET_STATEMENT: statement_server.get_statement,
+            PUSH_STATEMENT: statement_server.push_statement,
+            **handlers,
+        }
+        self._routes = {method.path: (method, handler) for method, handler in handlers.items()}
         self._registry = registry
         self._check_health = check_health
         self._check_caller = check_caller
@@ -143,9 +161,11 @@ class _Server:
         """The body is read only after the caller and the size are accepted."""
         method, handler = self._routes.get(head.path, (None, None))
         try:
-            self._authorize_caller(caller)
             if method is None or handler is None:
+                self._check_version(head.path, caller)
+                self._authorize_caller(caller)
                 return await self._serve_monitoring(head.path, caller)
+            self._authorize_caller(caller, method)
             if caller.role not in method.callers:
                 raise PermissionDeniedError(f"the role {caller.role} may not call {method.name}")
             if head.body_size_bytes > method.max_request_bytes:
@@ -154,7 +174,7 @@ class _Server:
                 )
             with self._limits.hold_body(caller, head.body_size_bytes):
                 request = decode_message(await connection.read_body(), method.request_type)
-                self._authorize_caller(caller)  # it may have been revoked while the body arrived
+                self._authorize_caller(caller, method)  # it may have been revoked while the body arrived
                 body, code = encode_message(await handler(caller, request)), "OK"
             is_last = caller.role is Role.DEVICE and len(body) > _MAX_KEEPALIVE_RESPONSE_BYTES
             response = Response(body, headers={"Connection": "close"} if is_last else {})
@@ -170,11 +190,31 @@ class _Server:
         self._request_counter.labels(method.name if method else "", code).inc()
         return response
 
-    def _authorize_caller(self, caller: Identity) -> None:
-        if caller.key_digest in self._revoked_key_digests:
-            raise PermissionDeniedError(f"the certificate of {caller.role} {caller.name} is revoked")
+    def _authorize_caller(self, caller: Identity, method: Method[Any, Any] | None = None) -> None:
+        if method and caller.role is Role.DEVICE:
+            self._outdated_devices.pop(caller.name, None)
+        if method and method.allows_revoked_peer:
+            return
+        if self._fleet.is_revoked(self._identity):
+            raise UnavailableError(f"the certificate of {self._identity.role} {self._identity.name} is revoked")
+        if self._fleet.is_revoked(caller):
+            raise CallerRefusedError(f"the certificate of {caller.role} {caller.name} is revoked")
         if self._check_caller:
             self._check_caller(caller)
+
+    def _check_version(self, path: str, caller: Identity) -> None:
+        """The refusal is an UnavailableError, so that a caller of any release logs it and tries another server."""
+        if (match := _PATH_PATTERN.fullmatch(path)) and (version := int(match[1])) != PROTOCOL_VERSION:
+            outdated = caller if version < PROTOCOL_VERSION else self._identity
+            if outdated.role is Role.DEVICE and not self._fleet.is_revoked(caller):
+                self._outdated_devices[caller.name] = version
+            raise UnavailableError(
+                f"{self._identity.role} {self._identity.name} speaks protocol version {PROTOCOL_VERSION}, and does not "
+                f"serve {match[2]} in version {version}; upgrade dpsplit on {outdated.name}"
+            )
+
+    async def _list_outdated_devices(self, caller: Identity, request: Empty) -> dict[str, int]:
+        return self._outdated_devices
 
     async def _find_problem(self) -> str | None:
         if problem := self._validity.find_problem():
@@ -195,6 +235,8 @@ class _Server:
             certificate_expires_at_s=self._validity.expires_at_s,
             caller_expiry_times_s=self._caller_certificates.get_first_expiry_times_s(),
             rejected_handshakes=self._caller_certificates.get_rejections(),
+            statement_number=self._fleet.statement.number,
+            outdated_device_count=len(self._outdated_devices),
         )
 
     async def _serve_monitoring(self, path: str, caller: Identity) -> Response:

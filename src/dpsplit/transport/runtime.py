@@ -12,6 +12,7 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.fleet_state import FleetState
 from dpsplit.transport.network import Network
 from dpsplit.transport.rpc_client import RpcClient
 
@@ -45,8 +46,12 @@ class Runtime:
         return credentials
 
     @functools.cached_property
+    def fleet(self) -> FleetState:
+        return FleetState(self.configuration, self.credentials, self.data_directory)
+
+    @functools.cached_property
     def client(self) -> RpcClient:
-        return RpcClient(self.credentials, self.network)
+        return RpcClient(self.credentials, self.network, self.fleet)
 
     @property
     def endpoint(self) -> Endpoint:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.files import read_small_file, synchronize_directory, write_file_atomically
 from dpsplit.store.etcd.messages import Phase
+from dpsplit.store.etcd.versions import Version
 
 FORMAT_VERSION = 2
 
@@ -22,6 +23,7 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
     phase: Phase | None = None  # None in a directory that was found empty
     awaits_restore: bool = False
     epoch: int = 0  # the latest that a restart of the cluster has proposed
+    etcd_version: Version = ()  # with which the member last served
 
 
 class _FirstMemberState(msgspec.Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import shutil
 import tempfile
 import time
@@ -20,6 +21,7 @@ _EMPTY_REVISION = 1
 _COPY_OPTIONS: Options = {"force-new-cluster": "true", "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}"}
 # etcd's answer on a learner's disk. No write is acknowledged on account of such a disk.
 _LEARNER_MESSAGE = b"removed all voters"
+_CAUSE_PATTERN = re.compile(rb'^panic: .*|(?<="level":"fatal",).*', re.MULTILINE)
 
 
 async def inspect_disk(directory: MemberDirectory, lock_descriptor: int) -> Position | None:
@@ -65,9 +67,12 @@ async def _inspect_data(path: Path, lock_descriptor: int) -> Position | None:
             log_file.seek(0)
             if _LEARNER_MESSAGE in (log := log_file.read(2**20)):
                 return None
+            cause = _CAUSE_PATTERN.search(log)
             raise UnavailableError(
-                f"cannot read a copy of {path}: {error}; check the free space, or if this is the only damaged member, "
-                f"delete that directory; etcd logged {log[:1000].decode(errors='replace')!r}"
+                f"cannot read a copy of {path}: {error}, and logged "
+                f"{(cause[0] if cause else log)[:500].decode(errors='replace')!r}. The disk has "
+                f"{shutil.disk_usage(path).free:,} free bytes. If that is enough, and only this member is affected, "
+                f"stop it and run `dpsplit store rejoin {path.parent.name}`"
             ) from error
 
 

@@ -11,17 +11,21 @@ from aetcd import rpc
 from msgspec.structs import replace
 
 from dpsplit.common.errors import ConflictError, PermissionDeniedError, UnavailableError
-from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.etcd import events, messages
 from dpsplit.store.etcd.backend import EPOCH_KEY, PROBE_KEY, announce_promotion, read_through_log
 from dpsplit.store.etcd.directory import MemberDirectory
+from dpsplit.store.etcd.disk_copy import download_disk, read_disk_part
 from dpsplit.store.etcd.inspection import inspect_disk, wait_for_position
 from dpsplit.store.etcd.messages import Member, MemberStatus, list_voter_urls
 from dpsplit.store.etcd.process import EtcdProcess, Options, build_peer_options, read_etcd_version
+from dpsplit.store.etcd.space import clear_space_alarms, compact_database
+from dpsplit.store.etcd.versions import Version, check_upgrade
 from dpsplit.transport.runtime import Runtime
 
 _PROBE_TIMEOUT_S = 1.0
+_DISK_PART_TIMEOUT_S = 60.0
 # After this time, the status of an admitted member shows that it is joining.
 _ADMISSION_PERIOD_S = 2.0
 
@@ -44,6 +48,12 @@ class LocalMember:
         self._admission_ends_at_s = 0.0
         self._exit_message = ""
         self.run_id = secrets.randbits(63)
+        self.etcd_version: Version = ()
+
+    async def check_etcd_version(self) -> None:
+        """Raise unless the installed etcd may open this member's data. An upgrade can replace it at any time."""
+        self.etcd_version = await asyncio.to_thread(read_etcd_version)
+        check_upgrade(self.etcd_version, self._directory.read_state().etcd_version, "this member last served with")
 
     def get_serving_process(self) -> EtcdProcess:
         if self._process is None or not self._is_serving:
@@ -55,18 +65,20 @@ class LocalMember:
     async def get_status(self, *_: object) -> MemberStatus:
         process, run_id = self._process, self.run_id
         if process is None:
-            return MemberStatus(run_id, learner_id=self.learner_id)
+            return MemberStatus(run_id, learner_id=self.learner_id, etcd_version=self.etcd_version)
         has_quorum = is_leader = False
         members: tuple[Member, ...] = ()
+        used_bytes, quota_bytes = 0, self._runtime.configuration.store.quota_mib * 2**20
         with contextlib.suppress(UnavailableError):
             members = await process.list_members()
             await _confirm_quorum(process)
             status = await process.call_method(process.maintenance_stub.Status, rpc.StatusRequest(), _PROBE_TIMEOUT_S)
-            has_quorum, is_leader = True, status.leader == status.header.member_id
+            has_quorum, is_leader, used_bytes = True, status.leader == status.header.member_id, status.dbSizeInUse
         if has_quorum and run_id == self.run_id:
             self.learner_id, self._exit_message = None, ""
             self._is_serving |= len(list_voter_urls(members)) > 1  # no admission leaves fewer than two voters
-        return MemberStatus(run_id, True, self._is_serving, has_quorum, is_leader, members, self.learner_id)
+        status = MemberStatus(run_id, True, self._is_serving, has_quorum, is_leader, members, self.learner_id)
+        return replace(status, etcd_version=self.etcd_version, used_bytes=used_bytes, quota_bytes=quota_bytes)
 
     async def reap_exited_process(self) -> bool:
         """Return whether etcd had exited by itself."""
@@ -92,12 +104,49 @@ class LocalMember:
         self._check_caller(caller)
         async with self._transition_lock:
             self._check_stopped(request.run_id)
-            await asyncio.to_thread(read_etcd_version)  # a package upgrade can replace etcd under a running supervisor
+            await self.check_etcd_version()
             state = replace(self._directory.read_state(), epoch=request.epoch)
             await asyncio.to_thread(self._directory.write_state, state)
-            position = await inspect_disk(self._directory, self._lock_descriptor)
+            try:
+                position = await inspect_disk(self._directory, self._lock_descriptor)
+            except UnavailableError as error:
+                self._exit_message = f"; {error}"  # `dpsplit status` shows it
+                raise
             self._runtime.emit_event(events.DiskInspected())
-            return messages.DiskReport(state.phase, position)
+            return messages.DiskReport(state.phase, position, self.etcd_version)
+
+    async def read_disk(self, caller: Identity, request: messages.DiskPartRequest) -> messages.DiskPart | None:
+        self._check_caller(caller)
+        async with self._transition_lock:
+            self._check_stopped(request.run_id)
+            path = self._directory.etcd_path
+            return await asyncio.to_thread(read_disk_part, path, request.file_index, request.offset_bytes)
+
+    async def copy_disk(self, caller: Identity, request: messages.CopyRequest) -> Empty:
+        """Replace this member's data by the source's, if this member's etcd can read that and finds it more recent."""
+        self._check_caller(caller)
+        source = self._runtime.configuration.get_endpoint(Role.STORE, request.source_name)
+
+        async def fetch_part(file_index: int, offset_bytes: int) -> messages.DiskPart | None:
+            part_request = messages.DiskPartRequest(request.source_run_id, file_index, offset_bytes)
+            return await self._runtime.client.call_method(
+                source, messages.READ_DISK, part_request, timeout_s=_DISK_PART_TIMEOUT_S
+            )
+
+        async with self._transition_lock:
+            self._check_stopped(request.run_id)
+            try:
+                await download_disk(fetch_part, self._directory.kept_path)
+                await inspect_disk(self._directory, self._lock_descriptor)
+            except UnavailableError as error:
+                await asyncio.to_thread(self._directory.discard_kept_data)
+                self._exit_message = f"; it cannot take over the data of {source.name}, whose etcd is newer: upgrade it"
+                raise UnavailableError(f"{self._runtime.name}{self._exit_message} ({error})") from error
+        return Empty()
+
+    async def compact_member(self, caller: Identity, _: Empty) -> int:
+        await compact_database(process := self.get_serving_process())
+        return (await process.call_method(process.maintenance_stub.Status, rpc.StatusRequest())).dbSizeInUse
 
     async def start_voter(self, caller: Identity, request: messages.StartRequest) -> Empty:
         """Start a cluster of this member alone. It serves once another member has become a voter."""
@@ -115,6 +164,7 @@ class LocalMember:
                 position = await wait_for_position(process)
                 if request.position and position != request.position:
                     raise ConflictError(f"the disk of {self._runtime.name} is at {position}, not {request.position}")
+                await clear_space_alarms(process)
                 epoch_put = rpc.PutRequest(key=EPOCH_KEY, value=b"%d" % max(request.epoch, position.epoch + 1))
                 await process.call_method(process.key_value_stub.Put, epoch_put)
                 await self._correct_peer_url(process)
@@ -174,7 +224,9 @@ class LocalMember:
         """Record that the run `run_id` serves, and discard the member's earlier data."""
         async with self._transition_lock:
             self._get_process(run_id)
-            state = replace(self._directory.read_state(), phase="voter", awaits_restore=False)
+            state = replace(
+                self._directory.read_state(), phase="voter", awaits_restore=False, etcd_version=self.etcd_version
+            )
             await asyncio.to_thread(self._directory.write_state, state)
             await asyncio.to_thread(self._directory.discard_kept_data)
 
@@ -194,10 +246,14 @@ class LocalMember:
         return EtcdProcess(self._directory.etcd_path, self._lock_descriptor, options)
 
     async def _correct_peer_url(self, process: EtcdProcess) -> None:
-        """The only voter has another URL if its host was changed, or if its log ends before its own admission."""
+        """The only voter has another URL if its host changed, its data is a copy, or its log lacks its admission."""
         peer_url = self._peer_urls[self._runtime.name]
-        for member in await process.list_members():
-            if not member.is_learner and member.peer_url != peer_url:
+        for member in sorted(await process.list_members(), key=lambda member: not member.is_learner):
+            if member.is_learner and member.peer_url == peer_url:  # etcd keeps the learners of a copied snapshot
+                await process.call_method(
+                    process.cluster_stub.MemberRemove, rpc.MemberRemoveRequest(ID=member.member_id)
+                )
+            elif not member.is_learner and member.peer_url != peer_url:
                 update = rpc.MemberUpdateRequest(ID=member.member_id, peerURLs=[peer_url])
                 await process.call_method(process.cluster_stub.MemberUpdate, update)
 

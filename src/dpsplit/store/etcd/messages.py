@@ -2,17 +2,19 @@
 
 import asyncio
 from collections.abc import Sequence
-from typing import Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple, cast
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.store import StoreEndpoint
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.messages import Count, Empty
 from dpsplit.protocol.method import Method
+from dpsplit.store.etcd.versions import Version
 from dpsplit.transport.runtime import Runtime
 
+DISK_PART_BYTES = 2**22
 _STATUS_TIMEOUT_S = 2.5
 
 # A member is new from its initialisation, and a learner from each later admission, until it serves as a voter.
@@ -44,6 +46,9 @@ class MemberStatus(Struct, frozen=True):
     is_leader: bool = False
     members: tuple[Member, ...] = ()
     learner_id: int | None = None
+    etcd_version: Version = ()
+    used_bytes: int = 0  # of the database, without its free pages
+    quota_bytes: int = 0
 
 
 class StopResponse(Struct, frozen=True):
@@ -61,6 +66,26 @@ class InspectRequest(Struct, frozen=True):
 class DiskReport(Struct, frozen=True):
     phase: Phase | None
     position: Position | None
+    etcd_version: Version = ()
+
+
+class CopyRequest(Struct, frozen=True):
+    """Take over the data of the stopped member `source_name`."""
+
+    run_id: int
+    source_name: str
+    source_run_id: int
+
+
+class DiskPartRequest(Struct, frozen=True):
+    run_id: int
+    file_index: Count
+    offset_bytes: Count
+
+
+class DiskPart(Struct, frozen=True):
+    path: Annotated[str, Meta(pattern=r"^member/(snap|wal)/[0-9a-f][0-9a-z.-]{1,63}\Z")]
+    compressed_content: bytes
 
 
 class StartRequest(Struct, frozen=True):
@@ -88,12 +113,20 @@ class PromoteRequest(Struct, frozen=True):
     member_id: int
 
 
-GET_MEMBER_STATUS = Method("get_member_status", Empty, MemberStatus, [Role.STORE, Role.OPERATOR, Role.MONITOR])
-STOP_MEMBER = Method("stop_member", Empty, StopResponse, [Role.STORE])
-INSPECT_MEMBER = Method("inspect_member", InspectRequest, DiskReport, [Role.STORE])
-START_MEMBER = Method("start_member", StartRequest, Empty, [Role.STORE])
-ADMIT_LEARNER = Method("admit_learner", AdmitRequest, AdmitResponse, [Role.STORE])
-PROMOTE_LEARNER = Method("promote_learner", PromoteRequest, Empty, [Role.STORE])
+# The first six keep version 1, so that members can be upgraded one at a time.
+GET_MEMBER_STATUS = Method(
+    "get_member_status", Empty, MemberStatus, [Role.STORE, Role.OPERATOR, Role.MONITOR], version=1
+)
+STOP_MEMBER = Method("stop_member", Empty, StopResponse, [Role.STORE], version=1)
+INSPECT_MEMBER = Method("inspect_member", InspectRequest, DiskReport, [Role.STORE], version=1)
+START_MEMBER = Method("start_member", StartRequest, Empty, [Role.STORE], version=1)
+ADMIT_LEARNER = Method("admit_learner", AdmitRequest, AdmitResponse, [Role.STORE], version=1)
+PROMOTE_LEARNER = Method("promote_learner", PromoteRequest, Empty, [Role.STORE], version=1)
+COPY_DISK = Method("copy_disk", CopyRequest, Empty, [Role.STORE])
+READ_DISK: Method[DiskPartRequest, DiskPart | None] = Method(
+    "read_disk", DiskPartRequest, cast(Any, DiskPart | None), [Role.STORE], max_response_bytes=2 * DISK_PART_BYTES
+)
+COMPACT_MEMBER = Method("compact_member", Empty, int, [Role.OPERATOR])  # returns the used bytes
 
 
 def list_voter_urls(members: Sequence[Member]) -> list[str]:

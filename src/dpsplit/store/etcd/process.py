@@ -17,6 +17,7 @@ from dpsplit.configuration.store import StoreEndpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
 from dpsplit.store.etcd.messages import Member, format_url, get_peer_url
+from dpsplit.store.etcd.versions import Version, format_version
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT
 from dpsplit.transport.listener import open_listener
 from dpsplit.transport.runtime import Runtime
@@ -41,7 +42,7 @@ _FIXED_OPTIONS: Options = {
     "max-wals": 2,
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "60s",  # also the longest duration of a scan
-    "quota-backend-bytes": 8 * 2**30,
+    "quota-backend-bytes": -1,  # see space.py
     "max-txn-ops": MAX_BATCH_ITEM_COUNT + MAX_TRANSACTION_KEY_COUNT + 1,  # a batch may add one put
     "max-request-bytes": 10**7,  # etcd 3.4 cannot read back a log record of 10 MiB
     "logger": "zap",
@@ -74,7 +75,7 @@ def run_program(*command: str) -> subprocess.CompletedProcess[str]:
         raise UnavailableError(str(error)) from error
 
 
-def read_etcd_version() -> tuple[int, ...]:
+def read_etcd_version() -> Version:
     """Return the version of the installed etcd. Raise if it is missing or too old."""
     for program, package in ("etcd", "etcd-server"), ("setpriv", "util-linux"):
         if shutil.which(program) is None:
@@ -84,7 +85,7 @@ def read_etcd_version() -> tuple[int, ...]:
     if not match or (version := tuple(map(int, match.groups()))) < _MIN_VERSION:
         first_line = (result.stdout + result.stderr).partition("\n")[0]
         raise DpsplitError(
-            f'store.kind = "etcd" needs etcd {".".join(map(str, _MIN_VERSION))} or later first on PATH; '
+            f'store.kind = "etcd" needs etcd {format_version(_MIN_VERSION)} or later first on PATH; '
             f"`{shutil.which('etcd')} --version` printed {first_line!r}"
         )
     return version

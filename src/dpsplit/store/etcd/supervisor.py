@@ -21,8 +21,10 @@ from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.etcd.inspection import START_TIMEOUT_S
 from dpsplit.store.etcd.member import LocalMember
 from dpsplit.store.etcd.messages import MemberStatus, collect_statuses, get_peer_url, list_voter_urls
-from dpsplit.store.etcd.process import get_peer_address, read_etcd_version
-from dpsplit.store.etcd.restart_plan import choose_first_voter
+from dpsplit.store.etcd.process import get_peer_address
+from dpsplit.store.etcd.restart_plan import plan_restart
+from dpsplit.store.etcd.space import clear_space_alarms
+from dpsplit.store.etcd.versions import check_upgrade
 from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, Transaction
 from dpsplit.store.service import StoreService
 from dpsplit.transport.rpc_server import Handlers, serve_methods
@@ -34,18 +36,18 @@ _EXIT_DELAY_S = 0.5
 _STOP_TIMEOUT_S = 20.0
 _MEMBERSHIP_TIMEOUT_S = 5.0
 _ELECTION_TIMEOUT_S = 60.0
+_COPY_TIMEOUT_S = 1800.0
 
 _logger = logging.getLogger(__name__)
 
 
 async def run_supervisor(runtime: Runtime) -> None:
-    await asyncio.to_thread(read_etcd_version)
     assert isinstance(runtime.endpoint, StoreEndpoint)
     directory = MemberDirectory(runtime.data_directory)
     with directory.hold_lock() as lock_descriptor:
-        directory.read_state()
         get_peer_address(runtime.endpoint)
         member = LocalMember(runtime, directory, lock_descriptor)
+        await member.check_etcd_version()
         backend = EtcdBackend(member.get_serving_process)
         service = StoreService(backend, runtime)
         handlers: Handlers = {
@@ -53,6 +55,9 @@ async def run_supervisor(runtime: Runtime) -> None:
             messages.GET_MEMBER_STATUS: member.get_status,
             messages.STOP_MEMBER: member.stop_member,
             messages.INSPECT_MEMBER: member.inspect_member,
+            messages.READ_DISK: member.read_disk,
+            messages.COPY_DISK: member.copy_disk,
+            messages.COMPACT_MEMBER: member.compact_member,
             messages.START_MEMBER: member.start_voter,
             messages.ADMIT_LEARNER: member.admit_learner,
             messages.PROMOTE_LEARNER: member.promote_learner,
@@ -90,6 +95,7 @@ class _Supervisor:
                 if not status.has_quorum:
                     await self._advance_recovery(status)
                 elif status.is_voter:
+                    self._service.space_problem = _describe_space_problem(status)
                     await self._record_quorum(status.run_id)
                     await asyncio.sleep(_SERVING_POLL_INTERVAL_S)
                 else:
@@ -108,6 +114,7 @@ class _Supervisor:
         if run_id != self._serving_run_id:
             state, backend = self._directory.read_state(), EtcdBackend(self._member.get_serving_process)
             puts = {COMPLETE_KEY: b""} if state.phase == "new" and not state.awaits_restore else {}
+            await clear_space_alarms(self._member.get_serving_process())
             # Even without a write, this puts the commit of the member's promotion on two disks.
             await backend.commit_transactions([Transaction({COMPLETE_KEY: ABSENT_REVISION}, puts)])
             await self._member.record_voter(run_id)
@@ -122,6 +129,8 @@ class _Supervisor:
         voter = next((endpoint for endpoint, status in statuses.items() if status.has_quorum), None)
         if own_status.run_id != self._member.run_id:
             return
+        for endpoint, status in statuses.items():
+            check_upgrade(own_status.etcd_version, status.etcd_version, f"the member {endpoint.name} has")
         if voter is not None or len(statuses) < len(self._others):
             self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
         if voter is not None:
@@ -141,6 +150,8 @@ class _Supervisor:
 
     async def _rejoin_as_learner(self, run_id: int, voter: StoreEndpoint, voter_status: MemberStatus) -> None:
         self._log_state("the member rejoins as a learner")
+        await self._member.check_etcd_version()
+        check_upgrade(self._member.etcd_version, voter_status.etcd_version, f"the member {voter.name} has")
         request = messages.AdmitRequest(voter_status.run_id, voter_status.members)
         admission = await self._runtime.client.call_method(
             voter, messages.ADMIT_LEARNER, request, timeout_s=_MEMBERSHIP_TIMEOUT_S
@@ -191,9 +202,13 @@ class _Supervisor:
             return await call_method(endpoint, messages.INSPECT_MEMBER, request, timeout_s=START_TIMEOUT_S)
 
         reports = dict(zip(stops, await asyncio.gather(*map(inspect_member, self._endpoints)), strict=True))
-        name = choose_first_voter(reports)
+        source_name, name = plan_restart(reports)
         endpoint = next(endpoint for endpoint in self._endpoints if endpoint.name == name)
-        request = messages.StartRequest(stops[name].run_id, epoch, reports[name].position)
+        if name != source_name:
+            self._log_state(f"{name} has an older etcd than {source_name}, and restarts from a copy of its disk")
+            copy_request = messages.CopyRequest(stops[name].run_id, source_name, stops[source_name].run_id)
+            await call_method(endpoint, messages.COPY_DISK, copy_request, timeout_s=_COPY_TIMEOUT_S)
+        request = messages.StartRequest(stops[name].run_id, epoch, reports[source_name].position)
         await call_method(endpoint, messages.START_MEMBER, request, timeout_s=START_TIMEOUT_S)
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
 
@@ -201,6 +216,15 @@ class _Supervisor:
         if message != self._last_message:
             self._last_message = message
             _logger.info("%s", message)
+
+
+def _describe_space_problem(status: MemberStatus) -> str:
+    if status.used_bytes <= status.quota_bytes:
+        return ""
+    return (
+        f"the store is above store.quota_mib = {status.quota_bytes >> 20}, so only operators can write; "
+        "run `dpsplit store compact`, and if that frees too little, raise the quota"
+    )
 
 
 def _can_elect_leader(statuses: Mapping[StoreEndpoint, MemberStatus]) -> bool:

@@ -1,0 +1,71 @@
+"""`dpsplit store`: the maintenance of an etcd store."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from dpsplit.cli.confirmation import YesOption, confirm_changes
+from dpsplit.cli.operator import build_operator_runtime
+from dpsplit.cli.option_groups import add_option_groups
+from dpsplit.cli.output import ConfigurationOption
+from dpsplit.common.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from dpsplit.configuration.deployment import Configuration
+    from dpsplit.transport.runtime import Runtime
+
+app = typer.Typer(help="Maintain an etcd store.", no_args_is_help=True)
+
+
+@app.command("compact")
+@add_option_groups(runtime=build_operator_runtime)
+def compact_members(*, runtime: "Runtime") -> None:
+    """Drop superseded values and shrink each member's file, one member at a time. A running backup starts over."""
+    import uvloop
+
+    from dpsplit.protocol.identity import Role
+    from dpsplit.protocol.messages import Empty
+    from dpsplit.store.etcd.messages import COMPACT_MEMBER
+    from dpsplit.store.etcd.space import COMPACTION_TIMEOUT_S
+
+    async def compact_each_member() -> None:
+        try:
+            for member in runtime.fleet.get_endpoints(Role.STORE):
+                used_bytes = await runtime.client.call_method(
+                    member, COMPACT_MEMBER, Empty(), timeout_s=2 * COMPACTION_TIMEOUT_S
+                )
+                print(f"{member.name} uses {used_bytes / 2**20:,.0f} MiB", flush=True)
+        finally:
+            await runtime.client.close()
+
+    _require_etcd(runtime.configuration)
+    uvloop.run(compact_each_member())
+
+
+@app.command("rejoin")
+def set_data_aside(
+    name: Annotated[str, typer.Argument(help="The name of this machine's member, which must be stopped.")],
+    is_confirmed: YesOption = False,
+    configuration_path: ConfigurationOption = Path(),
+) -> None:
+    """Move a member's unreadable data to a subdirectory, so that it copies the store from the other two."""
+    from dpsplit.configuration.deployment import load_configuration
+    from dpsplit.protocol.identity import Role
+    from dpsplit.store.server import set_store_aside
+
+    _require_etcd(configuration := load_configuration(configuration_path))
+    configuration.get_endpoint(Role.STORE, name)
+    changes = [
+        "The store continues from the more recent of the other two disks, and refuses to start if one is empty.",
+        "Acknowledged writes can be lost only if one of those two was put back from an old copy.",
+    ]
+    confirm_changes(f"The data of {name} will no longer count:", changes, is_confirmed=is_confirmed)
+    if kept_path := set_store_aside(configuration, name):
+        print(f"The previous data is kept in {kept_path}")
+    print(f"Start {name}.")
+
+
+def _require_etcd(configuration: "Configuration") -> None:
+    if configuration.store.kind != "etcd":
+        raise InvalidInputError(f'this command needs store.kind = "etcd", got "{configuration.store.kind}"')

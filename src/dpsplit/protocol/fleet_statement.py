@@ -1,0 +1,142 @@
+"""The one statement through which operators revoke keys, set the fleet's switches and publish server addresses.
+
+It is signed and numbered, so any process can relay it, and none can forge one or bring back an earlier one.
+"""
+
+import contextlib
+import functools
+import hashlib
+import itertools
+from collections.abc import Collection, Iterable
+from typing import Annotated, Literal, cast
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec import Meta, Struct
+
+from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.identity import Identity, Role, read_identity
+from dpsplit.protocol.messages import Count, Digest, Name
+from dpsplit.protocol.method import Method
+
+MAX_REVOKED_CREDENTIAL_COUNT = 1000  # every device and every trust file holds this list
+MAX_REVOKED_DEVICE_COUNT = 200_000  # the whole statement must fit into one store transaction
+MAX_BODY_BYTES = 2**19
+_DIGEST_BYTES = 32
+MAX_STATEMENT_BYTES = MAX_BODY_BYTES + MAX_REVOKED_DEVICE_COUNT * _DIGEST_BYTES + 2**13
+_SIGNATURE_PREFIX = b"dpsplit/1/FleetStatement/"
+_ECDSA = ec.ECDSA(hashes.SHA256())
+CERTIFICATE_ERRORS = (ValueError, KeyError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion)
+
+
+class ServerAddress(Struct, frozen=True, array_like=True):
+    role: Role
+    name: Name
+    host: Annotated[str, Meta(max_length=253)]
+    port: Annotated[int, Meta(ge=1, le=65535)]
+
+
+class FleetStatement(Struct, frozen=True, kw_only=True):
+    """Number 0 is the state before an operator has signed any statement."""
+
+    format_version: Literal[1] = 1
+    deployment_id: bytes = b""
+    number: Count = 0
+    # The latest `number` that changed a field which devices use. They fetch no other statement.
+    device_number: Count = 0
+    revoked_credential_keys: tuple[Digest, ...] = ()  # of every role but the devices
+    revoked_devices_digest: Digest = hashlib.sha256().digest()  # of `SignedFleetStatement.revoked_devices`
+    servers: tuple[ServerAddress, ...] = ()
+    retired_servers: tuple[ServerAddress, ...] = ()  # addresses that older configuration files may still name
+    is_offloading_stopped: bool = False
+    is_training_paused: bool = False
+    min_approval_serial: Count = 0
+
+
+class SignedFleetStatement(Struct, frozen=True):
+    body: Annotated[bytes, Meta(max_length=MAX_BODY_BYTES)]
+    certificate: Annotated[bytes, Meta(max_length=4096)] = b""  # the signing operator's, in DER
+    signature: Annotated[bytes, Meta(max_length=128)] = b""
+    revoked_devices: bytes = b""  # concatenated key digests, which a device's copy omits
+
+    def decode_body(self) -> FleetStatement:
+        return _decode_body(self.body)
+
+    def decode_device_keys(self) -> frozenset[bytes]:
+        data = self.revoked_devices
+        return frozenset(data[start : start + _DIGEST_BYTES] for start in range(0, len(data), _DIGEST_BYTES))
+
+
+class StatementRequest(Struct, frozen=True):
+    min_number: Count
+
+
+class StatementResponse(Struct, frozen=True):
+    number: Count
+    is_current: bool  # since its start, the server has read the store or heard from a server that is current
+    signed: SignedFleetStatement | None  # if `number` is at least the request's `min_number`
+
+
+def encode_device_keys(key_digests: Collection[bytes]) -> bytes:
+    return b"".join(sorted(key for key in key_digests if len(key) == _DIGEST_BYTES))
+
+
+def sign_fleet_statement(
+    statement: FleetStatement, revoked_devices: bytes, key: ec.EllipticCurvePrivateKey, certificate: bytes
+) -> SignedFleetStatement:
+    body = encode_message(statement)
+    if len(body) > MAX_BODY_BYTES:
+        raise InvalidInputError(f"the fleet statement has {len(body)} bytes; the limit is {MAX_BODY_BYTES}")
+    return SignedFleetStatement(body, certificate, key.sign(_SIGNATURE_PREFIX + body, _ECDSA), revoked_devices)
+
+
+def verify_signer(signed: SignedFleetStatement, roots_pem: bytes) -> Identity:
+    """Return the operator who signed. A statement stays valid after that operator's certificate has expired."""
+    with contextlib.suppress(InvalidSignature, *CERTIFICATE_ERRORS):
+        certificate = x509.load_der_x509_certificate(signed.certificate)
+        signer = read_identity(certificate)
+        if signer.role is Role.OPERATOR and is_certified(certificate, roots_pem):
+            public_key = cast(ec.EllipticCurvePublicKey, certificate.public_key())
+            public_key.verify(signed.signature, _SIGNATURE_PREFIX + signed.body, _ECDSA)
+            return signer
+    raise PermissionDeniedError("the fleet statement has no valid signature of an operator")
+
+
+def is_certified(certificate: x509.Certificate, roots_pem: bytes) -> bool:
+    return is_signed_by_authority(certificate.tbs_certificate_bytes, [certificate.signature], roots_pem)
+
+
+def is_signed_by_authority(content: bytes, signatures: Iterable[bytes], roots_pem: bytes) -> bool:
+    with contextlib.suppress(*CERTIFICATE_ERRORS):
+        for signature, root in itertools.product(signatures, x509.load_pem_x509_certificates(roots_pem)):
+            with contextlib.suppress(InvalidSignature):
+                cast(ec.EllipticCurvePublicKey, root.public_key()).verify(signature, content, _ECDSA)
+                return True
+    return False
+
+
+@functools.lru_cache(maxsize=4)
+def _decode_body(body: bytes) -> FleetStatement:
+    return decode_message(body, FleetStatement)
+
+
+# Every server answers both. They ignore revocations, because no relay can alter a statement.
+GET_STATEMENT = Method(
+    "get_statement",
+    StatementRequest,
+    StatementResponse,
+    list(Role),
+    max_response_bytes=MAX_STATEMENT_BYTES,
+    allows_revoked_peer=True,
+)
+PUSH_STATEMENT = Method(
+    "push_statement",
+    SignedFleetStatement,
+    Count,
+    set(Role) - {Role.DEVICE, Role.MONITOR},
+    max_request_bytes=MAX_STATEMENT_BYTES,
+    allows_revoked_peer=True,
+)

@@ -1,0 +1,123 @@
+"""An operator's side of the fleet statement: reading the stored one, and signing its successor."""
+
+import hashlib
+import logging
+from collections.abc import Collection
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
+from dpsplit.configuration.deployment import Configuration
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.protocol.fleet_statement import (
+    MAX_REVOKED_CREDENTIAL_COUNT,
+    MAX_REVOKED_DEVICE_COUNT,
+    FleetStatement,
+    ServerAddress,
+    SignedFleetStatement,
+    encode_device_keys,
+    sign_fleet_statement,
+)
+from dpsplit.protocol.identity import Role
+from dpsplit.store import statement_records
+from dpsplit.store.interface import ABSENT_REVISION, Store
+from dpsplit.transport.runtime import Runtime
+
+# A restore raises the store's `restore_version`. Numbers then jump past any statement that the restore has lost.
+_NUMBERS_PER_RESTORE_VERSION = 1_000_000
+
+_logger = logging.getLogger(__name__)
+
+
+class StatementChange(NamedTuple):
+    """Revocations are added, and the serial only grows. None keeps a value."""
+
+    revoked_device_keys: Collection[bytes] = ()
+    revoked_credential_keys: Collection[bytes] = ()
+    servers: tuple[ServerAddress, ...] | None = None
+    is_offloading_stopped: bool | None = None
+    is_training_paused: bool | None = None
+    min_approval_serial: int = 0
+    is_forced: bool = False  # sign a new statement even if it changes nothing
+
+
+class StoredStatement(NamedTuple):
+    signed: SignedFleetStatement | None
+    revision: int
+
+
+def list_servers(runtime: Runtime) -> list[Endpoint]:
+    return [endpoint for role in Role for endpoint in runtime.fleet.get_endpoints(role)]
+
+
+def list_configured_addresses(configuration: Configuration) -> tuple[ServerAddress, ...]:
+    return tuple(
+        ServerAddress(role, endpoint.name, endpoint.host, endpoint.port)
+        for role in Role
+        for endpoint in configuration.get_endpoints(role)
+    )
+
+
+async def read_stored_statement(runtime: Runtime, store: Store, *, accepts_unverified: bool = False) -> StoredStatement:
+    """Return the store's statement, which `runtime.fleet` adopts if it is genuine and higher."""
+    entries = await store.scan_prefix(statement_records.POLICY_PREFIX)
+    header, signed = entries.get(statement_records.HEADER_KEY), None
+    try:
+        if signed := statement_records.decode_statement({key: entry.value for key, entry in entries.items()}):
+            await runtime.fleet.adopt_statement(signed, is_from_store=True)
+    except DpsplitError as error:
+        if runtime.fleet.statement.number:
+            _logger.warning("the store's fleet statement is ignored: %s", error)
+        elif signed and accepts_unverified:
+            runtime.fleet.assume_statement(signed)
+        else:
+            raise ConflictError(
+                f"the store's fleet statement is not valid, and no server that answers holds another: {error}. After "
+                "a restore of a backup from before a rotation, run `dpsplit fleet publish --unverified`"
+            ) from error
+    return StoredStatement(signed, header.revision if header else ABSENT_REVISION)
+
+
+def sign_successor(
+    runtime: Runtime, stored: StoredStatement, change: StatementChange, *, restore_version: int
+) -> SignedFleetStatement | None:
+    """Return the statement that applies `change` to `runtime.fleet`, or None if the stored one says that already."""
+    fleet, credentials, previous = runtime.fleet, runtime.credentials, runtime.fleet.statement
+    device_keys = fleet.revoked_device_keys.union(change.revoked_device_keys)
+    credential_keys = fleet.revoked_credential_keys.union(change.revoked_credential_keys)
+    if len(device_keys) > MAX_REVOKED_DEVICE_COUNT or len(credential_keys) > MAX_REVOKED_CREDENTIAL_COUNT:
+        raise InvalidInputError(
+            f"at most {MAX_REVOKED_DEVICE_COUNT:,} keys of devices and {MAX_REVOKED_CREDENTIAL_COUNT:,} of other roles "
+            f"can be revoked, got {len(device_keys):,} and {len(credential_keys):,}"
+        )
+    servers = change.servers or previous.servers or list_configured_addresses(runtime.configuration)
+    earlier_servers = dict.fromkeys(previous.retired_servers + previous.servers)
+    revoked_devices = encode_device_keys(device_keys)
+    device_view = replace(
+        previous,
+        deployment_id=credentials.trust.deployment_id,
+        revoked_credential_keys=tuple(sorted(credential_keys)),
+        servers=servers,
+        retired_servers=tuple(server for server in earlier_servers if server not in servers),
+        min_approval_serial=max(previous.min_approval_serial, change.min_approval_serial),
+    )
+    statement: FleetStatement = replace(
+        device_view,
+        revoked_devices_digest=hashlib.sha256(revoked_devices).digest(),
+        is_offloading_stopped=_choose_value(change.is_offloading_stopped, previous.is_offloading_stopped),
+        is_training_paused=_choose_value(change.is_training_paused, previous.is_training_paused),
+    )
+    min_number = restore_version * _NUMBERS_PER_RESTORE_VERSION
+    is_stored = stored.signed == fleet.signed and previous.number > min_number
+    if statement == previous and is_stored and not change.is_forced:
+        return None
+    number = max(previous.number, min_number) + 1
+    # After a restore, a device may hold a lost statement that differs from `previous`.
+    concerns_devices = device_view != previous or not is_stored
+    statement = replace(statement, number=number, device_number=number if concerns_devices else previous.device_number)
+    return sign_fleet_statement(statement, revoked_devices, credentials.private_key, credentials.certificate_der)
+
+
+def _choose_value(value: bool | None, default: bool) -> bool:
+    return default if value is None else value

@@ -1,0 +1,160 @@
+"""The highest fleet statement that a process has verified, which it also keeps on its disk."""
+
+import asyncio
+import hashlib
+import logging
+import threading
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.common.files import create_private_directory, read_bounded_file, write_file_atomically
+from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.configuration.deployment import Configuration
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.fleet_statement import MAX_STATEMENT_BYTES, FleetStatement, SignedFleetStatement, verify_signer
+from dpsplit.protocol.identity import Identity, Role
+from dpsplit.transport.credentials import Credentials
+
+STATEMENT_FILE_NAME = "fleet-statement.msgpack"
+_CURRENT_TIMEOUT_S = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+class FleetState:
+    def __init__(self, configuration: Configuration, credentials: Credentials, data_directory: Path) -> None:
+        self._configuration = configuration
+        self._credentials = credentials
+        self._path = data_directory / STATEMENT_FILE_NAME
+        self._write_lock = threading.Lock()
+        self._listeners: list[Callable[[], None]] = []
+        self._endpoints: dict[Role, list[Endpoint]] = {}
+        self.signed: SignedFleetStatement | None = None
+        self.statement = FleetStatement()
+        self.revoked_credential_keys = credentials.trust.revoked_key_digests
+        self.revoked_device_keys: frozenset[bytes] = frozenset()  # empty on a device
+        self.current = asyncio.Event()  # set once the store, or a server that is current, has replied
+        self.source_error = "no answer yet"  # why the latest poll of the role nearer to the store failed, or ""
+        self.reported_number: int | None = None
+        self.outdated = asyncio.Event()  # set when `reported_number` is above the statement's
+        self._load_statement()
+
+    @property
+    def min_new_number(self) -> int:
+        return self.statement.number + 1 if self.signed else 0
+
+    def is_revoked(self, identity: Identity) -> bool:
+        keys = self.revoked_device_keys if identity.role is Role.DEVICE else self.revoked_credential_keys
+        return identity.key_digest in keys
+
+    def add_listener(self, listener: Callable[[], None]) -> None:
+        """Call `listener` after each change of the statement."""
+        self._listeners.append(listener)
+
+    def report_number(self, device_number: int) -> None:
+        """On a device: a server has named `device_number`, which is only a reason to fetch the statement."""
+        self.reported_number = device_number
+        if device_number > self.statement.number:
+            self.outdated.set()
+
+    def describe_wait(self) -> str:
+        return f"waiting for the fleet statement: {self.source_error}"
+
+    async def wait_until_current(self) -> None:
+        """Raise UnavailableError while only this process's own disk, which may be old, vouches for the statement."""
+        if not self.current.is_set() and not await wait_with_timeout(self.current.wait(), _CURRENT_TIMEOUT_S):
+            raise UnavailableError(self.describe_wait())
+
+    def get_endpoints(self, role: Role) -> Sequence[Endpoint]:
+        """Return the servers of `role`, in a list that later statements update in place."""
+        if role not in self._endpoints:
+            self._endpoints[role] = merge_endpoints(self._configuration, self.statement, role)
+        return self._endpoints[role]
+
+    def verify_statement(self, signed: SignedFleetStatement, *, is_from_store: bool = False) -> FleetStatement:
+        """Return the statement, or raise a DpsplitError unless an operator who is not revoked has signed it.
+
+        The unsigned revocations of an earlier release count as number 0. Only the store's own records, or credentials
+        of that release, admit them, and the first signed statement replaces them.
+        """
+        statement = self._decode_statement(signed)
+        if statement.number or not (is_from_store or self._credentials.trust.number == 0):
+            signer = verify_signer(signed, self._credentials.authority_pem)
+            if signer.key_digest in self._credentials.trust.revoked_key_digests or (
+                self.statement.number and self.is_revoked(signer)
+            ):
+                raise PermissionDeniedError(f"the revoked operator {signer.name} has signed the fleet statement")
+        return statement
+
+    async def adopt_statement(self, signed: SignedFleetStatement, *, is_from_store: bool = False) -> None:
+        """Apply and save `signed` if its number is higher. Raise a DpsplitError if it is higher but not genuine."""
+        if signed.decode_body().number >= self.min_new_number:
+            self._apply_statement(signed, self.verify_statement(signed, is_from_store=is_from_store))
+            if self.statement.number:
+                await asyncio.to_thread(self._save_statement)
+
+    def assume_statement(self, signed: SignedFleetStatement) -> None:
+        """Apply `signed` without verifying or saving it, so that an operator can sign its content again."""
+        self._apply_statement(signed, self._decode_statement(signed))
+
+    def _decode_statement(self, signed: SignedFleetStatement) -> FleetStatement:
+        statement = signed.decode_body()
+        if statement.number and statement.deployment_id != self._credentials.trust.deployment_id:
+            raise InvalidInputError("the fleet statement is of another deployment")
+        is_complete = hashlib.sha256(signed.revoked_devices).digest() == statement.revoked_devices_digest
+        if not is_complete and self._credentials.identity.role is not Role.DEVICE:
+            raise InvalidInputError("the list of revoked devices does not match the fleet statement")
+        return statement
+
+    def _apply_statement(self, signed: SignedFleetStatement, statement: FleetStatement) -> None:
+        self.signed, self.statement = signed, statement
+        trusted_revocations = self._credentials.trust.revoked_key_digests
+        self.revoked_credential_keys = trusted_revocations.union(statement.revoked_credential_keys)
+        self.revoked_device_keys = signed.decode_device_keys()
+        for role, endpoints in self._endpoints.items():
+            endpoints[:] = merge_endpoints(self._configuration, statement, role)
+        for listener in self._listeners:
+            listener()
+
+    def _load_statement(self) -> None:
+        """The signature is not verified again: the revocations must outlast a rotation of the authority."""
+        try:
+            content = read_bounded_file(self._path, MAX_STATEMENT_BYTES)
+            self.assume_statement(decode_message(content, SignedFleetStatement))
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError, InvalidInputError) as error:
+            _logger.warning("%s is ignored: %s", self._path, error)
+
+    def _save_statement(self) -> None:
+        try:
+            with self._write_lock:
+                create_private_directory(self._path.parent)
+                write_file_atomically(self._path, encode_message(self.signed))
+        except OSError as error:
+            _logger.warning("the fleet statement applies, but is not saved: %s", error)
+
+
+def merge_endpoints(configuration: Configuration, statement: FleetStatement, role: Role) -> list[Endpoint]:
+    """Return the configured servers that the statement has not removed, then the other published ones.
+
+    A configured address, such as a forwarded port, stays in use unless the statement has retired that very address.
+    """
+    published = {server.name: server for server in statement.servers if server.role is role}
+    retired = {(server.name, server.host, server.port) for server in statement.retired_servers if server.role is role}
+    retired_names = {name for name, _, _ in retired}
+    endpoints = []
+    for endpoint in configuration.get_endpoints(role):
+        server = published.pop(endpoint.name, None)
+        if server and (endpoint.name, endpoint.host, endpoint.port) in retired:
+            endpoints.append(endpoint.model_copy(update={"host": server.host, "port": server.port}))
+        elif server or endpoint.name not in retired_names:
+            endpoints.append(endpoint)
+    if role is Role.AGGREGATION_HELPER:  # a device seals its seeds to the configured helper, so only its address moves
+        return endpoints or list(configuration.get_endpoints(role))
+    for server in published.values():
+        endpoint_type = next(item for item in Endpoint.__subclasses__() if item.role is role)
+        endpoints.append(endpoint_type.model_construct(name=server.name, host=server.host, port=server.port))
+    return endpoints

@@ -1,0 +1,175 @@
+"""How the fleet statement travels: from the store to the accountants, on to the other servers, and to the devices."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections.abc import Callable, Iterable, Sequence
+
+from msgspec.structs import replace
+
+from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.protocol.fleet_statement import (
+    GET_STATEMENT,
+    PUSH_STATEMENT,
+    SignedFleetStatement,
+    StatementRequest,
+    StatementResponse,
+)
+from dpsplit.protocol.identity import Identity, Role
+from dpsplit.transport.runtime import Runtime
+
+_SERVER_POLL_INTERVAL_S = 1.0
+_START_POLL_INTERVAL_S, _START_POLL_INTERVAL_S_PER_EDGE = 0.2, 0.02  # a server that is not current polls every edge
+_QUERY_TIMEOUT_S = 1.0
+_TRANSFER_TIMEOUT_S = 10.0
+_PUSH_TIMEOUT_S = 2.0
+_POLLED_EDGE_COUNT = 2  # per interval
+_EDGE_POLLING_ROLES = (Role.EDGE, Role.COORDINATOR, Role.FEED)
+# A device polls at all only because the servers that it uses may withhold the number of a new statement.
+_DEVICE_POLL_INTERVAL_S = 120.0
+_DEVICE_START_DELAY_S = 4.0
+_DEVICE_MIN_INTERVAL_S = 2.0
+_DEVICE_TIMEOUT_S = 3.0
+
+_logger = logging.getLogger(__name__)
+
+
+class StatementServer:
+    """The handlers of `GET_STATEMENT` and `PUSH_STATEMENT`."""
+
+    def __init__(self, runtime: Runtime) -> None:
+        self._fleet = runtime.fleet
+
+    async def get_statement(self, caller: Identity, request: StatementRequest) -> StatementResponse:
+        fleet = self._fleet
+        signed = fleet.signed if fleet.statement.number >= request.min_number else None
+        if signed and caller.role is Role.DEVICE:
+            signed = replace(signed, revoked_devices=b"")
+        return StatementResponse(fleet.statement.number, fleet.current.is_set(), signed)
+
+    async def push_statement(self, caller: Identity, signed: SignedFleetStatement) -> int:
+        """A server that is not current may not know that the signer is revoked, so it accepts nothing."""
+        await self._fleet.wait_until_current()
+        await self._fleet.adopt_statement(signed)
+        return self._fleet.statement.number
+
+
+async def fetch_statement(runtime: Runtime, endpoint: Endpoint, *, timeout_s: float = _QUERY_TIMEOUT_S) -> int:
+    """Adopt the server's statement if it is higher, and return its number.
+
+    Raise a DpsplitError unless the server is current, is not revoked, and holds a genuine statement.
+    """
+    fleet, call_method = runtime.fleet, runtime.client.call_identified_method
+    # A large statement needs a longer timeout than a silent server deserves, so the first call asks for none.
+    server, response = await call_method(endpoint, GET_STATEMENT, StatementRequest(2**63 - 1), timeout_s=timeout_s)
+    if response.number >= fleet.min_new_number:
+        request = StatementRequest(fleet.min_new_number)
+        server, response = await call_method(endpoint, GET_STATEMENT, request, timeout_s=_TRANSFER_TIMEOUT_S)
+        if response.signed:
+            await fleet.adopt_statement(response.signed)
+    if not response.is_current or response.number > fleet.statement.number or (server and fleet.is_revoked(server)):
+        raise UnavailableError(f"{endpoint.role} {endpoint.name} is revoked, or has no current fleet statement")
+    return response.number
+
+
+async def poll_servers(
+    runtime: Runtime, endpoints: Iterable[Endpoint], on_error: Callable[[Endpoint, str], None] = lambda *_: None
+) -> dict[Endpoint, int]:
+    """Take the highest statement of all `endpoints`. Return the numbers of those that can vouch for theirs."""
+    numbers = {}
+
+    async def poll_server(endpoint: Endpoint) -> None:
+        try:
+            numbers[endpoint] = await fetch_statement(runtime, endpoint)
+        except DpsplitError as error:
+            on_error(endpoint, str(error))
+
+    await asyncio.gather(*map(poll_server, endpoints))
+    return numbers
+
+
+async def push_statement(runtime: Runtime, endpoints: Iterable[Endpoint]) -> list[Endpoint]:
+    """Send this process's statement to `endpoints`, and return those that have not confirmed it."""
+    signed, number, pending = runtime.fleet.signed, runtime.fleet.statement.number, dict.fromkeys(endpoints)
+    assert signed is not None
+
+    async def push_to_server(endpoint: Endpoint) -> None:
+        with contextlib.suppress(DpsplitError):
+            if await runtime.client.call_method(endpoint, PUSH_STATEMENT, signed, timeout_s=_PUSH_TIMEOUT_S) >= number:
+                del pending[endpoint]
+
+    await asyncio.gather(*map(push_to_server, list(pending)))
+    return list(pending)
+
+
+async def synchronize_server(runtime: Runtime, *, edge_count: int | None = None) -> None:
+    """Exchange statements with the role that is nearer to the store, and with `edge_count` edges, by default all."""
+    fleet = runtime.fleet
+    if runtime.role is Role.STORE:  # it reads its own records, and accountants push what a restore has lost
+        return
+    sources = list(fleet.get_endpoints(Role.STORE if runtime.role is Role.ACCOUNTANT else Role.ACCOUNTANT))
+    edges = []
+    if runtime.role in _EDGE_POLLING_ROLES:
+        edges = [
+            edge for edge in fleet.get_endpoints(Role.EDGE) if (edge.role, edge.name) != (runtime.role, runtime.name)
+        ]
+    errors: dict[Endpoint, str] = {}
+    numbers = await poll_servers(runtime, sources + _shuffle_endpoints(edges)[:edge_count], errors.__setitem__)
+    fleet.source_error = min(errors.get(source, "") for source in sources)
+    if numbers:
+        fleet.current.set()
+    if lagging_endpoints := [endpoint for endpoint, number in numbers.items() if number < fleet.statement.number]:
+        await push_statement(runtime, lagging_endpoints)
+
+
+async def follow_statement_on_server(runtime: Runtime) -> None:
+    """Poll until cancelled. Polls overlap, so that a slow or hostile server does not delay the others' replies."""
+    fleet, logged_error = runtime.fleet, runtime.fleet.source_error if runtime.role is Role.STORE else ""
+    edges = fleet.get_endpoints(Role.EDGE) if runtime.role in _EDGE_POLLING_ROLES else ()
+    async with asyncio.TaskGroup() as task_group:
+        while True:
+            is_current = fleet.current.is_set()
+            if not is_current and fleet.source_error != logged_error:
+                logged_error = fleet.source_error
+                _logger.info("%s", fleet.describe_wait())
+            start_interval_s = _START_POLL_INTERVAL_S + _START_POLL_INTERVAL_S_PER_EDGE * len(edges)
+            await asyncio.sleep(_SERVER_POLL_INTERVAL_S if is_current else start_interval_s)
+            task_group.create_task(synchronize_server(runtime, edge_count=_POLLED_EDGE_COUNT if is_current else None))
+
+
+async def follow_statement_on_device(runtime: Runtime, on_revocation: Callable[[], None]) -> None:
+    """Fetch the statement when a server reports a higher number, and at long intervals, until cancelled."""
+    fleet, delay_s = runtime.fleet, _DEVICE_START_DELAY_S
+    while True:
+        is_outdated = await wait_with_timeout(fleet.outdated.wait(), delay_s * random.uniform(0.5, 1.5))
+        fleet.outdated.clear()
+        # A device that has just received a grant or a session knows the number, and adds no call to a fleet's start.
+        if is_outdated or fleet.reported_number is None or delay_s == _DEVICE_POLL_INTERVAL_S:
+            revoked_keys = fleet.revoked_credential_keys
+            await _fetch_from_any_server(runtime)
+            if fleet.revoked_credential_keys != revoked_keys:
+                on_revocation()
+            await asyncio.sleep(_DEVICE_MIN_INTERVAL_S)
+        is_connected = fleet.reported_number is not None
+        delay_s = _DEVICE_POLL_INTERVAL_S if is_connected else min(2 * delay_s, _DEVICE_POLL_INTERVAL_S)
+
+
+async def _fetch_from_any_server(runtime: Runtime) -> None:
+    """Edges come first, because their number grows with the fleet."""
+    fleet = runtime.fleet
+    edges, accountants = (_shuffle_endpoints(fleet.get_endpoints(role)) for role in (Role.EDGE, Role.ACCOUNTANT))
+    reply_count = 0
+    for endpoint in edges + accountants:
+        with contextlib.suppress(DpsplitError):
+            await fetch_statement(runtime, endpoint, timeout_s=_DEVICE_TIMEOUT_S)
+            reply_count += 1
+            # The limit keeps a false report from sending a device to every server.
+            if fleet.statement.number >= (fleet.reported_number or 0) or reply_count > _POLLED_EDGE_COUNT:
+                return
+
+
+def _shuffle_endpoints(endpoints: Sequence[Endpoint]) -> list[Endpoint]:
+    return random.sample(endpoints, len(endpoints))

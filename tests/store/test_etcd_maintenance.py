@@ -1,0 +1,200 @@
+"""Upgrades, a full database and an unreadable disk, with real etcd members."""
+
+import asyncio
+import functools
+import os
+import sqlite3
+import subprocess
+from pathlib import Path
+
+import pytest
+import tomli_w
+
+from dpsplit.accountant.client import retry_unavailable
+from dpsplit.common.errors import InvalidInputError, UnavailableError
+from dpsplit.coordinator.server import run_coordinator
+from dpsplit.monitoring.status import StatusPoller
+from dpsplit.protocol.identity import Role
+from dpsplit.store.etcd.directory import MemberDirectory, MemberState
+from dpsplit.store.interface import MAX_VALUE_BYTES, Transaction
+from dpsplit.store.server import initialize_store, run_store
+from dpsplit.transport.registry_client import RegistryClient
+from tests.support.command import run_command_async
+from tests.support.deployment import run_role
+from tests.support.edge_cluster import poll_until
+from tests.support.store import open_store, serve_store
+from tests.support.store_cluster import CounterLoad, manage_members, start_members
+
+ETCD = {"store_kind": "etcd"}
+
+
+def find_etcd_directory(minor_version):
+    for directory in os.get_exec_path():
+        path = Path(directory, "etcd")
+        if path.exists() and f"Version: {minor_version}.".encode() in subprocess.check_output([path, "--version"]):
+            return directory
+    pytest.skip(f"this test needs etcd {minor_version} somewhere on PATH")
+
+
+def write_configuration(deployment):
+    table = deployment.configuration.model_dump(mode="json", exclude_unset=True)
+    (deployment.directory / "dpsplit.toml").write_text(tomli_w.dumps(table))
+
+
+def set_quota(deployment, quota_mib):
+    settings = deployment.configuration.store.model_copy(update={"quota_mib": quota_mib})
+    deployment.configuration = deployment.configuration.model_copy(update={"store": settings})
+    write_configuration(deployment)
+
+
+async def kill_members(members):
+    await asyncio.gather(*(member.kill() for member in members))
+
+
+async def wait_for_status(deployment, predicate):
+    return await poll_until(StatusPoller(deployment.build_runtime(Role.MONITOR)).poll_servers, predicate)
+
+
+async def write_large_values(store, count):
+    for _ in range(count):
+        await store.commit_transaction(Transaction({}, {"accounts/large": bytes(MAX_VALUE_BYTES)}))
+
+
+@pytest.mark.parametrize("deployment_options", [ETCD])
+@pytest.mark.parametrize("has_lost_disk", [False, True])
+async def test_members_of_two_minor_versions_restart_together(deployment, has_lost_disk):
+    old_directory, new_directory = map(find_etcd_directory, ("3.4", "3.5"))
+    async with manage_members(deployment) as members, open_store(deployment, Role.ACCOUNTANT) as store:
+        for member, directory in zip(members, [new_directory, old_directory, old_directory], strict=True):
+            member.program_directory, member.snapshot_count = directory, 50
+        await start_members(members)
+        async with CounterLoad(store) as load:
+            await load.wait_for_progress()
+            if has_lost_disk:  # the last writes are then only on the member with the newer etcd
+                await members[1].kill()
+            await load.wait_for_progress(20)
+            await kill_members(members)
+            if has_lost_disk:
+                members[2].replace_disk()
+            await start_members(members)
+            await load.wait_for_progress()
+            await kill_members(members)
+            for member in members:
+                member.program_directory = new_directory
+            await start_members(members)
+            await load.wait_for_progress()
+
+
+@pytest.mark.parametrize("deployment_options", [ETCD])
+@pytest.mark.parametrize(
+    ("earlier", "installed", "required"),
+    [((3, 5, 16), "3.6.4", "3.5.26"), ((3, 4, 23), "3.6.4", "3.5.26"), ((3, 6, 4), "3.7.0", "3.6.11")],
+)
+async def test_upgrade_out_of_order_changes_nothing(deployment, monkeypatch, tmp_path, earlier, installed, required):
+    runtime, program_path = deployment.build_runtime(Role.STORE), tmp_path / "etcd"
+    initialize_store(deployment.configuration, runtime.name)
+    directory = MemberDirectory(runtime.data_directory)
+    directory.write_state(state := MemberState(phase="voter", etcd_version=earlier))
+    program_path.write_text(f"#!/bin/sh\necho etcd Version: {installed}\n")
+    program_path.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    with pytest.raises(InvalidInputError, match=f"first run every member on etcd {required} "):
+        await run_store(runtime)
+    assert directory.read_state() == state
+
+
+@pytest.mark.parametrize("deployment_options", [ETCD])
+async def test_full_store_warns_first_serves_backups_and_recovers(deployment):
+    set_quota(deployment, 16)
+    async with manage_members(deployment) as members, open_store(deployment, Role.ACCOUNTANT) as store:
+        await start_members(members)
+        async with run_role(run_coordinator, deployment.build_runtime(Role.COORDINATOR)):  # a backup needs a model
+            await RegistryClient(deployment.build_runtime(Role.OPERATOR)).list_versions()
+        assert MemberDirectory(members[0].directory).read_state().etcd_version >= (3, 4)
+        # Distinct keys, which no automatic compaction frees.
+        keys = [f"accounts/{index}" for index in range(70)]
+        async with open_store(deployment) as operator_store:
+            for index, key in enumerate(keys):
+                await operator_store.commit_transaction(Transaction({}, {f"large/{key}": bytes(MAX_VALUE_BYTES)}))
+                if index == 40:
+                    await wait_for_status(deployment, lambda status: "of store.quota_mib" in str(status["warnings"]))
+                    await store.commit_transaction(Transaction({}, {"accounts/small": b""}))
+            await kill_members(members)
+            await start_members(members)
+            await wait_for_status(deployment, lambda status: str(status["servers"]).count("store compact") == 3)
+            with pytest.raises(UnavailableError, match=r"above store\.quota_mib = 16"):
+                await write_large_values(store, 1)
+            assert await retry_unavailable(lambda: store.get_entry("accounts/large")) is None
+            await run_command_async(deployment.directory, "backup", "full.backup")
+            for key in keys:
+                deletion = Transaction({}, deletes=[f"large/{key}"])
+                await retry_unavailable(functools.partial(operator_store.commit_transaction, deletion))
+        paths = [member.directory / "etcd/member/snap/db" for member in members]
+        used_block_counts = [path.stat().st_blocks for path in paths]
+        await run_command_async(deployment.directory, "store", "compact")
+        assert all(path.stat().st_blocks < count / 2 for path, count in zip(paths, used_block_counts, strict=True))
+        await retry_unavailable(lambda: write_large_values(store, 1))
+
+
+@pytest.mark.parametrize("deployment_options", [ETCD])
+async def test_alarm_of_etcd_own_quota_ends_with_a_restart(deployment):
+    async with manage_members(deployment) as members, open_store(deployment, Role.ACCOUNTANT) as store:
+        for member in members:
+            member.etcd_options = {"quota-backend-bytes": 2**21}  # as an earlier release set it, but smaller
+        await start_members(members)
+        await store.commit_transaction(Transaction({}, {"accounts/kept": b"1"}))
+        with pytest.raises(UnavailableError, match="space exceeded"):
+            for _ in range(200):  # etcd 3.5 counts only a write that is not nested, which a deletion adds
+                await write_large_values(store, 1)
+                await store.commit_transaction(Transaction({}, deletes=["accounts/absent"]))
+        await kill_members(members)
+        for member in members:
+            member.etcd_options = {}
+        await start_members(members)
+        assert (await retry_unavailable(lambda: store.get_entry("accounts/kept"))).value == b"1"
+        await retry_unavailable(lambda: write_large_values(store, 1))
+
+
+@pytest.mark.parametrize("deployment_options", [ETCD])
+async def test_unreadable_disk_is_named_and_its_member_rejoins(deployment):
+    write_configuration(deployment)
+    async with manage_members(deployment) as members, open_store(deployment, Role.ACCOUNTANT) as store:
+        for member in members:
+            member.snapshot_count = 20
+        await start_members(members)
+        async with CounterLoad(store) as load:
+            await load.wait_for_progress(30)
+            await kill_members(members)
+            (damaged := members[1]).directory.joinpath("etcd/member/snap/db").unlink()
+            for member in members:
+                member.start()
+            command = f"dpsplit store rejoin {damaged.name}"
+            status = await wait_for_status(deployment, lambda status: command in str(status["servers"]))
+            [error] = [server["error"] for server in status["servers"] if server["name"] == damaged.name]
+            assert "panic" in error or "fatal" in error or "snapshot" in error
+            await damaged.kill()
+            assert "--yes" in await run_command_async(deployment.directory, *command.split()[1:], expected_status=2)
+            await run_command_async(deployment.directory, *command.split()[1:], "--yes")
+            await start_members([damaged])
+            await load.wait_for_progress()
+        assert list(damaged.directory.glob("replaced-*/etcd/member/wal/*.wal"))
+
+
+async def test_store_needs_no_serialize_method(deployment, monkeypatch):
+    class ConnectionWithoutSerialize(sqlite3.Connection):
+        serialize = None
+
+    connect = sqlite3.connect
+    monkeypatch.setattr(
+        sqlite3,
+        "connect",
+        lambda *arguments, **options: connect(*arguments, factory=ConnectionWithoutSerialize, **options),
+    )
+    async with serve_store(deployment), open_store(deployment) as store:
+        assert await store.commit_transaction(Transaction({}, {"key": b"value"}))
+
+
+def test_old_sqlite_is_refused_by_name(deployment, monkeypatch):
+    monkeypatch.setattr(sqlite3, "sqlite_version_info", (3, 22, 0))
+    with pytest.raises(InvalidInputError, match=r"the store needs SQLite 3\.24 or later"):
+        initialize_store(deployment.configuration, deployment.configuration.store.members[0].name)
