@@ -39,5 +39,5 @@ async def test_real_device_that_sends_pixels_is_caught_by_the_canary_scan(tmp_pa
             assert find_violations() == {}
             await running.device.wait_until_online()
             header = REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 0))
-            running.device.driver._link.send_message(header + encode(pixels))
+            running.device.driver._link._primary.channel.send_message(header + encode(pixels))
     assert list(find_violations()) == ["P1"]

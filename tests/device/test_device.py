@@ -47,7 +47,11 @@ async def wait_for_reservation(running, frame_index):
 
 async def detect_until_served_by(running, edge_name):
     transmissions = running.network.transmissions
-    await running.detect_until(lambda result: result.source == "offloaded" and transmissions[-1][0] == edge_name)
+    await running.detect_until(
+        lambda result: (
+            result.source == "offloaded" and transmissions[-1][0] == edge_name and transmissions[-1][1].session_epoch
+        )
+    )
 
 
 def group_payloads(transmissions):
@@ -101,13 +105,13 @@ async def test_device_releases_fewer_frames_to_an_overloaded_edge(cluster):
 
 
 @pytest.mark.parametrize("fault", ["stop", "partition"])
-async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, fault):
+async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, monkeypatch, fault):
+    monkeypatch.setattr("dpsplit.device.edge_link._MIN_ABSENCE_S", 1)
     async with DetectionCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
         transmissions = running.network.transmissions
         await detect_until_served_by(running, "edge-0")
+        await wait_until(lambda: running.device.driver._link._standby)
         running.network.silent_edge_names.add("edge-0")
-        unanswered = await running.detect_until(lambda result: result.sequence)
-        assert unanswered.source == "local" and unanswered.reason in (Reason.TIMEOUT, Reason.EDGE_UNREACHABLE)
         await asyncio.gather(
             detect_until_served_by(running, "edge-1"),
             *([cluster.stop_server("edge-0")] if fault == "stop" else []),
@@ -118,9 +122,10 @@ async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, fault
         await detect_until_served_by(running, "edge-0")
     assert all(len(payloads) == 1 for payloads in group_payloads(transmissions).values())
     first, second = (
-        {header.sequence for name, header, _ in transmissions if name == edge} for edge in ("edge-0", "edge-1")
+        {header.sequence for name, header, _ in transmissions if name == edge and header.session_epoch}
+        for edge in ("edge-0", "edge-1")
     )
-    assert first & second
+    assert first and second and not first & second
 
 
 async def test_exhausted_device_releases_nothing_also_after_a_wiped_disk(cluster):

@@ -17,7 +17,8 @@ from dpsplit.device import transitions
 from dpsplit.device.edge_session import MAX_UNSERVED_S
 from dpsplit.device.events import ReleaseCreated, StatusObserved
 from dpsplit.device.frames import Reason
-from dpsplit.device.offload_queue import MAX_TRANSMISSION_COUNT, RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.device.session_pair import MAX_TRANSMISSION_COUNT
 from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
@@ -66,7 +67,7 @@ class World:
         )
         self.ticks, self.orders, self.outcomes, self.requests, self.actions = [], [], [], [], []
         self.releases, self.transmission_counts, self.answers = {}, collections.Counter(), set()
-        self.lease_ends_at_s, self.has_session = -math.inf, False
+        self.lease_ends_at_s, self.session_numbers, self.counting_sessions = -math.inf, set(), {}
 
     def go_online(self):
         self.open_incarnation()
@@ -89,9 +90,10 @@ class World:
         self.lease_ends_at_s = max(self.lease_ends_at_s, grant.lease_ends_at_s)
         self.give_input(grant)
 
-    def open_session(self):
-        self.session_number, self.has_session = self.session_number + 1, True
-        self.give_input(transitions.SessionOpened(self.session_number))
+    def open_session(self, *, is_standby=False):
+        self.session_number += 1
+        self.session_numbers.add(self.session_number)
+        self.give_input(transitions.SessionOpened(self.session_number, is_standby))
 
     def capture_frame(self, *, age_s=0.0, is_encoded=True):
         timestamp_s = self.frame_index / FPS if self.is_recorded else self.now_s
@@ -153,11 +155,11 @@ class World:
                 case ReleaseCreated():
                     assert self.releases.setdefault(action.sequence, action) is action
                 case transitions.SendDatagram():
-                    self.check_datagram(*parse_datagram(action))
+                    self.check_datagram(action.session_number, *parse_datagram(action))
                 case transitions.DeliverResult():
                     self.check_outcome(action)
                 case transitions.CloseSession():
-                    self.has_session = False
+                    self.session_numbers.remove(action.session_number)
 
     def check_order(self, order):
         self.orders.append(order)
@@ -170,17 +172,19 @@ class World:
             for timestamp_s, total in zip(timestamps_s, itertools.accumulate(costs), strict=True):
                 assert total <= LIMITS.burst + LIMITS.rate_per_s * (tick.timestamp_s - timestamp_s) + 1
 
-    def check_datagram(self, header, body):
-        assert self.has_session
-        self.requests.append((self.session_number, header, body))
+    def check_datagram(self, session_number, header, body):
+        assert session_number in self.session_numbers
+        self.requests.append((session_number, header, body))
         if header.kind == Kind.RELEASE:
             created = self.releases[header.sequence]
             earlier = [item for item in self.releases.values() if item.incarnation == created.incarnation]
             spend = sum(item.release.cost for item in earlier if item.sequence <= header.sequence)
             assert spend <= header.cumulative_spend <= self.granted_totals[created.incarnation]
             assert created.incarnation == self.incarnation
-            assert self.payloads.setdefault(created.frame_index, (header[:-1], body)) == (header[:-1], body)
+            assert self.payloads.setdefault(created.frame_index, (header[:-2], body)) == (header[:-2], body)
             assert header.cost == created.release.cost == self.frame_costs[created.frame_index][1]
+            counting_session = self.counting_sessions.setdefault(header.sequence, session_number)
+            assert (header.session_epoch > 0) == (counting_session == session_number)
             self.transmission_counts[header.sequence] += 1
             assert self.transmission_counts[header.sequence] <= MAX_TRANSMISSION_COUNT
 
@@ -234,12 +238,16 @@ class DeviceRules(RuleBasedStateMachine):
     def receive_truncated_datagram(self, plaintext):
         self.world.give_input(transitions.DatagramReceived(self.world.session_number, plaintext))
 
-    @rule(is_replaced=st.booleans())
-    def lose_session(self, is_replaced):
-        self.world.has_session = False
-        self.world.give_input(transitions.SessionClosed())
+    @rule(age=st.integers(0, 2), is_replaced=st.booleans())
+    def lose_session(self, age, is_replaced):
+        self.world.session_numbers.discard(self.world.session_number - age)
+        self.world.give_input(transitions.SessionClosed(self.world.session_number - age))
         if is_replaced:
             self.world.open_session()
+
+    @rule()
+    def open_standby_session(self):
+        self.world.open_session(is_standby=True)
 
     @rule(max_total=st.sampled_from([math.inf, 3 * LIMITS.cap]), is_delayed=st.booleans())
     def reserve_budget(self, max_total, is_delayed):
@@ -333,7 +341,7 @@ def test_silent_edge_is_closed_within_two_seconds():
     world = World().go_online()
     world.run_frames(8)
     world.advance_clock(2)
-    assert not world.has_session
+    assert not world.session_numbers
 
 
 def test_no_frame_is_released_after_the_lease_until_it_is_renewed():

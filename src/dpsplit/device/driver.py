@@ -166,7 +166,7 @@ class Driver:
                 case Event():
                     self._runtime.emit_event(action)
                 case transitions.SendDatagram():
-                    self._link.send_message(action.plaintext)
+                    self._link.send_message(action.session_number, action.plaintext)
                 case transitions.EncodeFrame():
                     self._pixel_work.encode_frame(action)
                 case transitions.DeliverResult():
@@ -180,7 +180,9 @@ class Driver:
                 case transitions.LeaveEdge():
                     self._link.leave_edge(action.fault)
                 case transitions.CloseSession():
-                    self._link.close_session()
+                    self._link.close_session(action.session_number)
+                case transitions.PromoteStandby():
+                    self._link.promote_standby(action.fault)
 
     def _log_outcome(self, reason: Reason | None) -> None:
         if reason is None:

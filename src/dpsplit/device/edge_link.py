@@ -1,4 +1,4 @@
-"""Opens a device's sessions: the choice of an edge, failover, and the return to the home edge."""
+"""Opens a device's sessions: the choice of an edge and of a standby, and the return to the home edge."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,7 @@ import math
 import random
 import time
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from dpsplit.common.errors import DpsplitError, NoSpareCapacityError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
@@ -36,6 +37,8 @@ _RETURN_INTERVAL_S, _MAX_RETURN_INTERVAL_S = 4.0, 60.0
 _RETURN_BACKOFF_FRACTION = 0.2  # of the time that the device has been away from its home edge
 _MOVE_INTERVAL_S = 3.0
 _MOVE_CANDIDATE_COUNT = 3
+# A standby's handshake waits for a random part of this time, so that those of primary sessions come first.
+STANDBY_DELAY_S, _MAX_STANDBY_DELAY_S = 6.0, 120.0
 _FAILURE_MEMORY_S = 120.0
 _MIN_ABSENCE_S, _MAX_ABSENCE_S = 20.0, 600.0
 
@@ -50,8 +53,14 @@ def rank_edges(edges: Sequence[Endpoint], *, device_id: str, home_edge: Endpoint
     )
 
 
+class _Session(NamedTuple):
+    number: int
+    edge: Endpoint
+    channel: Channel
+
+
 class EdgeLink:
-    """Holds one session at a time. A new one replaces it only after its edge has answered a datagram."""
+    """Holds a primary session, and a standby one with another edge. Each starts once its edge answers a datagram."""
 
     def __init__(
         self,
@@ -74,53 +83,119 @@ class EdgeLink:
         self._listings: list[EdgeListing] = []
         self._failure_times_s: dict[str, float] = {}
         self._session_numbers = itertools.count(1)
-        self._channel: Channel | None = None
-        self._is_broken = asyncio.Event()
+        self._primary: _Session | None = None
+        self._standby: _Session | None = None
+        self._has_lost_primary, self._needs_standby = asyncio.Event(), asyncio.Event()
         self._should_leave = asyncio.Event()
         self._fault: str | None = None
         self._absence_s = _MIN_ABSENCE_S
         self._return_at_s = -math.inf
         self._minimum_version = 0
-        self.edge: Endpoint | None = None
+
+    @property
+    def edge(self) -> Endpoint | None:
+        return self._primary.edge if self._primary else None
 
     async def maintain_session(self, minimum_version: int) -> None:
-        """Hold a session, with an edge that has `minimum_version`, until cancelled. The budget must have a grant."""
+        """Hold sessions, with edges that have `minimum_version`, until cancelled. The budget must have a grant."""
         self._minimum_version = minimum_version
         try:
             while True:
                 delays_s = generate_backoff_delays()
-                while not await self._open_first_session(self._list_candidates(), is_optional=False):
+                while not (self._primary or await self._open_first_session(self._list_candidates(), is_optional=False)):
                     await asyncio.gather(self._refresh_listings(), asyncio.sleep(next(delays_s)))
-                async with asyncio.TaskGroup() as task_group:
-                    task = task_group.create_task(self._move_between_edges())
-                    await self._is_broken.wait()
-                    task.cancel()
-                await asyncio.sleep(random.uniform(0, _FAILOVER_JITTER_S))
+                self._has_lost_primary.clear()
+                if self._primary:
+                    async with asyncio.TaskGroup() as task_group:
+                        tasks = list(
+                            map(task_group.create_task, (self._move_between_edges(), self._maintain_standby()))
+                        )
+                        await self._has_lost_primary.wait()
+                        for task in tasks:
+                            task.cancel()
+                if not self._primary:
+                    await asyncio.sleep(random.uniform(0, _FAILOVER_JITTER_S))
         finally:
-            self.close_channel()
+            self.close_channels()
 
-    def send_message(self, plaintext: bytes) -> None:
-        if self._channel is not None:
-            self._channel.send_message(plaintext)
+    def send_message(self, session_number: int, plaintext: bytes) -> None:
+        for session in (self._primary, self._standby):
+            if session and session.number == session_number:
+                session.channel.send_message(plaintext)
 
-    def close_session(self) -> None:
-        """End the session with an edge that does not answer."""
-        if self.edge is not None:
-            self._problems.log_problem(f"the session with {self.edge.name} has ended: it answers no datagram")
-            self._failure_times_s[self.edge.name] = time.monotonic()
-            self.close_channel()
+    def close_session(self, session_number: int) -> None:
+        """End a session whose edge does not answer."""
+        for session in (self._primary, self._standby):
+            if session and session.number == session_number:
+                self._problems.log_problem(f"the session with {session.edge.name} has ended: it answers no datagram")
+                self._failure_times_s[session.edge.name] = time.monotonic()
+                self._close_channel(session)
+
+    def promote_standby(self, fault: str) -> None:
+        assert self._standby is not None
+        if edge := self.edge:
+            self._problems.log_problem(f"{self._standby.edge.name} takes over from {edge.name}: {fault}")
+            self._failure_times_s[edge.name] = time.monotonic()
+        standby, self._standby = self._standby, None
+        self._replace_primary(standby)
+        self._record_departure(edge)
+        self._has_lost_primary.set()
+        self._on_session()
 
     def leave_edge(self, fault: str | None) -> None:
         """Move to another edge, if one answers. Without a `fault`, only to one that has spare capacity."""
         self._fault = fault or self._fault
         self._should_leave.set()
 
-    def close_channel(self) -> None:
-        if self._channel is not None:
-            self._channel.close()
-            self._channel, self.edge = None, None
-            self._is_broken.set()
-            self._handle_input(transitions.SessionClosed())
+    def close_channels(self) -> None:
+        for session in filter(None, (self._standby, self._primary)):
+            self._close_channel(session)
+
+    def _close_channel(self, session: _Session) -> None:
+        """The device's state machine answers the end of a primary session with the promotion of any standby."""
+        session.channel.close()
+        if session is self._primary:
+            self._primary = None
+            self._has_lost_primary.set()
+        else:
+            self._standby = None
+            self._needs_standby.set()
+        self._handle_input(transitions.SessionClosed(session.number))
+
+    def _replace_primary(self, session: _Session) -> None:
+        if self._primary:  # replies may be in flight
+            asyncio.get_running_loop().call_later(datagrams.DEADLINE_MS / 1000, self._primary.channel.close)
+        self._primary, self._fault = session, None
+        self._should_leave.clear()
+
+    def _record_departure(self, edge: Endpoint | None) -> None:
+        """A probe cannot show that the home edge serves releases again, so each early departure doubles the absence."""
+        if edge == self._home_edge != self.edge:
+            is_repeated = time.monotonic() < self._return_at_s + _MAX_ABSENCE_S
+            self._absence_s = min(2 * self._absence_s, _MAX_ABSENCE_S) if is_repeated else _MIN_ABSENCE_S
+            self._return_at_s = time.monotonic() + self._absence_s
+
+    async def _maintain_standby(self) -> None:
+        delay_s = STANDBY_DELAY_S
+        while True:
+            if self._standby:
+                self._needs_standby.clear()
+                await self._needs_standby.wait()
+                delay_s = STANDBY_DELAY_S
+            await asyncio.sleep(delay_s * random.uniform(0.1, 1))
+            delay_s = min(2 * delay_s, _MAX_STANDBY_DELAY_S)
+            for edge in self._list_candidates()[:1]:
+                try:
+                    session = await self._open_session(edge, is_standby=True)
+                except (DpsplitError, OSError) as error:
+                    _logger.info("no standby session with %s: %s", edge.name, error)
+                    self._failure_times_s[edge.name] = time.monotonic()
+                    continue
+                if self.edge is None or self.edge.name == edge.name:  # the device has moved meanwhile
+                    session.channel.close()
+                else:
+                    self._standby = session
+                    self._handle_input(transitions.SessionOpened(session.number, is_standby=True))
 
     def _list_candidates(self) -> list[Endpoint]:
         """Return the other edges: those of the last listing first, and those that failed recently at the end."""
@@ -166,11 +241,7 @@ class EdgeLink:
             edges = [item for item in (*self._list_candidates(), edge) if item and spare_rates.get(item.name)]
             edges.sort(key=lambda item: random.expovariate(spare_rates[item.name]))  # a weighted shuffle
             has_moved = await self._open_first_session(edges[:_MOVE_CANDIDATE_COUNT], is_optional=True)
-        if has_moved and edge == self._home_edge != self.edge:
-            # A probe cannot show that this edge serves releases again, so each early departure doubles the absence.
-            is_repeated = time.monotonic() < self._return_at_s + _MAX_ABSENCE_S
-            self._absence_s = min(2 * self._absence_s, _MAX_ABSENCE_S) if is_repeated else _MIN_ABSENCE_S
-            self._return_at_s = time.monotonic() + self._absence_s
+        self._record_departure(edge)
         return has_moved
 
     async def _open_first_session(self, candidates: Sequence[Endpoint], *, is_optional: bool) -> bool:
@@ -185,7 +256,7 @@ class EdgeLink:
             nonlocal has_opened
             await asyncio.sleep(delay_s)
             try:
-                await self._open_session(edge, is_optional=needs_spare_capacity)
+                session = await self._open_session(edge, is_optional=needs_spare_capacity)
             except (DpsplitError, OSError) as error:
                 if isinstance(error, NoSpareCapacityError) and needs_spare_capacity and not is_optional:
                     attempt = try_edge(edge, needs_spare_capacity=False, delay_s=_FULL_EDGE_DELAY_S)
@@ -195,6 +266,11 @@ class EdgeLink:
             has_opened = True
             for task in tasks:
                 task.cancel()
+            if self._standby and self._standby.edge.name == edge.name:  # an edge keeps one session per device
+                self._close_channel(self._standby)
+            self._replace_primary(session)
+            self._handle_input(transitions.SessionOpened(session.number))
+            self._on_session()
 
         async def start_attempts() -> None:
             for index, edge in enumerate(candidates):
@@ -206,15 +282,16 @@ class EdgeLink:
             tasks = [task_group.create_task(start_attempts())]
         return has_opened
 
-    async def _open_session(self, edge: Endpoint, *, is_optional: bool) -> None:
+    async def _open_session(self, edge: Endpoint, *, is_optional: bool = False, is_standby: bool = False) -> _Session:
         assert self._budget.grant is not None
         request = messages.OpenSessionRequest(
-            self._budget.grant,
-            self._home_edge.name,
-            self._camera,
-            self._minimum_version,
-            is_optional,
-            datagrams.PROTOCOL_VERSION,
+            grant=self._budget.grant,
+            home_edge=self._home_edge.name,
+            camera=self._camera,
+            minimum_version=self._minimum_version,
+            is_optional=is_optional,
+            protocol_version=datagrams.PROTOCOL_VERSION,
+            is_standby=is_standby,
         )
         ticket = await self._runtime.client.call_method(
             edge, messages.OPEN_SESSION, request, timeout_s=_CONNECT_TIMEOUT_S
@@ -225,12 +302,10 @@ class EdgeLink:
             has_answered.set()
             self._handle_input(transitions.DatagramReceived(session_number, plaintext))
 
-        def close_broken_session() -> None:
-            if self._channel is channel:
-                self.close_session()
-
         def report_broken_channel() -> None:
-            loop.call_soon(close_broken_session)  # a send can report it, while the driver performs actions
+            loop.call_soon(
+                self.close_session, session_number
+            )  # a send can report it, while the driver performs actions
 
         channel = self._runtime.network.open_channel(edge, ticket, receive_message, report_broken_channel)
         with contextlib.ExitStack() as stack:
@@ -242,10 +317,4 @@ class EdgeLink:
             else:
                 raise UnavailableError(f"UDP port {ticket.datagram_port} of {edge.host} does not answer")
             stack.pop_all()
-        if self._channel is not None:
-            loop.call_later(datagrams.DEADLINE_MS / 1000, self._channel.close)  # replies may be in flight
-        self._channel, self.edge, self._fault = channel, edge, None
-        self._is_broken.clear()
-        self._should_leave.clear()
-        self._handle_input(transitions.SessionOpened(session_number))
-        self._on_session()
+        return _Session(session_number, edge, channel)

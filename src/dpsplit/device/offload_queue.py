@@ -4,9 +4,9 @@ import collections
 import math
 from dataclasses import dataclass
 
-from dpsplit.device.edge_session import EdgeSession
 from dpsplit.device.events import ReleaseCreated
 from dpsplit.device.frames import Reason
+from dpsplit.device.session_pair import SessionPair
 from dpsplit.device.transitions import Action, DeliverResult, FrameEncoded, ModelLoaded
 from dpsplit.privacy.release import CleanCells, Release, create_release
 from dpsplit.protocol.datagrams import DEADLINE_MS, ReplyHeader, RequestHeader, Status
@@ -15,10 +15,6 @@ from dpsplit.protocol.datagrams import DEADLINE_MS, ReplyHeader, RequestHeader, 
 RELEASE_OFFSET_S = 0.015
 # The wait for a reply ends this long after capture, which leaves time to decode the local result.
 REPLY_TIMEOUT_S = DEADLINE_MS / 1000 - 0.015
-# A release is sent once, once more after the retry timeout, and once more on a new session.
-MAX_TRANSMISSION_COUNT = 3
-_MAX_UNANSWERED_COUNT = 4
-_MAX_UNANSWERED_AGE_S = 3.0
 _REFUSAL_REASONS = {status.value: Reason[f"REFUSED_{status.name}"] for status in Status if status is not Status.OK}
 
 
@@ -37,17 +33,15 @@ class Tick:
     is_missed: bool = False  # the release holds decoys only
     reply: bytes | None = None
     timer_s: float = math.inf  # infinite once the tick has its outcome
-    sent_at_s: float = 0.0
-    transmission_count: int = 0
+    is_sent: bool = False
 
 
 class OffloadQueue:
     """Gives exactly one outcome for each tick added, in order, by its own timer if no reply arrives."""
 
-    def __init__(self, session: EdgeSession, actions: list[Action]) -> None:
-        self._session = session
+    def __init__(self, sessions: SessionPair, actions: list[Action]) -> None:
+        self._sessions = sessions
         self._actions = actions
-        self._unanswered: collections.deque[Tick] = collections.deque(maxlen=_MAX_UNANSWERED_COUNT)
         self.ticks: collections.deque[Tick] = collections.deque()
 
     def add_tick(self, tick: Tick) -> None:
@@ -67,54 +61,39 @@ class OffloadQueue:
         for tick in self.ticks:
             if tick.timer_s > now_s:
                 continue
+            assert tick.header is not None
             tick.timer_s = timeout_at_s = tick.captured_at_s + REPLY_TIMEOUT_S
-            if not tick.transmission_count:
-                self._send_release(tick, timeout_at_s, now_s)
-                retry_at_s = now_s + self._session.retry_timeout_s
-                if retry_at_s + self._session.round_trip_s < timeout_at_s:
+            if not tick.is_sent:
+                tick.is_sent, release = True, tick.release or self._create_release(tick, None)
+                self._sessions.send_release(tick.header, release, timeout_at_s, now_s)
+                retry_at_s = now_s + self._sessions.retry_timeout_s
+                if retry_at_s + self._sessions.round_trip_s < timeout_at_s:
                     tick.timer_s = retry_at_s
             elif now_s >= timeout_at_s:
-                tick.reason = Reason.EDGE_UNREACHABLE if self._session.number is None else Reason.TIMEOUT
+                tick.reason = Reason.TIMEOUT if self._sessions.primary else Reason.EDGE_UNREACHABLE
                 tick.timer_s = math.inf
-                self._unanswered.append(tick)
-            elif self._session.number is not None:
-                self._send_release(tick, timeout_at_s, now_s)
+            else:
+                self._sessions.retry_release(tick.header.sequence, now_s)
         self._deliver_outcomes()
 
     def receive_reply(self, header: ReplyHeader, body: bytes, now_s: float) -> None:
-        for tick in (*self.ticks, *self._unanswered):
-            if tick.transmission_count and tick.header and tick.header.sequence == header.sequence:
+        for tick in self.ticks:
+            if tick.is_sent and tick.timer_s < math.inf and tick.header and tick.header.sequence == header.sequence:
                 break
         else:
             return
-        if tick.timer_s < math.inf:
-            if tick.transmission_count == 1:
-                self._session.record_response_time(now_s - tick.sent_at_s, header)
-            if header.status != Status.OK:
-                tick.reason = _REFUSAL_REASONS.get(header.status, Reason.REFUSED_MALFORMED)
-            elif now_s > tick.captured_at_s + DEADLINE_MS / 1000:
-                tick.reason = Reason.TIMEOUT
-            else:
-                tick.reply = body
-            tick.timer_s = math.inf
-            self._deliver_outcomes()
-        elif tick in self._unanswered:
-            self._session.record_response_time(now_s - tick.sent_at_s, header)
-            self._unanswered.remove(tick)
-
-    def resend_unanswered(self, now_s: float) -> None:
-        """Give a new edge the recent releases that none answered. Those past their deadline still enter the feed."""
-        while self._unanswered:
-            tick = self._unanswered.popleft()
-            if now_s - tick.captured_at_s < _MAX_UNANSWERED_AGE_S:
-                self._send_release(tick, now_s + REPLY_TIMEOUT_S, now_s)
-        for tick in self.ticks:
-            if tick.transmission_count and tick.timer_s < math.inf:
-                self._send_release(tick, tick.captured_at_s + REPLY_TIMEOUT_S, now_s)
+        if header.status != Status.OK:
+            tick.reason = _REFUSAL_REASONS.get(header.status, Reason.REFUSED_MALFORMED)
+        elif now_s > tick.captured_at_s + DEADLINE_MS / 1000:
+            tick.reason = Reason.TIMEOUT
+        else:
+            tick.reply = body
+        tick.timer_s = math.inf
+        self._deliver_outcomes()
 
     def flush_ticks(self) -> None:
         """End an incarnation: the ticks that still wait get local results, and none of its releases is sent again."""
-        self._unanswered.clear()
+        self._sessions.discard_releases()
         for tick in self.ticks:
             if tick.timer_s < math.inf:
                 tick.reason, tick.timer_s = Reason.OFFLOADING_STOPPED, math.inf
@@ -139,14 +118,6 @@ class OffloadQueue:
             )
         )
         return release
-
-    def _send_release(self, tick: Tick, timeout_at_s: float, now_s: float) -> None:
-        assert tick.header is not None
-        if tick.transmission_count < MAX_TRANSMISSION_COUNT:
-            tick.transmission_count += 1
-            tick.sent_at_s = now_s
-            release = tick.release or self._create_release(tick, None)
-            self._session.send_release(tick.header, release, timeout_at_s, now_s)
 
     def _deliver_outcomes(self) -> None:
         while self.ticks and self.ticks[0].timer_s == math.inf:

@@ -11,11 +11,11 @@ import math
 from dpsplit.detector.replies import get_class_scores
 from dpsplit.device import transitions
 from dpsplit.device.budget import Budget
-from dpsplit.device.edge_session import EdgeSession
 from dpsplit.device.events import CostChosen, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue, Tick
 from dpsplit.device.overload_backoff import OverloadBackoff
+from dpsplit.device.session_pair import SessionPair
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.spending import SpendingLimits, TokenBucket
@@ -42,8 +42,8 @@ class DeviceStateMachine:
     ) -> None:
         self._actions: list[transitions.Action] = []
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
-        self._session = EdgeSession(self.budget, self._actions)
-        self._queue = OffloadQueue(self._session, self._actions)
+        self._sessions = SessionPair(self.budget, self._actions)
+        self._queue = OffloadQueue(self._sessions, self._actions)
         self._bucket = TokenBucket(limits)
         self._controller = NoiseController(limits)
         self._backoff = OverloadBackoff()
@@ -65,7 +65,7 @@ class DeviceStateMachine:
 
     @property
     def timer_s(self) -> float:
-        timer_s = self._session.timer_s
+        timer_s = self._sessions.timer_s
         for tick in self._queue.ticks:
             if tick.timer_s < timer_s:
                 timer_s = tick.timer_s
@@ -81,8 +81,8 @@ class DeviceStateMachine:
         match event:
             case transitions.TimerExpired():
                 self._queue.run_timers(now_s)
-                if self._session.timer_s <= now_s:
-                    self._session.check_heartbeat(now_s)
+                if self._sessions.timer_s <= now_s:
+                    self._sessions.run_timers(now_s)
                     self._report_idle_reason()
             case transitions.FrameDue():
                 self._start_tick(event)
@@ -91,10 +91,9 @@ class DeviceStateMachine:
             case transitions.DatagramReceived():
                 self._receive_datagram(event)
             case transitions.SessionOpened():
-                self._session.open_session(event.session_number, now_s)
-                self._queue.resend_unanswered(now_s)
+                self._sessions.open_session(event.session_number, now_s, is_standby=event.is_standby)
             case transitions.SessionClosed():
-                self._session.close_session()
+                self._sessions.close_session(event.session_number, now_s)
             case transitions.IncarnationOpened():
                 self._end_incarnation()
                 self._is_open, self.budget.incarnation = True, event.incarnation
@@ -105,7 +104,7 @@ class DeviceStateMachine:
             case transitions.GrantReceived():
                 is_current = self._is_open and event.request.incarnation == self.budget.incarnation
                 if is_current and self.budget.accept_grant(event):
-                    self._session.send_heartbeat(now_s)
+                    self._sessions.present_grant(now_s)
             case transitions.ModelLoaded():
                 self._model = event
             case transitions.FrameExpected():
@@ -123,7 +122,7 @@ class DeviceStateMachine:
     def find_local_reason(self, frame_index: int) -> Reason | None:
         """Return what prevents the frame's release at present, apart from the rate limits."""
         budget, reserved_indexes = self.budget, self.budget.reserved_indexes
-        if self._is_refused or self._session.is_stopped:
+        if self._is_refused or self._sessions.is_stopped:
             return Reason.OFFLOADING_STOPPED
         if budget.is_closed:
             return Reason.BUDGET_CLOSED
@@ -136,7 +135,7 @@ class DeviceStateMachine:
         is_reserved = reserved_indexes is None or frame_index in reserved_indexes
         if budget.unspent_grant < budget.limits.levels[0] or not is_reserved or self._now_s >= budget.lease_ends_at_s:
             return Reason.BUDGET_UNAVAILABLE
-        return Reason.EDGE_UNREACHABLE if self._session.number is None else None
+        return None if self._sessions.primary else Reason.EDGE_UNREACHABLE
 
     def _end_incarnation(self) -> None:
         self._is_open = False
@@ -178,8 +177,8 @@ class DeviceStateMachine:
     def _observe_statuses(self) -> None:
         """Read each status only once its release has left: the time of its creation depends on the pixel work."""
         ticks = self._status_ticks
-        while ticks and (ticks[0].transmission_count or ticks[0].timer_s == math.inf):
-            if (tick := ticks.popleft()).transmission_count and tick.release and tick.header:
+        while ticks and (ticks[0].is_sent or ticks[0].timer_s == math.inf):
+            if (tick := ticks.popleft()).is_sent and tick.release and tick.header:
                 statuses = tick.model.layout.read_status(tick.release.payload)
                 self._controller.observe_status(statuses=statuses)
                 self._actions.append(StatusObserved(statuses, tick.header.sequence))
@@ -215,12 +214,11 @@ class DeviceStateMachine:
         if len(datagram.plaintext) < REPLY_STRUCT.size:
             return
         header = ReplyHeader._make(REPLY_STRUCT.unpack_from(datagram.plaintext))
-        if datagram.session_number == self._session.number:
-            self._session.receive_header(header, self._now_s)
-            if (announcement := (header.latest_version, header.invited_round)) != self._announcement:
-                self._announcement = announcement
-                self._actions.append(transitions.FollowAnnouncement(*announcement))
-        if header.kind != Kind.RELEASE:
+        primary, announcement = self._sessions.primary, (header.latest_version, header.invited_round)
+        if primary and primary.number == datagram.session_number and announcement != self._announcement:
+            self._announcement = announcement
+            self._actions.append(transitions.FollowAnnouncement(*announcement))
+        if not self._sessions.receive_header(datagram.session_number, header, self._now_s):
             return
         body = datagram.plaintext[REPLY_STRUCT.size :]
         if header.status == Status.OVERLOADED:
@@ -239,4 +237,5 @@ class DeviceStateMachine:
         if now_s > max(self._released_at_s + self._max_gap_s, self._idle_reported_at_s + _IDLE_REPORT_INTERVAL_S):
             self._idle_reported_at_s = now_s
             reason = NO_VIDEO_REASON if now_s > self._ticked_at_s + self._max_gap_s else self._idle_reason
-            self._session.send_control_message(Kind.IDLE_REASON, reason.encode(), now_s)
+            if self._sessions.primary:
+                self._sessions.primary.send_control_message(Kind.IDLE_REASON, reason.encode(), now_s)

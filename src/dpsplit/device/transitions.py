@@ -42,11 +42,14 @@ class TimerExpired(Struct, frozen=True):
 
 
 class SessionOpened(Struct, frozen=True):
+    """The session replaces the primary or the standby one."""
+
     session_number: int
+    is_standby: bool = False
 
 
 class SessionClosed(Struct, frozen=True):
-    pass
+    session_number: int
 
 
 class IncarnationOpened(Struct, frozen=True):
@@ -119,10 +122,19 @@ class DeliverResult(Struct, frozen=True):
 
 class SendDatagram(Struct, frozen=True):
     plaintext: bytes
+    session_number: int
 
 
 class CloseSession(Struct, frozen=True):
     """The edge has stopped answering."""
+
+    session_number: int
+
+
+class PromoteStandby(Struct, frozen=True):
+    """The standby session has replaced the primary one, whose edge has the `fault`."""
+
+    fault: str
 
 
 class LeaveEdge(Struct, frozen=True):
@@ -141,5 +153,13 @@ class FollowAnnouncement(Struct, frozen=True):
 
 
 Action: TypeAlias = (
-    EncodeFrame | DeliverResult | SendDatagram | CloseSession | LeaveEdge | ReserveBudget | FollowAnnouncement | Event
+    EncodeFrame
+    | DeliverResult
+    | SendDatagram
+    | CloseSession
+    | PromoteStandby
+    | LeaveEdge
+    | ReserveBudget
+    | FollowAnnouncement
+    | Event
 )

@@ -95,6 +95,9 @@ class WorkerPool:
         previous = self._assignments.get(device.name)
         if previous and previous.incarnation > grant.incarnation:
             raise FencedError(f"incarnation {grant.incarnation} is older than the session's, {previous.incarnation}")
+        is_primary = previous and previous.session_id not in previous.worker.standby_session_ids
+        if request.is_standby and is_primary:  # the device may have opened it after sending this request
+            raise UnavailableError(f"the edge {self._runtime.name} holds the primary session of {device.name}")
         worker = self._select_worker(request)
         session_id = worker.allocate_session_id(device.name, request.camera.fps, is_standby=request.is_standby)
         key = secrets.token_bytes(32)

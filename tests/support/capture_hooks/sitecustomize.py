@@ -20,9 +20,9 @@ def build_context(credentials, *arguments):
 def submit_frame(device, frame):
     """The leak bypasses the recorder, so only the packets show it."""
     runtime, link = device._runtime, device.driver._link
-    if runtime.name != os.environ["CAPTURE_LEAKING_DEVICE"] or link._channel is None:
+    if runtime.name != os.environ["CAPTURE_LEAKING_DEVICE"] or link.edge is None:
         return _submit_frame(device, frame)
-    on_event, edge, channel = runtime.on_event, link.edge, link._channel.inner_channel
+    on_event, edge, channel = runtime.on_event, link.edge, link._primary.channel.inner_channel
 
     async def post_pixels():
         try:

@@ -9,7 +9,7 @@ from dpsplit.device.events import ModelActivated
 from dpsplit.device.frames import Reason
 from dpsplit.protocol.budget_messages import RESERVE_BUDGET
 from dpsplit.protocol.datagrams import DEADLINE_MS, ENVELOPE_STRUCT, REPLY_STRUCT, REQUEST_STRUCT, TAG_BYTES
-from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, join_records
+from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, is_first_occurrence, join_records
 from dpsplit.simulation.checker.fault_impact import EligibleFrames, add_fault_impact, get_fault_key
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
 from dpsplit.simulation.feed_observer import DeviceObservations
@@ -127,14 +127,16 @@ def _add_failover(history: DeviceHistory, fault_index: int, fault: FaultRecord, 
     start_s = history.run_record.start_monotonic_s + fault.start_s
     end_s = math.inf if fault.end_s is None else history.run_record.start_monotonic_s + fault.end_s
     for run in history.runs:
-        channels = [event for time_s, event in run.channels if time_s < start_s]
+        earlier = run.transmissions[run.transmissions["time_s"] < start_s]
+        channel_id = earlier["channel"][is_first_occurrence(earlier["sequence"])][-1] if len(earlier) else None
+        edge_name = next((event.edge_name for _, event in run.channels if event.channel_id == channel_id), None)
         is_exhausted = run.has_reason(run.results, Reason.BUDGET_EXHAUSTED)
         is_running = run.captures["time_s"].max(initial=0) > start_s
-        if not (is_running and channels and channels[-1].edge_name in fault.names):
+        if not (is_running and edge_name in fault.names):
             continue
         offloaded = run.results[(run.results["status"] == 1) & (run.results["time_s"] > start_s)]
         reply_channels = join_records(run.answers, "sequence", offloaded["sequence"])["channel"]
-        times_s = offloaded["time_s"][(reply_channels != channels[-1].channel_id) | (offloaded["time_s"] > end_s)]
+        times_s = offloaded["time_s"][(reply_channels != channel_id) | (offloaded["time_s"] > end_s)]
         if len(times_s) or not is_exhausted.any():
             delay_s = times_s.min(initial=np.inf) - start_s
             counts = count_in_bins(np.array([delay_s / RECOVERY_BIN_S]), RECOVERY_BIN_COUNT + 1)

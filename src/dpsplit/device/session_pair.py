@@ -1,0 +1,215 @@
+"""A device's primary and standby sessions: retries, hedging, and the standby's takeover. No I/O.
+
+A release carries an epoch to one session only, so no two edges count it. Every transmission has the same payload.
+journal/edge-failover.md has the measurements.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from dpsplit.device.budget import Budget
+from dpsplit.device.edge_session import EdgeSession
+from dpsplit.device.transitions import Action, CloseSession, PromoteStandby
+from dpsplit.privacy.release import Release
+from dpsplit.protocol.datagrams import DEADLINE_MS, Kind, ReplyHeader, RequestHeader, Status
+
+MAX_TRANSMISSION_COUNT = 3
+# Both sessions get heartbeats from `_FIRST_PROBE_S` after an unanswered release. The standby takes over at the time of
+# the third or a later one, 0.3 s after that release, if it has answered and the primary has not.
+_FIRST_PROBE_S, _PROBE_INTERVAL_S, _MIN_PROBE_COUNT = 0.15, 0.075, 2
+# Each release earns this fraction of a hedge. Comparisons leave some hedges for a dead edge.
+HEDGE_FRACTION, MAX_HEDGE_COUNT, _RESERVED_HEDGE_COUNT = 0.005, 40, 8
+# Releases are hedged for comparison while the primary misses this fraction of the deadlines. The standby takes over
+# once it has answered `_MIN_ADVANTAGE_COUNT` more of them on time.
+_MIN_MISSED_FRACTION, _MISS_SMOOTHING_FACTOR, _MIN_ADVANTAGE_COUNT = 0.05, 1 / 32, 3
+_MAX_OVERDUE_S = 0.12
+_MAX_SENT_COUNT = 16
+_MIN_RETRY_MARGIN_S = 0.02
+_SMOOTHING_FACTOR = 1 / 8
+
+
+@dataclass(slots=True)
+class _SentRelease:
+    header: RequestHeader
+    release: Release
+    timeout_at_s: float
+    sent_at_s: float
+    sessions: list[EdgeSession] = field(default_factory=list)  # one per transmission; the first one counts the release
+    is_on_time: dict[EdgeSession, bool] = field(default_factory=dict)  # by the sessions that have answered
+    is_scored: bool = False
+
+
+class SessionPair:
+    def __init__(self, budget: Budget, actions: list[Action]) -> None:
+        self._budget = budget
+        self._actions = actions
+        self.primary: EdgeSession | None = None
+        self._standby: EdgeSession | None = None
+        self._epoch = 0
+        self._sent: dict[int, _SentRelease] = {}  # by sequence
+        self._response_time_s, self._response_deviation_s, self.round_trip_s = 0.05, 0.01, 0.0
+        self._hedge_credit: float = MAX_HEDGE_COUNT
+        self._missed_fraction, self._advantage_count = 0.0, 0
+        # Since the first release that the primary has not answered.
+        self._silent_since_s = self._probe_at_s = self._standby_reply_s = math.inf
+        self._probe_count = 0
+        self.is_stopped = False
+
+    @property
+    def timer_s(self) -> float:
+        timer_s = self.primary.timer_s if self.primary else math.inf
+        return min(timer_s, self._standby.timer_s, self._probe_at_s) if self._standby else timer_s
+
+    @property
+    def retry_timeout_s(self) -> float:
+        return self._response_time_s + max(4 * self._response_deviation_s, _MIN_RETRY_MARGIN_S)
+
+    def open_session(self, number: int, now_s: float, *, is_standby: bool) -> None:
+        session = EdgeSession(number, self._budget, self._actions)
+        if is_standby:
+            self._standby, self._advantage_count = session, 0
+            session.check_heartbeat(now_s, has_standby=True)
+        else:
+            self._replace_primary(session, now_s)
+
+    def close_session(self, number: int, now_s: float) -> None:
+        if self._standby and self._standby.number == number:
+            self._standby = None
+        elif self.primary and self.primary.number == number:
+            self.primary = None
+            self._promote_standby("it answers no datagram", now_s)
+
+    def discard_releases(self) -> None:
+        """Send none of the earlier releases again."""
+        self._sent.clear()
+
+    def present_grant(self, now_s: float) -> None:
+        for session in filter(None, (self.primary, self._standby)):
+            session.send_heartbeat(now_s)
+
+    def send_release(self, header: RequestHeader, release: Release, timeout_at_s: float, now_s: float) -> None:
+        """Without a session, the release waits for one until `timeout_at_s`."""
+        self._score_releases(now_s)
+        sent = self._sent[header.sequence] = _SentRelease(header, release, timeout_at_s, now_s)
+        self._hedge_credit = min(self._hedge_credit + HEDGE_FRACTION, MAX_HEDGE_COUNT)
+        if self.primary:
+            self._transmit_release(sent, self.primary, now_s)
+            is_missing = self._missed_fraction > _MIN_MISSED_FRACTION and self._hedge_credit > _RESERVED_HEDGE_COUNT
+            overdue_s = min(self.retry_timeout_s + self._response_time_s, _MAX_OVERDUE_S)  # a retry has failed too
+            if is_missing or now_s > self._silent_since_s + overdue_s:
+                self._hedge_release(sent, now_s)
+
+    def retry_release(self, sequence: int, now_s: float) -> None:
+        """One unanswered release is probably lost. After an earlier one, the primary has probably failed."""
+        sent = self._sent.get(sequence)
+        if sent and self.primary and sent.sessions == [self.primary]:
+            is_hedged = self._silent_since_s < sent.sent_at_s and self._hedge_release(sent, now_s)
+            if not is_hedged:
+                self._transmit_release(sent, self.primary, now_s)
+
+    def run_timers(self, now_s: float) -> None:
+        if self.primary and self._standby and self._probe_at_s <= now_s:
+            if self._probe_count >= _MIN_PROBE_COUNT and self._standby_reply_s <= now_s - _PROBE_INTERVAL_S:
+                self._promote_standby(f"it has been silent for {now_s - self._silent_since_s:.1f} s", now_s)
+            else:
+                self._probe_at_s, self._probe_count = now_s + _PROBE_INTERVAL_S, self._probe_count + 1
+                self.primary.send_heartbeat(now_s)
+                if self._standby_reply_s == math.inf and not self._is_hedge_pending(now_s):
+                    self._standby.send_heartbeat(now_s)
+        for session in (self._standby, self.primary):
+            if (
+                session
+                and session.timer_s <= now_s
+                and not session.check_heartbeat(now_s, has_standby=bool(self._standby))
+            ):
+                self.close_session(session.number, now_s)
+                self._actions.append(CloseSession(session.number))
+
+    def receive_header(self, number: int, header: ReplyHeader, now_s: float) -> bool:
+        """Return whether the reply decides a release's outcome. A refusal does not while another edge may serve it."""
+        if (primary := self.primary) and number == primary.number:
+            primary.receive_header(header)
+            self._end_silence()
+            self.is_stopped = header.status == Status.STOPPED
+            if header.kind != Kind.RELEASE and header.sequence == primary.heartbeat_sequence:
+                self._record_response_time(now_s - primary.heartbeat_sent_at_s, header)
+        elif self._standby and number == self._standby.number:
+            self._standby.receive_header(header)
+            if self._silent_since_s < math.inf:
+                self._standby_reply_s = min(self._standby_reply_s, now_s)
+        if header.kind != Kind.RELEASE or not (sent := self._sent.get(header.sequence)):
+            return header.kind == Kind.RELEASE
+        if session := next((item for item in sent.sessions if item.number == number), None):
+            if session is primary is sent.sessions[0] and sent.sessions.count(session) == 1:
+                self._record_response_time(now_s - sent.sent_at_s, header)
+            sent.is_on_time.setdefault(session, header.status == Status.OK and now_s <= sent.timeout_at_s)
+        return header.status == Status.OK or all(item in sent.is_on_time for item in sent.sessions)
+
+    def _end_silence(self) -> None:
+        self._silent_since_s = self._probe_at_s = self._standby_reply_s = math.inf
+        self._probe_count = 0
+
+    def _promote_standby(self, fault: str, now_s: float) -> None:
+        if standby := self._standby:
+            self._standby = None
+            self._actions.append(PromoteStandby(fault))
+            self._replace_primary(standby, now_s)
+
+    def _replace_primary(self, session: EdgeSession, now_s: float) -> None:
+        self.primary, self._epoch = session, self._epoch + 1
+        self._missed_fraction, self._advantage_count = 0.0, 0
+        self._end_silence()
+        session.start_epoch(self._epoch, now_s)
+        for sent in self._sent.values():
+            if now_s < sent.timeout_at_s and not sent.is_on_time and session not in sent.sessions:
+                self._transmit_release(sent, session, now_s)
+
+    def _is_hedge_pending(self, now_s: float) -> bool:
+        return any(now_s < sent.timeout_at_s and self._standby in sent.sessions for sent in self._sent.values())
+
+    def _hedge_release(self, sent: _SentRelease, now_s: float) -> bool:
+        if self._standby is None or self._hedge_credit < 1:
+            return False
+        self._hedge_credit -= 1
+        self._transmit_release(sent, self._standby, now_s)
+        return True
+
+    def _transmit_release(self, sent: _SentRelease, session: EdgeSession, now_s: float) -> None:
+        """The header states the time that remains for the edge after the network's round trip."""
+        if len(sent.sessions) == MAX_TRANSMISSION_COUNT:
+            return
+        if not sent.sessions:
+            sent.sent_at_s = now_s
+        sent.sessions.append(session)
+        remaining_ms = min(max(0, int((sent.timeout_at_s - now_s - self.round_trip_s) * 1000)), DEADLINE_MS)
+        epoch = session.epoch if session is sent.sessions[0] else 0
+        session.send_release(RequestHeader._make((*sent.header[:-2], epoch, remaining_ms)), sent.release, now_s)
+        if session is self.primary and self._silent_since_s == math.inf:
+            self._silent_since_s, self._probe_at_s = now_s, now_s + _FIRST_PROBE_S
+
+    def _score_releases(self, now_s: float) -> None:
+        """Compare the sessions by the releases whose time has passed. Those without a reply stay, for a late one."""
+        for sequence, sent in list(self._sent.items()):
+            if now_s <= sent.timeout_at_s:
+                break
+            if not sent.is_scored and sent.sessions and sent.sessions[0] is self.primary:
+                sent.is_scored, is_on_time = True, sent.is_on_time.get(sent.sessions[0], False)
+                self._missed_fraction += _MISS_SMOOTHING_FACTOR * ((not is_on_time) - self._missed_fraction)
+                if self._standby and self._standby in sent.sessions:
+                    advantage = sent.is_on_time.get(self._standby, False) - is_on_time
+                    self._advantage_count = max(0, self._advantage_count + advantage)
+                elif self._missed_fraction < _MIN_MISSED_FRACTION / 2:
+                    self._advantage_count = 0
+            if sent.is_on_time or len(self._sent) > _MAX_SENT_COUNT:
+                del self._sent[sequence]
+        if self._advantage_count >= _MIN_ADVANTAGE_COUNT:
+            self._promote_standby("it misses deadlines that the standby meets", now_s)
+
+    def _record_response_time(self, response_time_s: float, header: ReplyHeader) -> None:
+        """Take the time from a request's only transmission to its reply."""
+        response_time_s = min(response_time_s, DEADLINE_MS / 1000)
+        round_trip_s = max(0, response_time_s - header.edge_latency_ms / 1000)
+        self.round_trip_s += _SMOOTHING_FACTOR * (round_trip_s - self.round_trip_s)
+        error_s = response_time_s - self._response_time_s
+        self._response_time_s += _SMOOTHING_FACTOR * error_s
+        self._response_deviation_s += _SMOOTHING_FACTOR * (abs(error_s) - self._response_deviation_s)
