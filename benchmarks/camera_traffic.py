@@ -1,8 +1,9 @@
 """A camera's traffic in 30 days at 15 frames/s: `unshare -rn python -m benchmarks.camera_traffic [VIDEO OPTION...]`.
 
 `dpsplit detect` runs with the options in a network namespace of its own, and the kernel counts the IP bytes of its only
-interface from 30 s of video on. Without a video, both camera types see synthetic streets that are 80% empty. One device
-cannot run a round, so the bytes of rounds are calculated, for a device that is invited every ten minutes.
+interface from 30 s of video on. Without a video, a fixed and a moving camera see synthetic streets that are 80% empty,
+and busy ones. One device cannot run a round, so the bytes of rounds are calculated, for a device that is invited every
+ten minutes.
 """
 
 import argparse
@@ -20,7 +21,6 @@ from dpsplit.detector.model_delta import estimate_delta_size
 from dpsplit.launcher.initialization import initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import run_servers
-from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
 from dpsplit.scenes.clips import SceneSettings, render_clip
 
 import numpy as np
@@ -31,6 +31,11 @@ from tests.support.video import write_video
 FPS, MONTH_S, ROUND_INTERVAL_S = 15, 30 * 86_400, 600
 WARM_UP_FRAME_COUNT, SYNTHETIC_FRAME_COUNT = 30 * FPS, 210 * FPS
 SERVER_ADDRESS, CAMERA_ADDRESS = "192.0.2.1", "192.0.2.2"
+STREETS = {
+    f"{motion}_{traffic}": {"is_moving": motion == "moving", "activity": activity}
+    for motion in ("fixed", "moving")
+    for traffic, activity in (("quiet", 0.2), ("busy", 1))
+}
 ETHERNET_HEADER_BYTES = 14
 UPLOAD_BYTES_PER_VALUE, TCP_OVERHEAD_FACTOR = 8, 1.1  # with the proof; with handshakes, headers and acknowledgements
 CAMERA_SCRIPT = f"""
@@ -59,7 +64,7 @@ def measure_camera(directory: Path, detect_arguments: list) -> dict[str, float]:
     if process.returncode or len(samples) < 2:
         raise SystemExit(f"detect failed, or the video has fewer than {WARM_UP_FRAME_COUNT} frames")
     frame_count, sent_bytes, received_bytes = np.subtract(samples[-1], samples[0]).tolist()
-    model, results = load_packaged_model(DEFAULT_PROFILE_NAME), read_results(output_path)[WARM_UP_FRAME_COUNT:]
+    model, results = load_packaged_model(), read_results(output_path)[WARM_UP_FRAME_COUNT:]
     round_bytes = TCP_OVERHEAD_FACTOR * (
         estimate_delta_size(model) + UPLOAD_BYTES_PER_VALUE * len(model.get_trainable_vector())
     )
@@ -82,13 +87,9 @@ async def measure_traffic(directory: Path, detect_arguments: list) -> dict[str, 
         return await asyncio.to_thread(measure_camera, directory, detect_arguments)
 
 
-def measure_synthetic_street(directory: Path, camera_type: str, seed: int) -> dict[str, float]:
-    clip = render_clip(SceneSettings(seed, SYNTHETIC_FRAME_COUNT, is_moving=camera_type == "moving", activity=0.2))
-    arguments = [
-        write_video(directory.with_suffix(".mkv"), clip.frames),
-        "--face-size=12",
-        *["--fixed"] * (camera_type == "fixed"),
-    ]
+def measure_synthetic_street(directory: Path, seed: int, *, is_moving: bool, activity: float) -> dict[str, float]:
+    clip = render_clip(SceneSettings(seed, SYNTHETIC_FRAME_COUNT, is_moving=is_moving, activity=activity))
+    arguments = [write_video(directory.with_suffix(".mkv"), clip.frames)]
     occupied_fraction = round(np.mean([len(labels) > 0 for labels in clip.labels[WARM_UP_FRAME_COUNT:]]), 3)
     return asyncio.run(measure_traffic(directory, arguments)) | {"occupied_fraction": occupied_fraction}
 
@@ -97,7 +98,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--json", action="store_true", help="print one JSON object on stdout")
     parser.add_argument("--seed", type=int, default=1, help="of the synthetic streets")
-    parser.add_argument("detect_arguments", nargs=argparse.REMAINDER, help="a video at 15 frames/s, and its face sizes")
+    parser.add_argument(
+        "detect_arguments", nargs=argparse.REMAINDER, help="a video at 15 frames/s, and options of detect"
+    )
     arguments = parser.parse_args()
     if any(item.family == socket.AF_INET for items in psutil.net_if_addrs().values() for item in items):
         parser.error("the benchmark needs an empty network namespace; run it with `unshare -rn`")
@@ -107,8 +110,8 @@ def main() -> None:
             report = asyncio.run(measure_traffic(Path(directory), arguments.detect_arguments))
         else:
             report = {
-                name: measure_synthetic_street(Path(directory) / name, name, arguments.seed)
-                for name in ("fixed", "moving")
+                name: measure_synthetic_street(Path(directory) / name, arguments.seed, **options)
+                for name, options in STREETS.items()
             }
     print(json.dumps(report, indent=None if arguments.json else 2))
 

@@ -23,7 +23,7 @@ from edge_load.workload import ACTIVITY_SKEWS, Workload, build_workload, measure
 
 DISTRICT_FRAMES_PER_S = 71_000
 DISTRICT_DEVICE_COUNT = 4_700
-DISTRICT_CORE_COUNT = 8
+DISTRICT_CORE_COUNT = GENERATOR_CORE_COUNT = 8
 # (largest batch, longest wait in ms). The setting with the highest throughput is used.
 MOSEC_SETTINGS = ((32, 3), (128, 10), (256, 20))
 
@@ -54,7 +54,7 @@ async def measure_traffic(
         return await tester.search_capacity(name, connect, low=0, high=roofline, step_count=arguments.step_count)
 
     core, *other_cores = cores
-    tester = Tester(workload, other_cores[-4:], arguments.duration_s)
+    tester = Tester(workload, other_cores[-GENERATOR_CORE_COUNT:], arguments.duration_s)
     os.sched_setaffinity(0, other_cores)
     runs: dict[str, list[float]] = {
         "roofline_frames_per_core_s": [],
@@ -90,7 +90,7 @@ async def measure_traffic(
             [core, *other_cores[: DISTRICT_CORE_COUNT - 1]],
             other_cores[-DISTRICT_CORE_COUNT:],
         )
-        async with serve_edges(directory / "district", [edge_cores]) as connect:
+        async with serve_edges(directory / "district", [edge_cores], has_control_core=True) as connect:
             tester = Tester(workload, generator_cores, 4 * arguments.duration_s)
             trial = await tester.measure_rate(
                 "district", connect, DISTRICT_FRAMES_PER_S, device_count=DISTRICT_DEVICE_COUNT

@@ -1,7 +1,7 @@
-"""Measure moves to spare capacity: district 0 exceeds its edge, and the edge of district 1 then stops answering.
+"""Measure a failover: the edge of district 0 stops answering, or runs for only half of every 200 ms.
 
-The servers are the product's. Each device has the product's edge link, heartbeats and backoff, and sends recorded
-releases. The defaults need 32 idle cores.
+The servers are the product's. Each device has the product's link, sessions and retries, and sends recorded releases.
+The defaults need 32 idle cores.
 """
 
 import argparse
@@ -12,118 +12,137 @@ import json
 import logging
 import math
 import os
+import random
 import signal
 import tempfile
 import time
 from pathlib import Path
 
 from dpsplit.common.parallel import count_cores
-from dpsplit.device import transitions
+from dpsplit.device import session_pair, transitions
 from dpsplit.device.budget import Budget
-from dpsplit.device.edge_link import EdgeLink
-from dpsplit.device.edge_session import EdgeSession
+from dpsplit.device.edge_link import STANDBY_DELAY_S, EdgeLink
+from dpsplit.device.offload_queue import RELEASE_OFFSET_S, OffloadQueue, Tick
 from dpsplit.device.overload_backoff import OverloadBackoff
-from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
-from dpsplit.protocol.datagrams import REPLY_STRUCT, Kind, ReplyHeader, RequestHeader, Status, get_digest_prefix
+from dpsplit.protocol.datagrams import ENVELOPE_STRUCT, REPLY_STRUCT, TAG_BYTES, ReplyHeader, Status
+from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty
+from dpsplit.transport.runtime import Runtime
 
 import numpy as np
 
 from edge_load.dpsplit_edge import EdgeConnector, serve_edges
-from edge_load.generator import MEAN_FPS, TIME_LIMIT_MS, map_on_cores
-from edge_load.workload import Workload, build_workload
+from edge_load.generator import MEAN_FPS, map_on_cores
+from edge_load.workload import CAMERA, LIMITS, Workload, build_workload
 
-FAULT_TIME_S, DURATION_S = 12, 24
-_UNANSWERED, _LATE = -1, -2
-_LIMITS = compute_limits(get_profile(DEFAULT_PROFILE_NAME), "moving", fps=MEAN_FPS)
+FAULT_TIME_S = 12
+THROTTLE_PERIOD_S = 0.2
+_DATAGRAM_OVERHEAD_BYTES = 28 + ENVELOPE_STRUCT.size + TAG_BYTES
 
 
 class ReplayingDevice:
-    def __init__(self, connector: EdgeConnector, workload: Workload, index: int, district: int) -> None:
-        self._workload, self._index, self._spend, self._actions = workload, index, 0, []
-        self._due_times_s = [0.0] * (DURATION_S * MEAN_FPS)
-        self.statuses = [_UNANSWERED] * len(self._due_times_s)
-        self.runtime, self.session_count = connector.build_runtime(index), 0
-        budget = Budget(_LIMITS, fps=MEAN_FPS, is_recorded=False)
+    """Its round trip delays what it sends."""
+
+    def __init__(
+        self, connector: EdgeConnector, workload: Workload, index: int, district: int, round_trip_s: float
+    ) -> None:
+        self._workload, self._index, self._round_trip_s, self._actions = workload, index, round_trip_s, []
+        self._model = transitions.ModelLoaded(1, b"", workload.spec.layout)
+        self._loop, self._timer_s, self._timer = asyncio.get_running_loop(), math.inf, None
+        self.runtime, self.on_time_indexes, self.move_times_s = connector.build_runtime(index), [], []
+        self.sizes_bytes = {"primary": 0, "standby": 0}
+        budget = Budget(LIMITS, fps=MEAN_FPS, is_recorded=False)
         budget.grant = connector.sign_grant(self.runtime.name)
-        self._session, self._backoff = EdgeSession(budget, self._actions), OverloadBackoff()
+        self._sessions, self._backoff = session_pair.SessionPair(budget, self._actions), OverloadBackoff()
+        self._queue = OffloadQueue(self._sessions, self._actions)
         self.link = EdgeLink(
             self.runtime,
             home_edge=connector.configuration.edges[district],
-            camera=workload.get_camera(index),
+            camera=CAMERA,
             budget=budget,
             handle_input=self._handle_input,
-            on_session=lambda: None,
+            on_session=lambda: self.move_times_s.append(time.monotonic()),
         )
 
-    def run_timers(self) -> None:
-        if (now_s := time.monotonic()) >= self._session.timer_s:
-            self._session.check_heartbeat(now_s)
-        self._perform_actions()
-
-    def _perform_actions(self) -> None:
-        while self._actions:
-            match self._actions.pop(0):
-                case transitions.SendDatagram() as action:
-                    self.link.send_message(action.plaintext)
-                case transitions.LeaveEdge() as action:
-                    self.link.leave_edge(action.fault)
-                case transitions.CloseSession():
-                    self.link.close_session()
-
     def send_release(self, frame_index: int, due_time_s: float) -> None:
-        now_s, deadline_s = time.monotonic(), due_time_s + TIME_LIMIT_MS / 1000
-        if now_s > deadline_s or not self._backoff.admit_frame(now_s):
-            return  # the frame counts as unanswered
-        release = self._workload.get_release(self._index, frame_index)
-        self._spend += release.cost
-        self._due_times_s[frame_index] = due_time_s
-        prefix, timestamp_ms = get_digest_prefix(self._workload.model.digest), frame_index * 1000 // MEAN_FPS
-        header = RequestHeader(Kind.RELEASE, frame_index + 1, prefix, release.cost, self._spend, timestamp_ms)
-        self._session.send_release(header, release, deadline_s, now_s)
-        self._perform_actions()
+        if self._sessions.primary and self._backoff.admit_frame(time.monotonic()):
+            header, release = self._workload.get_release(self._index, frame_index)
+            tick = Tick(frame_index, frame_index, due_time_s - RELEASE_OFFSET_S, 1, self._model, None, header, release)
+            self._queue.add_tick(tick)
+            self._handle_input(transitions.TimerExpired())
 
     def _handle_input(self, event: transitions.Input) -> None:
         now_s = time.monotonic()
         match event:
+            case transitions.TimerExpired():
+                self._timer_s = math.inf
+                self._queue.run_timers(now_s)
+                self._sessions.run_timers(now_s)
             case transitions.DatagramReceived():
+                self._count_bytes(event)
                 header = ReplyHeader._make(REPLY_STRUCT.unpack_from(event.plaintext))
-                if event.session_number == self._session.number:
-                    self._session.receive_header(header, now_s)
-                if header.kind == Kind.RELEASE:
-                    is_late = (now_s - self._due_times_s[header.sequence - 1]) * 1000 > TIME_LIMIT_MS
-                    self.statuses[header.sequence - 1] = header.status or is_late * _LATE
-                if header.status == Status.OVERLOADED:
-                    self._backoff.observe_refusal(now_s)
+                if self._sessions.receive_header(event.session_number, header, now_s):
+                    self._queue.receive_reply(header, b"", now_s)
+                    if header.status == Status.OVERLOADED:
+                        self._backoff.observe_refusal(now_s)
             case transitions.SessionOpened():
-                self._session.open_session(event.session_number, now_s)
-                self.session_count += 1
+                self._sessions.open_session(event.session_number, now_s, is_standby=event.is_standby)
             case transitions.SessionClosed():
-                self._session.close_session()
+                self._sessions.close_session(event.session_number, now_s)
+        while self._actions:
+            self._perform_action(self._actions.pop(0))
+        if (timer_s := min([self._sessions.timer_s, *(tick.timer_s for tick in self._queue.ticks)])) < self._timer_s:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_s = timer_s
+            self._timer = self._loop.call_later(timer_s - now_s + 0.001, self._handle_input, transitions.TimerExpired())
+
+    def _perform_action(self, action: transitions.Action) -> None:
+        match action:
+            case transitions.SendDatagram():
+                self._count_bytes(action)
+                self._loop.call_later(
+                    self._round_trip_s, self.link.send_message, action.session_number, action.plaintext
+                )
+            case transitions.DeliverResult(reason=None):
+                self.on_time_indexes.append(action.tick_number)
+            case transitions.LeaveEdge():
+                self.link.leave_edge(action.fault)
+            case transitions.CloseSession():
+                self.link.close_session(action.session_number)
+            case transitions.PromoteStandby():
+                self.link.promote_standby(action.fault)
+
+    def _count_bytes(self, datagram: transitions.SendDatagram | transitions.DatagramReceived) -> None:
+        is_primary = self._sessions.primary and self._sessions.primary.number == datagram.session_number
+        self.sizes_bytes["primary" if is_primary else "standby"] += len(datagram.plaintext) + _DATAGRAM_OVERHEAD_BYTES
 
 
-async def run_devices(connector, workload, districts, barrier, device_indexes):
-    """Return each device's district, its number of sessions, and the status of each of its frames."""
-
-    async def run_timers() -> None:
-        while True:
-            for device in devices:
-                device.run_timers()
-            await asyncio.sleep(0.02)
-
+async def run_devices(connector, workload, arguments, barrier, device_indexes):
+    """Return each device's district, on-time flags by frame, times of moves, and share of standby traffic."""
     logging.disable(logging.WARNING)
-    devices = [ReplayingDevice(connector, workload, index, districts[index]) for index in device_indexes]
-    tasks = [asyncio.create_task(run_timers())]
-    for device in devices:
+    districts, frame_count = (
+        np.arange(len(arguments.device_counts)).repeat(arguments.device_counts),
+        arguments.duration_s * MEAN_FPS,
+    )
+    devices, tasks = [], []
+    for index in device_indexes:
+        round_trip_s = random.uniform(*arguments.round_trip_ms) / 1000
+        devices.append(device := ReplayingDevice(connector, workload, index, districts[index], round_trip_s))
         tasks.append(asyncio.create_task(device.link.maintain_session(0)))
-        while not device.session_count:  # noqa: ASYNC110
+        while not device.move_times_s:  # noqa: ASYNC110
             await asyncio.sleep(0.002)
+    await asyncio.sleep(STANDBY_DELAY_S + 1)
     gc.disable()
-    await asyncio.to_thread(barrier.wait)
-    start_s = time.monotonic()
-    for frame_index in range(DURATION_S * MEAN_FPS):
-        if frame_index == FAULT_TIME_S * MEAN_FPS:  # A stopped edge sends no ICMP error, like a host without power.
-            os.killpg(connector.process_group_ids[1], signal.SIGSTOP)
+    is_first_process, start_s = await asyncio.to_thread(barrier.wait) == 0, time.monotonic()
+    for device in devices:
+        device.sizes_bytes = dict.fromkeys(device.sizes_bytes, 0)
+    for frame_index in range(frame_count):
+        if frame_index == FAULT_TIME_S * MEAN_FPS:
+            sizes_bytes = [dict(device.sizes_bytes) for device in devices]
+            if is_first_process:
+                os.kill(arguments.process_id, signal.SIGUSR1)
         for position, device in enumerate(devices):
             due_time_s = start_s + (frame_index + position / len(devices)) / MEAN_FPS
             if position % 16 == 0:
@@ -131,65 +150,109 @@ async def run_devices(connector, workload, districts, barrier, device_indexes):
             while time.monotonic() < due_time_s:  # noqa: ASYNC110
                 await asyncio.sleep(0.001)
             device.send_release(frame_index, due_time_s)
-    await asyncio.sleep(0.5)
+    await asyncio.sleep(0.3)
     for task in tasks:
         task.cancel()
     await asyncio.gather(*(device.runtime.client.close() for device in devices))
     return [
-        (districts[index], item.session_count, item.statuses)
-        for index, item in zip(device_indexes, devices, strict=True)
+        (
+            districts[index],
+            np.isin(np.arange(frame_count), device.on_time_indexes),
+            [time_s - start_s - FAULT_TIME_S for time_s in device.move_times_s if time_s > start_s],
+            sizes["standby"] / sum(sizes.values()),
+        )
+        for index, device, sizes in zip(device_indexes, devices, sizes_bytes, strict=True)
     ]
 
 
-async def measure_failover(
-    device_counts: list[int], worker_counts: list[int], workload: Workload, directory: Path
-) -> dict:
-    cores, edge_core_count = sorted(os.sched_getaffinity(0)), sum(worker_counts)
-    core_groups = [group.tolist() for group in np.split(cores, np.cumsum(worker_counts))[:-1]]
-    os.sched_setaffinity(0, cores[edge_core_count:])
-    districts = np.arange(len(device_counts)).repeat(device_counts).tolist()
-    async with serve_edges(directory, core_groups) as connector:
-        with contextlib.ExitStack() as stack:
-            stack.callback(os.killpg, connector.process_group_ids[1], signal.SIGCONT)
-            arguments = connector, workload, districts
-            shares = await asyncio.to_thread(
-                map_on_cores, run_devices, arguments, len(districts), cores[edge_core_count:]
-            )
-    districts, session_counts, statuses = map(np.array, zip(*(row for share in shares for row in share), strict=True))
-    before, after = np.split(statuses, [FAULT_TIME_S * MEAN_FPS], axis=1)
-    is_on_time = after[districts == 1, 1:] == Status.OK
-    recovery_times_s = np.sort(np.where(is_on_time.any(1), (is_on_time.argmax(1) + 2) / MEAN_FPS, DURATION_S))
+async def inject_fault(connector: EdgeConnector, fault: str, has_started: asyncio.Event, result: dict) -> None:
+    """A stopped edge sends no ICMP error, like a host without power."""
 
-    def list_fractions(is_counted: np.ndarray) -> list[float]:
-        return [round(float(is_counted[districts == index].mean()), 4) for index in range(len(device_counts))]
+    async def wait_for_problem() -> None:
+        client, edge = (
+            Runtime(connector.configuration, Role.MONITOR, "monitor").client,
+            connector.configuration.edges[0],
+        )
+        while not (problems := (await client.call_method(edge, GET_EDGE_STATUS, Empty(), timeout_s=60)).problems):  # noqa: ASYNC110
+            await asyncio.sleep(0.2)
+        result["problem"], result["named_after_s"] = problems[0].description, round(time.monotonic() - start_s, 1)
 
+    await has_started.wait()
+    group_id, start_s = connector.process_group_ids[0], time.monotonic()
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.killpg, group_id, signal.SIGCONT)
+        if fault == "limit_cpu":
+            stack.callback(asyncio.create_task(wait_for_problem()).cancel)
+        while True:
+            os.killpg(group_id, signal.SIGSTOP)
+            await asyncio.sleep(THROTTLE_PERIOD_S / 2 if fault == "limit_cpu" else 3600)
+            os.killpg(group_id, signal.SIGCONT)
+            await asyncio.sleep(THROTTLE_PERIOD_S / 2)
+
+
+def summarize_devices(rows: list[tuple]) -> dict:
+    districts, flags, move_times_s, standby_shares = zip(*rows, strict=True)
+    is_affected, (before, after) = np.array(districts) == 0, np.split(np.array(flags), [FAULT_TIME_S * MEAN_FPS], 1)
+    affected_moves = [times_s for district, times_s in zip(districts, move_times_s, strict=True) if district == 0]
+    fractions = after[is_affected].reshape(is_affected.sum(), -1, MEAN_FPS).mean((0, 2))
+    takeover_times_s = [next((time_s for time_s in times_s if time_s > 0), math.inf) for times_s in affected_moves]
+    takeover_p95_s, lost_counts = np.percentile(takeover_times_s, 95, method="higher"), (~after[is_affected]).sum(1)
     return {
-        "on_time_before_fault": list_fractions(before == Status.OK),
-        "on_time_after_fault": list_fractions(after == Status.OK),
-        "refused_counts": [int((part > Status.OK).sum()) for part in (before, after)],
-        "move_count": int((session_counts - 1).sum()),
-        "recovery_p95_s": round(float(recovery_times_s[math.ceil(0.95 * len(recovery_times_s)) - 1]), 2),
+        "on_time_before_fault": round(before.mean(), 5),
+        "standby_traffic_before_fault": round(np.mean(standby_shares), 4),
+        "other_districts_on_time": round(after[~is_affected].mean(), 5),
+        "on_time_by_second": fractions.round(3).tolist(),
+        "seconds_below_99_percent": int((fractions < 0.99).nonzero()[0].max(initial=-1)) + 1,
+        "lost_frames_p95": int(np.percentile(lost_counts, 95, method="higher")),
+        "lost_frames_max": int(lost_counts.max()),
+        "takeover_p95_s": round(takeover_p95_s, 2) if takeover_p95_s < math.inf else None,
+        "moves_per_affected_device": round(np.mean(list(map(len, affected_moves))), 3),
+        "other_move_count": sum(map(len, move_times_s)) - sum(map(len, affected_moves)),
     }
 
 
-def main() -> None:
+async def measure_failover(arguments: argparse.Namespace, workload: Workload, directory: Path) -> dict:
+    cores, core_counts = (
+        sorted(os.sched_getaffinity(0)),
+        np.add(arguments.worker_counts, not arguments.shared_control_core),
+    )
+    *core_groups, device_cores = (group.tolist() for group in np.split(cores, core_counts.cumsum()))
+    os.sched_setaffinity(0, device_cores)
+    has_started, result, arguments.process_id = asyncio.Event(), {}, os.getpid()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, has_started.set)
+    async with serve_edges(directory, core_groups, has_control_core=not arguments.shared_control_core) as connector:
+        task = asyncio.create_task(inject_fault(connector, arguments.fault, has_started, result))
+        try:
+            shares = await asyncio.to_thread(
+                map_on_cores, run_devices, (connector, workload, arguments), sum(arguments.device_counts), device_cores
+            )
+        finally:
+            task.cancel()
+    return summarize_devices([row for share in shares for row in share]) | result
+
+
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--json", action="store_true", help="print one JSON object on stdout")
-    parser.add_argument(
-        "--device-counts", type=int, nargs="+", default=[1100, 1700, 50, 50, 50, 50], help="by district"
-    )
-    parser.add_argument("--worker-counts", type=int, nargs="+", default=[3, 9, 3, 3, 3, 3], help="by district")
+    parser.add_argument("--fault", choices=["stop", "limit_cpu"], default="stop")
+    parser.add_argument("--duration-s", type=int, default=24, help=f"the fault starts after {FAULT_TIME_S} s")
+    parser.add_argument("--round-trip-ms", type=float, nargs=2, default=[20, 80], help="the range over the devices")
+    parser.add_argument("--device-counts", type=int, nargs="+", default=[1700, *[200] * 5], help="by district")
+    parser.add_argument("--worker-counts", type=int, nargs="+", default=[3, *[1] * 5], help="by district")
+    parser.add_argument("--shared-control-core", action="store_true", help="give no control process a core of its own")
     arguments = parser.parse_args()
-    if (
-        not 2 <= len(arguments.device_counts) == len(arguments.worker_counts)
-        or sum(arguments.worker_counts) >= count_cores()
-    ):
-        parser.error("the benchmark needs both counts for at least 2 districts, and more cores than workers")
+    edge_core_count = sum(arguments.worker_counts) + len(arguments.worker_counts) * (not arguments.shared_control_core)
+    if not 2 <= len(arguments.device_counts) == len(arguments.worker_counts) or edge_core_count >= count_cores():
+        parser.error(f"the benchmark needs both counts for at least 2 districts, and over {edge_core_count} cores")
+    if arguments.duration_s <= FAULT_TIME_S:
+        parser.error(f"--duration-s must exceed {FAULT_TIME_S}, got {arguments.duration_s}")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
     with tempfile.TemporaryDirectory() as directory:
-        workload = build_workload("uneven")
-        result = asyncio.run(
-            measure_failover(arguments.device_counts, arguments.worker_counts, workload, Path(directory))
-        )
+        result = asyncio.run(measure_failover(arguments, build_workload("uneven"), Path(directory)))
     print(json.dumps(result, indent=None if arguments.json else 2))
 
 

@@ -13,11 +13,13 @@ from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import run_servers
 from dpsplit.pki.authority import Authority
 from dpsplit.protocol import budget_messages, messages
+from dpsplit.protocol.datagrams import PROTOCOL_VERSION
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
 from dpsplit.transport.runtime import Runtime
 
 from edge_load.generator import Send
+from edge_load.workload import CAMERA
 
 
 @dataclass(frozen=True)
@@ -41,22 +43,24 @@ class EdgeConnector:
         accountant = Runtime(self.configuration, Role.ACCOUNTANT, self.configuration.accountants[0].name)
         return Signer(accountant.credentials).sign_statement(budget_messages.Grant(device_id, 1, 2**60))
 
-    async def __call__(
-        self, device_index: int, camera: messages.CameraDescription, on_reply: Callable[[bytes], None]
-    ) -> Send:
+    async def __call__(self, device_index: int, on_reply: Callable[[bytes], None]) -> Send:
         runtime, edge = self.build_runtime(device_index), self.configuration.edges[0]
-        request = messages.OpenSessionRequest(self.sign_grant(runtime.name), edge.name, camera)
+        request = messages.OpenSessionRequest(
+            self.sign_grant(runtime.name), edge.name, CAMERA, protocol_version=PROTOCOL_VERSION
+        )
         ticket = await runtime.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=60)
         await runtime.client.close()
         return runtime.network.open_channel(edge, ticket, on_reply, lambda: None).send_message
 
 
 @contextlib.asynccontextmanager
-async def serve_edges(directory: Path, core_groups: Sequence[Sequence[int]]) -> AsyncIterator[EdgeConnector]:
-    """Run one edge per group, with one worker per core. The edge's control process shares those cores."""
+async def serve_edges(
+    directory: Path, core_groups: Sequence[Sequence[int]], *, has_control_core: bool = False
+) -> AsyncIterator[EdgeConnector]:
+    """Run one edge per group, with one worker per core. Its control process shares them, or has the first to itself."""
     table = build_local_table(edge_count=len(core_groups))
     for edge, cores in zip(table["edges"], core_groups, strict=True):
-        edge["worker_count"] = len(cores)
+        edge["worker_count"] = len(cores) - has_control_core
     configuration = await asyncio.to_thread(initialize_deployment, directory, table | {"rounds": {"enabled": False}})
     async with run_servers(directory, directory / "logs") as launcher:
         processes = [process for role, process in launcher.list_group_members() if role is Role.EDGE]
@@ -67,5 +71,9 @@ async def serve_edges(directory: Path, core_groups: Sequence[Sequence[int]]) -> 
             group_ids[edge.port]: cores for edge, cores in zip(configuration.edges, core_groups, strict=True)
         }
         for process in processes:
-            os.sched_setaffinity(process.pid, cores_by_group[os.getpgid(process.pid)])
+            cores, is_control = cores_by_group[os.getpgid(process.pid)], process.pid in cores_by_group
+            if has_control_core:
+                cores = cores[:1] if is_control else cores[1:]
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, cores)
         yield EdgeConnector(directory, configuration, list(cores_by_group))

@@ -14,9 +14,7 @@ from dataclasses import dataclass
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.launcher.roles import run_until_terminated
-from dpsplit.protocol import datagrams
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status
-from dpsplit.protocol.messages import CameraDescription
 
 import numpy as np
 
@@ -31,8 +29,8 @@ _TICK_S = 0.001
 _UNANSWERED, _WITHHELD = -1, -2
 
 Send = Callable[[bytes], None]
-# Opens one device's connection: (device index, camera, reply callback) gives the function that sends.
-Connect = Callable[[int, CameraDescription, Callable[[bytes], None]], Awaitable[Send]]
+# Opens one device's connection: (device index, reply callback) gives the function that sends.
+Connect = Callable[[int, Callable[[bytes], None]], Awaitable[Send]]
 
 
 @dataclass(frozen=True)
@@ -97,7 +95,7 @@ def map_on_cores(function: Callable, arguments: tuple, device_count: int, cores:
             "dpsplit.launcher.initialization",
             "dpsplit.launcher.processes",
             "dpsplit.evaluation.footage",
-            "dpsplit.evaluation.pipeline",
+            "dpsplit.tracking.head",
         ]
     )
     with context.Manager() as manager, ProcessPoolExecutor(len(cores), context) as executor:
@@ -115,18 +113,18 @@ def _run_share(function, arguments, core, device_indexes):
 
 
 def _build_schedule(device_indexes: list[int], fps: float, duration_s: float) -> list[tuple[float, int, int]]:
-    """Return (time, device index, sequence) of every release, in order of time."""
+    """Return (time, device index, frame index) of every release, in order of time."""
     schedule = []
     for device_index in device_indexes:
         interval_s = 1 / (fps * get_relative_rate(device_index))
         times_s = np.arange(random.uniform(0, interval_s), duration_s, interval_s).tolist()
-        schedule += [(time_s, device_index, sequence) for sequence, time_s in enumerate(times_s, 1)]
+        schedule += [(time_s, device_index, frame_index) for frame_index, time_s in enumerate(times_s)]
     return sorted(schedule)
 
 
 async def _generate_load(connect, workload, fps, duration_s, has_backoff, barrier, device_indexes):
     schedule = _build_schedule(device_indexes, fps, WARMUP_S + duration_s)
-    rows = {(device_index, sequence): row for row, (_, device_index, sequence) in enumerate(schedule)}
+    rows: dict[tuple[int, int], int] = {}  # by device index and sequence
     reply_times_s, statuses = [0.0] * len(schedule), [_UNANSWERED] * len(schedule)
     backoffs = {device_index: OverloadBackoff() for device_index in device_indexes}
     answers = {device_index: [] for device_index in device_indexes[:_CHECKED_DEVICE_COUNT]}
@@ -139,33 +137,29 @@ async def _generate_load(connect, workload, fps, duration_s, has_backoff, barrie
             if status == Status.OVERLOADED:
                 backoffs[device_index].observe_refusal(reply_times_s[row])
             if device_index in answers and status == Status.OK and not is_reordered:
-                answers[device_index].append((sequence, int(schedule[row][0] * 1000), plaintext[REPLY_STRUCT.size :]))
+                answers[device_index].append((schedule[row][2], plaintext[REPLY_STRUCT.size :]))
 
     senders: dict[int, Send] = {}
     heartbeat_task = asyncio.create_task(_send_heartbeats(senders))
     for index in device_indexes:
-        senders[index] = await connect(index, workload.get_camera(index), functools.partial(receive_reply, index))
+        senders[index] = await connect(index, functools.partial(receive_reply, index))
     gc.disable()
     await asyncio.to_thread(barrier.wait)
     heartbeat_task.cancel()
-    spends = dict.fromkeys(device_indexes, 0)
-    digest_prefix, start_s = datagrams.get_digest_prefix(workload.model.digest), time.monotonic()
-    for time_s, device_index, sequence in schedule:
+    start_s = time.monotonic()
+    for row, (time_s, device_index, frame_index) in enumerate(schedule):
         while (lateness_s := time.monotonic() - start_s - time_s) < 0:
             # If this process waited on its sockets, the server's core would pay for waking it, as for no remote device.
             time.sleep(_TICK_S)  # noqa: ASYNC251
             await asyncio.sleep(0)
         if has_backoff and not backoffs[device_index].admit_frame(time.monotonic()):
-            statuses[rows[device_index, sequence]] = _WITHHELD
+            statuses[row] = _WITHHELD
             continue
         remaining_ms = max(0, int(TIME_LIMIT_MS - lateness_s * 1000))
-        release = workload.get_release(device_index, sequence)
-        spends[device_index] += release.cost
-        header = REQUEST_STRUCT.pack(
-            Kind.RELEASE, sequence, digest_prefix, release.cost, spends[device_index], int(time_s * 1000), remaining_ms
-        )
-        senders[device_index](header + release.payload)
-        if lateness_s > 0.005 and sequence % 16 == 0:
+        header, release = workload.get_release(device_index, frame_index)
+        rows[device_index, header.sequence] = row
+        senders[device_index](REQUEST_STRUCT.pack(*header[:-1], remaining_ms) + release.payload)
+        if lateness_s > 0.005 and row % 16 == 0:
             await asyncio.sleep(0)  # a generator that lags still reads its replies
     await asyncio.sleep(_DRAIN_S)
     times_s = np.array([time_s for time_s, _, _ in schedule])
@@ -184,5 +178,5 @@ async def _generate_load(connect, workload, fps, duration_s, has_backoff, barrie
 async def _send_heartbeats(senders: dict[int, Send]) -> None:
     while True:
         for send in senders.values():
-            send(REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 0)))
+            send(REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 0, session_epoch=1)))
         await asyncio.sleep(1)

@@ -1,47 +1,37 @@
-"""The product's batching and history code without its transport and its feed, for the competing servers."""
+"""The product's head without its transport and its feed, for the competing servers."""
 
-from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.detector.spec import CAMERA_TYPES
-from dpsplit.edge import admission
-from dpsplit.edge.inference import Inference
-from dpsplit.edge.sessions import SessionTable
-from dpsplit.edge.worker_messages import AddSession
-from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
-from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES, REPLY_STRUCT, REQUEST_DTYPE, Kind, Status
+from dpsplit.edge.sessions import MAX_SESSION_COUNT
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status
+from dpsplit.tracking.head import Head, compile_head
 
-import numpy as np
-
-from edge_load.workload import describe_camera
-
-_RECORD_DTYPE = np.dtype([("header", REQUEST_DTYPE), ("payload", "u1", MAX_DATAGRAM_BYTES)])
+from edge_load.workload import reset_session, run_head
 
 
 class HeadService:
     def __init__(self) -> None:
-        self._table = SessionTable()
-        self._inference = Inference(load_graphs(), self._table)
-        self._inference.add_model(1, load_packaged_model(DEFAULT_PROFILE_NAME))
+        self._spec, self._head = load_packaged_model().spec, Head(MAX_SESSION_COUNT)
+        self._last_sequences: dict[int, int] = {}
+        compile_head(self._spec)
 
-    def answer_releases(self, session_ids: np.ndarray, plaintexts: list[bytes]) -> list[bytes]:
-        """A session's identifier is its device's index."""
-        records = np.frombuffer(b"".join(item.ljust(_RECORD_DTYPE.itemsize) for item in plaintexts), _RECORD_DTYPE)
-        headers, replies = records["header"], [b""] * len(records)
-        new_ids = set(session_ids.tolist()) - self._table.sessions.keys()
-        for index in new_ids.union(session_ids[headers["sequence"] == 1].tolist()):  # each trial reuses the identifiers
-            self._table.add_session(
-                AddSession(index, bytes(32), "", 1, 0, describe_camera(CAMERA_TYPES[index % 2]), False, 0)
-            )
-        _, head_numbers = self._inference.find_heads(session_ids, headers["digest_prefix"])
-        for chunk in admission.split_into_chunks(
-            self._table, session_ids, head_numbers, max_chunk_size=len(session_ids)
-        ):
-            loaded = self._inference.heads[head_numbers[chunk[0]]]
-            payloads = records["payload"][chunk, : loaded.head.spec.payload.max_payload_size]
-            result = self._inference.run_head(loaded, session_ids[chunk], headers[chunk], payloads)
-            columns = chunk.tolist(), headers["sequence"][chunk].tolist(), (~result.is_newest).tolist()
-            for index, sequence, flag, body in zip(*columns, result.outputs.replies, strict=True):
-                # HTTP connections can reorder a device's releases. The last field marks those outside the history.
-                header = REPLY_STRUCT.pack(Kind.RELEASE, sequence, Status.OK, 0, 0, 0, 0, flag)
-                replies[index] = header + body.tobytes().rstrip(b"\0")
-        return replies
+    def answer_releases(self, session_ids: list[int], plaintexts: list[bytes]) -> list[bytes]:
+        """A session's identifier is its device's index. A trial's first release has the timestamp 0."""
+        headers = [RequestHeader._make(REQUEST_STRUCT.unpack_from(plaintext)) for plaintext in plaintexts]
+        indexes = []
+        for index, (session_id, header) in enumerate(zip(session_ids, headers, strict=True)):
+            if not header.timestamp_ms or session_id not in self._last_sequences:
+                reset_session(self._head, session_id, header.sequence)
+                self._last_sequences[session_id] = 0
+            if header.sequence > self._last_sequences[session_id]:
+                self._last_sequences[session_id] = header.sequence
+                indexes.append(index)
+        rows = [(session_ids[index], headers[index], plaintexts[index][REQUEST_STRUCT.size :]) for index in indexes]
+        bodies = dict(
+            zip(indexes, run_head(self._head, self._spec, *zip(*rows, strict=True)) if rows else (), strict=True)
+        )
+        # HTTP connections can reorder a device's releases. The last field marks those that the head has not run.
+        return [
+            REPLY_STRUCT.pack(Kind.RELEASE, header.sequence, Status.OK, 0, 0, 0, 0, index not in bodies)
+            + bodies.get(index, b"")
+            for index, header in enumerate(headers)
+        ]

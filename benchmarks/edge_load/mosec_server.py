@@ -38,7 +38,7 @@ class _HttpConnection(asyncio.Protocol):
 class MosecConnector:
     port: int
 
-    async def __call__(self, device_index: int, camera: object, on_reply: Callable[[bytes], None]):
+    async def __call__(self, device_index: int, on_reply: Callable[[bytes], None]):
         idle_connections: list[_HttpConnection] = []
         # Enough connections that a device never waits for one within the time limit.
         for _ in range(2 + int(MEAN_FPS * get_relative_rate(device_index) * TIME_LIMIT_MS / 1000)):
@@ -69,7 +69,7 @@ async def serve_mosec(cores: Sequence[int], max_batch_size: int, max_wait_ms: in
         start_new_session=True,
     )
     try:
-        await asyncio.sleep(4)  # mosec listens before its worker has loaded the model
+        await asyncio.sleep(6)  # mosec listens before its worker has loaded the model
         yield MosecConnector(port)
     finally:
         os.killpg(process.pid, signal.SIGKILL)

@@ -1,7 +1,6 @@
 """The mosec process. Only it imports mosec, because that import parses `sys.argv` and exits on `--help`."""
 
 import mosec
-import numpy as np
 
 from edge_load.head_service import HeadService
 from edge_load.mosec_server import DEVICE_STRUCT
@@ -25,5 +24,5 @@ class HeadWorker(mosec.Worker):
         return data
 
     def forward(self, data: list[bytes]) -> list[bytes]:
-        session_ids = np.array([DEVICE_STRUCT.unpack_from(item)[0] for item in data])
+        session_ids = [DEVICE_STRUCT.unpack_from(item)[0] for item in data]
         return self._service.answer_releases(session_ids, [item[DEVICE_STRUCT.size :] for item in data])

@@ -1,39 +1,43 @@
-"""Real releases of synthetic clips, at the costs that the noise controller chose, and the heads' own answers."""
+"""Real releases of synthetic clips, at the costs that the noise controller chose, and the head's own answers."""
 
-import functools
 import random
 import time
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from dpsplit.common.parallel import map_in_processes
-from dpsplit.detector.edge_head import build_edge_head
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH
+from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, Letterbox
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import Model, load_packaged_model
-from dpsplit.detector.network_interface import MAX_GAP_MS
+from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.replies import get_class_scores
-from dpsplit.detector.spec import CAMERA_TYPES
-from dpsplit.evaluation.footage import WARM_UP_DURATIONS_S, build_footage_view
-from dpsplit.evaluation.pipeline import CameraPipeline, SplitDetector
+from dpsplit.detector.spec import ModelSpec
+from dpsplit.evaluation.footage import FIXED_WARM_UP_S, MOVING_WARM_UP_S, build_footage_view
 from dpsplit.privacy.controller import NoiseController
+from dpsplit.privacy.emission import select_cells
 from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
-from dpsplit.privacy.release import Release
+from dpsplit.privacy.release import Release, create_release
+from dpsplit.protocol.datagrams import Kind, RequestHeader, get_digest_prefix
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.scenes.clips import SceneSettings, render_clip
+from dpsplit.tracking.head import Head, compile_head
 
 import numpy as np
 
 CLIP_COUNT = 32
 CLIP_FRAME_COUNT = 300
-# Clip i of each camera type has objects in view for the fraction (i + 1) ** -skew of the time.
+# Clip i of the fixed and of the moving cameras has objects in view for the fraction (i + 1) ** -skew of the time.
 ACTIVITY_SKEWS = {"uneven": 1, "busy": 0}
+CAMERA = CameraDescription(FRAME_WIDTH, FRAME_HEIGHT, 1.0, float(FRAME_RATE_HZ), DEFAULT_PROFILE_NAME, "0")
+LIMITS = compute_limits(get_profile(DEFAULT_PROFILE_NAME), fps=FRAME_RATE_HZ)
+_LETTERBOX = Letterbox(FRAME_WIDTH, FRAME_HEIGHT)
+_SEQUENCE_PERIOD = 2**32  # of the dither and of the status cells
 
 
 class Recording(NamedTuple):
-    camera: CameraDescription
-    releases: list[Release]
+    releases: list[Release]  # release i has the sequence number i + 1
     occupied_fraction: float
 
 
@@ -41,89 +45,94 @@ class Recording(NamedTuple):
 class Workload:
     """Device i sends the releases of clip i modulo `CLIP_COUNT` in a loop, from its own offset."""
 
-    model: Model
+    spec: ModelSpec
+    digest_prefix: int
     recordings: list[Recording]
 
-    def get_camera(self, device_index: int) -> CameraDescription:
-        return self.recordings[device_index % CLIP_COUNT].camera
-
-    def get_release(self, device_index: int, sequence: int) -> Release:
-        return self.recordings[device_index % CLIP_COUNT].releases[(sequence + 37 * device_index) % CLIP_FRAME_COUNT]
+    def get_release(self, device_index: int, frame_index: int) -> tuple[RequestHeader, Release]:
+        """Each loop's sequence numbers give the recorded dither. The spend assumes the cap for every frame."""
+        loop_index, index = divmod(frame_index + 37 * device_index % CLIP_FRAME_COUNT, CLIP_FRAME_COUNT)
+        release = self.recordings[device_index % CLIP_COUNT].releases[index]
+        sequence, timestamp_ms = loop_index * _SEQUENCE_PERIOD + index + 1, frame_index * 1000 // FRAME_RATE_HZ
+        spend = (frame_index + 1) * LIMITS.cap
+        return RequestHeader(Kind.RELEASE, sequence, self.digest_prefix, release.cost, spend, timestamp_ms, 1), release
 
 
 def build_workload(traffic: str) -> Workload:
-    """Half of the cameras are fixed."""
-    detector = SplitDetector(load_graphs(), load_packaged_model(DEFAULT_PROFILE_NAME))
+    """Half of the cameras move."""
+    model = load_packaged_model()
+    compile_head(model.spec)
     jobs = [
-        (CAMERA_TYPES[index % 2], (index // 2 + 1) ** -ACTIVITY_SKEWS[traffic], random.randrange(2**31))
+        (index % 2 == 1, (index // 2 + 1) ** -ACTIVITY_SKEWS[traffic], random.randrange(2**31))
         for index in range(CLIP_COUNT)
     ]
-    return Workload(detector.model, list(map_in_processes(lambda job: record_clip(detector, *job), jobs)))
+    recordings = list(map_in_processes(lambda job: _record_clip(*job), jobs))
+    return Workload(model.spec, get_digest_prefix(model.digest), recordings)
 
 
-def record_clip(detector: SplitDetector, camera_type: str, activity: float, seed: int) -> Recording:
-    frame_count = WARM_UP_DURATIONS_S[camera_type] * FRAME_RATE_HZ + CLIP_FRAME_COUNT
-    clip = render_clip(
-        SceneSettings(seed=seed, frame_count=frame_count, is_moving=camera_type == "moving", activity=activity)
-    )
-    pipeline = CameraPipeline(detector, build_footage_view(camera_type))
-    limits = compute_limits(get_profile(DEFAULT_PROFILE_NAME), camera_type, fps=FRAME_RATE_HZ)
-    controller, spec, releases = NoiseController(limits), detector.model.spec, []
-    for frame in clip.frames:
-        cost = controller.choose_cost(max_cost=limits.cap, remaining_budget=2**60, remaining_frame_count=10**6)
-        outcome = pipeline.release_frame(frame, cost)
-        scores = get_class_scores(outcome.reply, len(spec.class_names))
-        controller.observe_scores(priority_score=scores[spec.priority_class_index], object_score=max(scores))
-        releases.append(outcome.release)
-    occupied_fraction = np.mean([len(labels) > 0 for labels in clip.labels[-CLIP_FRAME_COUNT:]])
-    return Recording(describe_camera(camera_type), releases[-CLIP_FRAME_COUNT:], float(occupied_fraction))
+def _record_clip(is_moving: bool, activity: float, seed: int) -> Recording:
+    warm_up_count = (MOVING_WARM_UP_S if is_moving else FIXED_WARM_UP_S) * FRAME_RATE_HZ
+    clip = render_clip(SceneSettings(seed, warm_up_count + CLIP_FRAME_COUNT, is_moving=is_moving, activity=activity))
+    model, head, controller, releases = load_packaged_model(), create_head(1), NoiseController(LIMITS), []
+    detector, layout = CameraDetector(load_graphs(), model, build_footage_view(seed)), model.spec.layout
+    for index, pixels in enumerate(clip.frames):
+        sequence = _SEQUENCE_PERIOD + index - warm_up_count + 1
+        observation = detector.observe_frame(pixels, timestamp_s=index / FRAME_RATE_HZ)
+        cost = controller.choose_cost(max_cost=LIMITS.cap, remaining_budget=2**60, remaining_frame_count=10**6)
+        release = create_release(select_cells(observation, layout=layout, sequence=sequence), cost=cost, layout=layout)
+        header = RequestHeader(Kind.RELEASE, sequence, cost=cost, timestamp_ms=index * 1000 // FRAME_RATE_HZ)
+        (reply,) = run_head(head, model.spec, [0], [header], [release.payload])
+        controller.observe_scores(object_score=max(get_class_scores(reply, len(model.class_names))))
+        if sequence % STATUS_INTERVAL == 0:
+            controller.observe_status(statuses=layout.read_status(release.payload))
+        releases.append(release)
+    occupied_fraction = np.mean([len(labels) > 0 for labels in clip.labels[warm_up_count:]])
+    return Recording(releases[warm_up_count:], float(occupied_fraction))
 
 
-@functools.cache
-def describe_camera(camera_type: str) -> CameraDescription:
-    input_scale = load_packaged_model(DEFAULT_PROFILE_NAME).spec.get_network(camera_type).input_scale
-    region_sizes = build_footage_view(camera_type).rescale_input(input_scale).region_sizes
-    return CameraDescription(
-        camera_type, region_sizes, FRAME_WIDTH, FRAME_HEIGHT, 1.0, float(FRAME_RATE_HZ), DEFAULT_PROFILE_NAME, "0"
-    )
+def create_head(session_count: int, first_track_id: int = 0) -> Head:
+    head = Head(session_count)
+    for session_id in range(session_count):
+        reset_session(head, session_id, first_track_id)
+    return head
 
 
-def stack_releases(head, releases: list[Release]) -> tuple[np.ndarray, np.ndarray]:
-    content = b"".join(release.payload.ljust(head.spec.payload.max_payload_size, b"\0") for release in releases)
-    return np.frombuffer(content, np.uint8).reshape(len(releases), -1), np.array([release.cost for release in releases])
+def reset_session(head: Head, session_id: int, first_track_id: int) -> None:
+    head.reset_session(session_id, fps=CAMERA.fps, letterbox=_LETTERBOX, first_track_id=first_track_id)
 
 
-def count_wrong_replies(workload: Workload, device_index: int, answers: list[tuple[int, int, bytes]]) -> int:
-    """Run one device's answered releases, as (sequence, timestamp_ms, reply), through the head alone, and compare."""
-    camera = workload.get_camera(device_index)
-    head = build_edge_head(load_graphs(), workload.model, camera.camera_type)
-    states, previous_timestamp_ms, wrong_count = head.create_state(camera.region_sizes)[None].copy(), None, 0
-    for sequence, timestamp_ms, reply in answers:
-        gaps_ms = np.float32([MAX_GAP_MS if previous_timestamp_ms is None else timestamp_ms - previous_timestamp_ms])
-        outputs = head.compute_outputs(
-            *stack_releases(head, [workload.get_release(device_index, sequence)]), gaps_ms, states
+def _stack_releases(spec: ModelSpec, headers: list[RequestHeader], payloads: list[bytes]) -> tuple[np.ndarray, ...]:
+    content = b"".join(payload.ljust(spec.layout.max_payload_size_bytes) for payload in payloads)
+    columns = np.array([(header.sequence, header.timestamp_ms, header.cost) for header in headers]).T
+    return *columns, np.frombuffer(content, np.uint8).reshape(len(payloads), -1)
+
+
+def run_head(
+    head: Head, spec: ModelSpec, session_ids, headers: list[RequestHeader], payloads: list[bytes]
+) -> list[bytes]:
+    replies, sizes, _ = head.process_releases(session_ids, *_stack_releases(spec, headers, payloads), spec=spec)
+    return [reply[:size].tobytes() for reply, size in zip(replies, sizes.tolist(), strict=True)]
+
+
+def count_wrong_replies(workload: Workload, device_index: int, answers: list[tuple[int, bytes]]) -> int:
+    """Run one device's answered releases, as (frame index, reply), through the head alone, and compare."""
+    if not answers:
+        return 0
+    headers, releases = zip(*(workload.get_release(device_index, index) for index, _ in answers), strict=True)
+    head, payloads = create_head(1, headers[0].sequence), [release.payload for release in releases]
+    expected = run_head(head, workload.spec, [0] * len(answers), list(headers), payloads)
+    return sum(reply != answer for reply, (_, answer) in zip(expected, answers, strict=True))
+
+
+def measure_inference_rate(workload: Workload, session_count: int = 1024) -> float:
+    """Return the frames per CPU-second of the head alone, with the state of `session_count` cameras."""
+    head, session_ids, durations_s = create_head(session_count), np.arange(session_count), []
+    for frame_index in range(60):
+        headers, releases = zip(
+            *(workload.get_release(index, frame_index) for index in range(session_count)), strict=True
         )
-        previous_timestamp_ms = timestamp_ms
-        wrong_count += outputs.replies.tobytes().rstrip(b"\0") != reply
-    return wrong_count
-
-
-def measure_inference_rate(workload: Workload) -> float:
-    """Return the frames per CPU-second of the heads alone on the workload's releases, at the best batch size."""
-    heads = [build_edge_head(load_graphs(), workload.model, camera_type) for camera_type in CAMERA_TYPES]
-    durations_s = [
-        min(_measure_frame_duration_s(workload, head, range(index, 2 * size, 2)) for size in (64, 256))
-        for index, head in enumerate(heads)
-    ]
-    return 1 / np.mean(durations_s)
-
-
-def _measure_frame_duration_s(workload: Workload, head, device_indexes: range) -> float:
-    states = np.stack([head.create_state(workload.get_camera(index).region_sizes) for index in device_indexes])
-    gaps_ms, durations_s = np.full(len(states), 1000 / FRAME_RATE_HZ, np.float32), []
-    for sequence in range(80):
-        arrays = stack_releases(head, [workload.get_release(index, sequence) for index in device_indexes])
+        arrays = _stack_releases(workload.spec, list(headers), [release.payload for release in releases])
         start_s = time.thread_time()
-        head.compute_outputs(*arrays, gaps_ms, states)
+        head.process_releases(session_ids, *arrays, spec=workload.spec)
         durations_s.append(time.thread_time() - start_s)
-    return np.mean(durations_s[30:]) / len(states)
+    return session_count / np.mean(durations_s[30:])

@@ -14,7 +14,6 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
 from edge_load.dpsplit_edge import EdgeConnector, serve_edges
 from edge_load.head_service import HeadService
 from edge_load.search import Tester
@@ -71,7 +70,7 @@ async def serve_streams(configuration, port):
         if queue:
             streams, session_ids, messages = zip(*queue, strict=True)
             queue.clear()
-            for stream, reply in zip(streams, service.answer_releases(np.array(session_ids), messages), strict=True):
+            for stream, reply in zip(streams, service.answer_releases(list(session_ids), messages), strict=True):
                 stream.send_message(reply)
         await asyncio.sleep(max(0, start_s + BATCH_INTERVAL_S - loop.time()))
 
@@ -86,7 +85,7 @@ class StreamConnector:
     edge: EdgeConnector
     port: int
 
-    async def __call__(self, device_index, camera, on_reply):
+    async def __call__(self, device_index, on_reply):
         _, stream = await asyncio.get_running_loop().create_connection(
             lambda: FramedStream(on_reply),
             "127.0.0.1",

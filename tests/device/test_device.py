@@ -55,10 +55,10 @@ async def detect_until_served_by(running, edge_name):
 
 
 def group_payloads(transmissions):
-    """Return the distinct (header without the remaining time, payload) pairs of each sequence."""
+    """Return the distinct (header without the epoch and the remaining time, payload) pairs of each sequence."""
     groups = {}
     for _, header, payload in transmissions:
-        groups.setdefault(header.sequence, set()).add((header[:-1], payload))
+        groups.setdefault(header.sequence, set()).add((header[:-2], payload))
     return groups
 
 

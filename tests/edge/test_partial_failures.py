@@ -90,10 +90,10 @@ async def test_outdated_edge_is_named_and_asks_its_devices_to_move(tmp_path):
         with pytest.raises(UnavailableError, match="has version 1, not yet 2"):
             await cluster.open_session(device, minimum_version=2)
         status = await cluster.wait_for_status(lambda status: list(get_errors(status)) == ["edge-0"])
-        assert "cannot fetch the latest model: " in get_errors(status)["edge-0"]
+        assert "cannot fetch the serving model: " in get_errors(status)["edge-0"]
         session = await cluster.open_session(device)
         await session.release_until(lambda reply: reply.should_move and reply.status == Status.OK)
-        with pytest.raises(NoSpareCapacityError, match="is unhealthy: cannot fetch the latest model"):
+        with pytest.raises(NoSpareCapacityError, match="is unhealthy: cannot fetch the serving model"):
             await cluster.open_session(device, is_optional=True)
         cluster.networks["edge-0"].unreachable_roles.clear()
         await session.release_until(lambda reply: not reply.should_move)

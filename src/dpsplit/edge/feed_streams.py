@@ -3,7 +3,7 @@
 import functools
 import secrets
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numba import njit
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from dpsplit.detector.frames import Letterbox
 from dpsplit.edge.feed_exchange import TRACK_DTYPE, Releases
 from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
-from dpsplit.protocol.feed_messages import SUMMARY_INTERVAL_S, Occupancy, StreamSummary
+from dpsplit.protocol.feed_messages import SUMMARY_INTERVAL_S, Occupancy, StreamSummary, ViewState
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames
 from dpsplit.tracking.scene_states import COVERED, SCENE_STATES
@@ -210,7 +210,7 @@ class StreamTable:
                 observed_seconds=seconds,
                 observed_frame_count=observed_count,
                 occupancies=occupancy,
-                view_state=SCENE_STATES[state],
+                view_state=cast(ViewState, SCENE_STATES[state]),
                 has_moving_track=False,
                 idle_reason=self.idle_reasons.get(session_id, ""),
                 is_closed=is_closed,

@@ -50,7 +50,7 @@ class WorkerPool:
         self._runtime = runtime
         self._request_model = request_model
         self._endpoint = endpoint = runtime.endpoint
-        self.worker_count = endpoint.worker_count or count_cores()
+        self.worker_count = endpoint.worker_count or max(1, count_cores() - 1)  # this process needs a core too
         if (port := max(endpoint.datagram_port or 0, endpoint.listen_datagram_port or 0)) + self.worker_count > 2**16:
             raise InvalidInputError(f"{self.worker_count} workers from the datagram port {port} exceed port 65535")
         self.statistics = ReleaseStatistics()
