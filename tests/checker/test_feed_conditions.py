@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 
-from dpsplit.edge.feed import CrossingsFound
+from dpsplit.edge.reporting.edge_feed import CrossingsFound
+from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import CountSeries
+from dpsplit.protocol.count_messages import ShapeNames
 from dpsplit.protocol.feed_messages import Crossing, ReportPart
 from dpsplit.simulation.checker import feed
 from dpsplit.simulation.checker.summary import Summary
@@ -28,7 +30,10 @@ def find_violations(directory, *, found=CROSSINGS, stored=CROSSINGS, queries=QUE
     feed.check_counts("camera", DeviceObservations([], series), np.arange(0, 30, 0.1), 10, summary)
     writer = EventWriter(directory / "events")
     writer.append_event(0, CrossingsFound([encode_message(ReportPart({}, found))]))
-    writer.append_event(0, CrossingsStored(stored))
+    builder = ReportBuilder({1: ShapeNames(("gate",), ())})
+    for crossing in stored:
+        builder.add_crossing(crossing, {1: ("cyclist",)})
+    writer.append_event(0, CrossingsStored(builder.take_report().streams))
     feed.summarize_server_events([EventLog(directory / "events")], summary)
     feed.check_fleet_feed(summary)
     return summary.violations.get("F2", [])

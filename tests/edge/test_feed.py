@@ -4,7 +4,7 @@ import json
 import numpy as np
 import pytest
 
-from dpsplit.edge.feed import run_feed
+from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
 from dpsplit.tracking.records import MAX_LAG_FRAME_COUNT
@@ -35,7 +35,7 @@ async def publish_feed(deployment, device_count=1):
         worker.add_frame(BOXES)
         return await worker.exchange(content)
 
-    async with run_in_background(run_feed(deployment.build_runtime(Role.EDGE), exchange)):
+    async with run_in_background(EdgeFeed(deployment.build_runtime(Role.EDGE)).run_forever(exchange)):
         yield worker
 
 

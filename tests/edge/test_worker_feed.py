@@ -2,8 +2,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from dpsplit.edge.feed_backlog import FeedBacklog
 from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput
+from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.feed.live_frames import MAX_WATCHED_COUNT
 from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -198,21 +198,13 @@ def test_too_low_a_frame_rate_is_flagged():
     assert {summary.view_state for summary in harness.summaries if summary.observed_seconds} == {"low_frame_rate"}
 
 
-def test_a_full_backlog_drops_the_summaries_of_the_crossings_that_it_drops():
-    backlog = FeedBacklog(max_size_bytes=200)
-    for second in range(100):
-        backlog.add_output(FeedOutput([], [b"c%02d" % second], [b"s%02d" % second], [], {}, []), second)
-    parts = backlog.take_parts()
-    first_crossing, first_summary = (min(int(part[1:]) for part in parts if part[:1] == kind) for kind in (b"c", b"s"))
-    assert sum(map(len, parts)) <= 200 and parts[-1] == b"s99" and first_summary >= first_crossing + 5
-
-
 def test_one_report_carries_the_frames_of_as_many_cameras_as_may_be_watched():
-    device_ids, backlog = [f"camera-{index}" for index in range(MAX_WATCHED_COUNT)], FeedBacklog()
+    device_ids, queue = [f"camera-{index}" for index in range(MAX_WATCHED_COUNT)], LivenessQueue()
+    queue.watched_device_ids = device_ids
     worker = ScriptedWorker(device_ids, get_time_s=lambda: 0)
     worker.feed.exchange(command := encode_message(FeedCommand(0, 1, watched_device_ids=device_ids)))
     for _ in range(8):
         worker.add_frames([build_boxes([(x, 100) for x in range(20, 240, 20)])] * 4)
-        backlog.add_output(output := decode_message(worker.feed.exchange(command), FeedOutput), 0)
-        assert set(backlog.take_parts()) >= set(output.frame_parts)
+        queue.add_frame_parts((output := decode_message(worker.feed.exchange(command), FeedOutput)).frame_parts)
+        assert queue.take_frame_parts() == output.frame_parts
     assert sum(map(len, output.frame_parts)) > 10**6

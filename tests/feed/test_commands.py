@@ -1,4 +1,6 @@
 import csv
+import datetime
+import itertools
 import json
 import re
 import shutil
@@ -6,8 +8,10 @@ import sqlite3
 import subprocess
 import time
 import tomllib
+import zoneinfo
 from pathlib import Path
 
+import msgspec
 import pytest
 import tomli_w
 import yaml
@@ -15,7 +19,8 @@ import yaml
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.monitoring.cameras import read_layout_file
-from dpsplit.monitoring.counts import build_boundaries
+from dpsplit.monitoring.counts import CSV_HEADER, build_boundaries, format_csv_rows, generate_rows
+from dpsplit.protocol.control_room_messages import CountSeries, CountsResponse
 from tests.support.command import run_command, start_command, wait_for_text
 from tests.support.control_room import poll_until
 from tests.support.deployment import wait_until
@@ -48,7 +53,7 @@ async def test_lines_change_while_the_fleet_runs_and_counts_are_exported(room, t
     assert {(row["count"], row["mean_occupancy"], row["missing_s"]) for row in rows[: len(rows) // 2]} == {
         (None, None, 3600)
     }
-    table = list(csv.DictReader((tmp_path / "counts.csv").read_text().splitlines()))
+    table = list(csv.DictReader((tmp_path / "counts.csv").read_text("utf-8-sig").splitlines()))
     assert len(table) == len(rows) and (table[0]["line"], table[0]["count"]) == ("'=gate", "")
     assert "'gat'" in await room.run_command("counts", "--line", "gat", expected_status=2)
     assert "not enrolled" in await room.run_command("counts", "--device", "absent", expected_status=2)
@@ -72,6 +77,7 @@ async def test_devices_and_metrics_name_each_state(room):
         "Device",
         "spent",
     ]
+    assert "new" in await room.run_command("devices", "--search", "Never  seen")
     for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]:
         assert all(f"# TYPE {name} " in metrics for name in re.findall(r"dpsplit_\w+", rule["expr"])), rule
 
@@ -81,7 +87,7 @@ def test_prometheus_accepts_the_example_rules():
     subprocess.run(["promtool", "check", "rules", RULES_PATH], check=True)
 
 
-async def test_a_backup_restores_a_lost_database(room, tmp_path):
+async def test_a_copy_of_the_database_replaces_a_lost_one(room, tmp_path):
     async with room.run_scripted_edge() as worker:
         worker.add_frames(WALK)
         await poll_until(room.count_crossings)
@@ -89,12 +95,10 @@ async def test_a_backup_restores_a_lost_database(room, tmp_path):
         await room.kill_server()
         assert "exists" in await room.run_command("feed", "restore", "counts #1.backup", expected_status=2)
         shutil.rmtree(tmp_path / "data" / "feed")
-        with pytest.raises(InvalidInputError, match="database is missing"):
-            await room.start_server()
         sqlite3.connect(shutil.copy(tmp_path / "counts #1.backup", tmp_path / "newer")).execute(
-            "PRAGMA user_version = 2"
+            "PRAGMA user_version = 3"
         )
-        assert "got format version 2" in await room.run_command("feed", "restore", "newer", expected_status=2)
+        assert "got format version 3" in await room.run_command("feed", "restore", "newer", expected_status=2)
         await room.run_command("feed", "restore", "counts #1.backup")
         worker.add_frames(WALK)
         await room.start_server()
@@ -104,15 +108,19 @@ async def test_a_backup_restores_a_lost_database(room, tmp_path):
 def test_a_deployment_without_the_service_gains_it_with_one_command(tmp_path):
     run_command("init", tmp_path)
     table = tomllib.loads((tmp_path / "dpsplit.toml").read_text())
-    del table["feed_service"]
+    del table["feed_services"]
     (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
-    for parent in ("data", "credentials"):
-        shutil.rmtree(tmp_path / parent / "feed")
+    shutil.rmtree(tmp_path / "credentials" / "feed")
     assert "dpsplit feed init" in run_command("counts", cwd=tmp_path, expected_status=2).stderr
-    assert run_command("feed", "init", cwd=tmp_path).stdout.count("wrote") == 3
+    assert run_command("feed", "init", cwd=tmp_path).stdout.count("wrote") == 2
+    # The released form of the first table stays valid beside a second.
+    (path := tmp_path / "dpsplit.toml").write_text(path.read_text().replace("[[feed_services]]", "[feed_service]"))
+    assert run_command("feed", "init", "--name", "second", cwd=tmp_path).stdout.count("wrote") == 2
     assert "nothing is missing" in run_command("feed", "init", cwd=tmp_path).stdout
     with start_command("up", tmp_path, log_path=tmp_path / "up.log"):
         wait_for_text(tmp_path / "up.log", "the page is at")
+        servers = json.loads(run_command("status", "--json", cwd=tmp_path).stdout)["servers"]
+        assert [server["name"] for server in servers if server["role"] == "feed"] == ["feed", "second"]
         assert json.loads(run_command("counts", "--json", cwd=tmp_path).stdout)["rows"] == []
         assert run_command("sign-in", cwd=tmp_path).stdout.partition("#")[0] in (tmp_path / "up.log").read_text()
 
@@ -146,10 +154,72 @@ def test_an_invalid_period_names_its_option(options):
         build_boundaries(**{"since": None, "until": None, "interval": "15m"} | options, now_s=1.8e9)
 
 
-def test_days_follow_the_local_calendar_across_a_clock_change(monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setenv("TZ", "CET-1CEST,M3.5.0,M10.5.0/3")
+@pytest.fixture
+def set_zone(monkeypatch):
+    def set_zone(name):
+        monkeypatch.setenv("TZ", name)
         time.tzset()
-        boundaries = build_boundaries(since="2027-03-27", until="2027-03-30", interval="1d", now_s=1.9e9)
+
+    yield set_zone
+    monkeypatch.undo()
     time.tzset()
-    assert [(minute - boundaries[0]) / 60 for minute in boundaries] == [0, 24, 47, 71]
+
+
+@pytest.mark.parametrize(
+    ("zone", "since", "until", "expected_hours"),
+    [
+        ("Europe/Berlin", "2027-03-27", "2027-03-30", [24, 23, 24]),
+        ("Europe/Berlin", "2026-03-29", "2026-03-30T00:45", [23, 0.75]),
+        ("Europe/Berlin", "2026-10-25", "2026-10-26", [25]),
+        ("Europe/Berlin", "2026-06-01T18:00", "2026-06-03T06:00", [6, 24, 6]),
+        ("America/Santiago", "2026-09-05", "2026-09-08", [24, 23, 24]),  # skips a midnight
+        ("America/Havana", "2026-10-31", "2026-11-03", [24, 25, 24]),  # repeats one
+        ("Australia/Lord_Howe", "2026-10-03", "2026-10-05", [24, 23.5]),
+        ("Pacific/Apia", "2011-12-29", "2012-01-01", [24, 24]),  # skips a day
+    ],
+)
+def test_every_day_starts_at_its_local_midnight(set_zone, zone, since, until, expected_hours):
+    set_zone(zone)
+    boundaries = build_boundaries(since=since, until=until, interval="1d", now_s=1.9e9)
+    assert [(end - start) / 60 for start, end in itertools.pairwise(boundaries)] == expected_hours
+
+
+@pytest.mark.parametrize(
+    "zone", ["America/Santiago", "America/Havana", "Asia/Beirut", "Asia/Kathmandu", "Africa/Cairo"]
+)
+def test_a_year_and_each_default_period_begin_their_days_with_a_new_date(set_zone, zone):
+    set_zone(zone)
+    boundaries = build_boundaries(since="2026-01-01", until="2027-01-01", interval="1d", now_s=1.9e9)
+    assert len(boundaries) == 366
+    for minute in boundaries:
+        before, after = (
+            datetime.datetime.fromtimestamp(60 * minute + offset_s, zoneinfo.ZoneInfo(zone)) for offset_s in (-1, 0)
+        )
+        assert before.date() < after.date()
+        assert build_boundaries(since=None, until=None, interval="1h", now_s=60 * minute + 7200)[0] == minute
+
+
+def test_a_csv_file_has_a_byte_order_mark_and_the_values_of_the_rows():
+    series = [
+        CountSeries(
+            "a",
+            "line",
+            'Südtor, "alt"',
+            "tram",
+            "forward",
+            [60, 0],
+            [3, None],
+            None,
+            [5, 0],
+            ["moved crowded", "covered"],
+        ),
+        CountSeries("a", "zone", "kerb", "tram", None, [60, 10], [1.25, None], [4, None]),
+        CountSeries("b", "line", "gate", "tram", "backward", [60, 10], [0, 1], None),
+    ]
+    arguments = CountsResponse(series, None), [29_000_000, 29_000_001, 29_000_002], 1.9e9
+    content = CSV_HEADER + format_csv_rows(*arguments)
+    assert content.startswith(b"\xef\xbb\xbfdevice_id,")
+    assert list(csv.DictReader(content.decode("utf-8-sig").splitlines())) == [
+        {name: "" if value is None else str(value) for name, value in msgspec.structs.asdict(row).items()}
+        for row in generate_rows(*arguments)
+    ]

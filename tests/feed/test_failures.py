@@ -2,11 +2,13 @@
 
 import asyncio
 import resource
+import shutil
+import subprocess
 import time
 
 import pytest
 
-from dpsplit.common.errors import PermissionDeniedError
+from dpsplit.common.errors import PermissionDeniedError, UnavailableError
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
@@ -14,32 +16,35 @@ from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.feed_client import FeedReader, call_feed_service
-from dpsplit.transport.network import Network
 from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_topic
+from tests.support.command import COMMAND
 from tests.support.control_room import ControlRoom, poll_until, run_in_background
 from tests.support.deployment import wait_until
 from tests.support.feed import WALK
 
 
-class LossyNetwork(Network):
-    """Loses every other response, after its request has taken effect."""
+class LossyHandler:
+    """Loses every other response of an edge to a feed service."""
 
-    exchange_count = 0
+    call_count = 0
 
-    async def exchange(self, endpoint, method_name, request, send):
-        response, self.exchange_count = await send(), self.exchange_count + 1
-        if self.exchange_count % 2:
-            raise ConnectionResetError("the response was lost")
-        return response
+    def wrap_handler(self, handler):
+        async def handle_request(caller, request):
+            response, self.call_count = await handler(caller, request), self.call_count + 1
+            if self.call_count % 2:
+                raise UnavailableError("the response was lost")
+            return response
+
+        return handle_request
 
     async def wait_for_reports(self):
-        target_count = self.exchange_count + 6
-        await wait_until(lambda: self.exchange_count >= target_count)
+        target_count = self.call_count + 12
+        await wait_until(lambda: self.call_count >= target_count)
 
 
-async def test_each_crossing_is_stored_once_across_kills_and_lost_acknowledgements(room):
-    network = LossyNetwork()
-    async with room.run_scripted_edge(network=network) as worker:
+async def test_each_crossing_is_stored_once_across_kills_and_lost_responses(room):
+    link = LossyHandler()
+    async with room.run_scripted_edge(wrap_handler=link.wrap_handler) as worker:
         for index in range(5):
             worker.add_frames(WALK)
             await asyncio.sleep(0.25 * index)
@@ -49,7 +54,7 @@ async def test_each_crossing_is_stored_once_across_kills_and_lost_acknowledgemen
             await room.start_server()
             assert returned_count <= await room.count_crossings() <= 2 * index + 2
         await poll_until(room.count_crossings, lambda count: count >= 10)
-        await network.wait_for_reports()
+        await link.wait_for_reports()
     await room.kill_server()
     await room.start_server()
     assert await room.count_crossings() == 10
@@ -59,14 +64,18 @@ async def test_releases_that_two_edges_track_enter_the_feed_and_the_counts_once(
     frames, reader = [], FeedReader(room.monitor, "camera")
     async with room.run_scripted_edge("edge-0") as first, room.run_scripted_edge("edge-1") as second:
         await reader.start()
+        first_cursor = (await room.call_method(READ_FRAMES, ReadFramesRequest("camera"))).cursor
         async with run_in_background(reader.run(frames.append)):
             first.add_frames(WALK)
             await wait_until(lambda: len(frames) == len(WALK))
             second.add_frames(2 * WALK)
             await wait_until(lambda: frames[-1].sequence == second.sequence)
-        pages = [await room.call_method(READ_FRAMES, ReadFramesRequest("camera"))]
+        pages = [await room.call_method(READ_FRAMES, ReadFramesRequest("camera", first_cursor))]
         while pages[-1].frames:
             pages.append(await room.call_method(READ_FRAMES, ReadFramesRequest("camera", pages[-1].cursor)))
+        await poll_until(room.count_crossings, lambda count: count >= 2)
+        await asyncio.sleep(2.5)
+        assert not (await room.call_method(READ_FRAMES, ReadFramesRequest("camera"))).frames  # for a new viewer
     assert [frame.sequence for page in pages for frame in page.frames] == list(range(1001, second.sequence + 1))
     assert await room.count_crossings() == 2
 
@@ -82,6 +91,24 @@ async def test_a_full_disk_delays_counts_and_loses_none(room):
         resource.prlimit(process_id, resource.RLIMIT_FSIZE, limits)
         await poll_until(room.count_crossings, lambda count: count == 2)
     assert (await room.call_method(GET_HEALTH, Empty())).problem is None
+
+
+async def test_a_start_on_a_full_disk_exits_with_status_1_and_a_damaged_file_with_2(room):
+    await room.kill_server()
+    path = room.directory / "data" / "feed" / "feed" / "feed.sqlite"
+
+    async def run_service(file_size_limit):
+        options = {"cwd": room.directory, "stderr": subprocess.PIPE, "text": True, "timeout": 60}
+        command = ["prlimit", f"--fsize={file_size_limit}", *COMMAND, "serve", "feed"]
+        result = await asyncio.to_thread(subprocess.run, command, **options)
+        assert str(path) in result.stderr and "Traceback" not in result.stderr
+        return result.returncode
+
+    assert await run_service(0) == 1
+    shutil.rmtree(path.parent)
+    assert await run_service(0) == 1
+    path.write_bytes(b"damaged" * 1000)
+    assert await run_service("unlimited") == 2
 
 
 async def test_an_edge_with_a_wrong_clock_counts_in_the_time_of_the_service(room):
@@ -103,18 +130,24 @@ async def test_a_device_reads_only_its_own_feed_and_only_until_it_is_revoked(roo
 
 
 @requires_mosquitto
-async def test_stored_crossings_reach_the_broker_once(tmp_path):
-    room, network = ControlRoom(tmp_path, {"feed": {"port": next(generate_free_ports())}}), LossyNetwork()
+async def test_stored_crossings_reach_the_broker_once_from_two_services(tmp_path):
+    room = ControlRoom(tmp_path, {"feed": {"port": next(generate_free_ports())}}, service_names=("feed", "second"))
     async with (
         serve_broker(room, tmp_path),
         room.run_servers(),
         subscribe_to_topic(room, "dpsplit/crossings/+") as (_, received),
     ):
         await room.enroll_devices("camera")
-        async with room.run_scripted_edge(network=network) as worker:
+        async with room.run_scripted_edge() as worker:
+            await wait_until(
+                lambda: all("connected to" in path.read_text() for path in (tmp_path / "logs").glob("feed*"))
+            )
             worker.add_frames(WALK + WALK[::-1] + WALK[-5:])
             await wait_until(lambda: sum(len(message["crossings"]) for message in received) >= 2)
-            await network.wait_for_reports()
+            await room.kill_server()
+            shutil.rmtree(tmp_path / "data" / "feed" / "feed")
+            await room.start_server()
+            await asyncio.sleep(2)
     rows = [
         (item["device_id"], item["line"], item["class_name"], item["direction"])
         for message in received

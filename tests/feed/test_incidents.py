@@ -8,7 +8,6 @@ from dpsplit.protocol.identity import Role
 
 @pytest.mark.parametrize("is_answer_first", [False, True])
 def test_restart_of_an_edge_is_one_incident_whichever_message_arrives_first(tmp_path, is_answer_first):
-    database.create_database(path := tmp_path / "feed" / "feed.sqlite")
     health = ServerHealth(
         problem=None,
         instance_id="new",
@@ -18,7 +17,7 @@ def test_restart_of_an_edge_is_one_incident_whichever_message_arrives_first(tmp_
         caller_expiry_times_s={},
         rejected_handshakes={},
     )
-    with database.open_writer(path) as connection:
+    with database.open_writer(tmp_path / "feed.sqlite") as connection:
         log = IncidentLog(connection)
         log.record_start(Role.EDGE, "edge-0", "old", 100)
         log.record_silence(Role.EDGE, "edge-0", 101)

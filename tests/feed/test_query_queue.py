@@ -7,12 +7,12 @@ from dpsplit.feed import database, server
 
 
 async def test_query_that_waited_beyond_its_timeout_is_refused_without_running(tmp_path, monkeypatch):
-    database.create_database(path := tmp_path / "feed" / "feed.sqlite")
-    monkeypatch.setattr(database, "get_database_path", lambda configuration: path)
+    with database.open_writer(tmp_path / database.FILE_NAME):
+        pass
     clock, is_released = SimpleNamespace(monotonic=lambda: 0), threading.Event()
     monkeypatch.setattr(server, "time", clock)
     state_thread = SimpleNamespace(state=SimpleNamespace(table=None))
-    service = server._FeedService(SimpleNamespace(configuration=None), state_thread, None)
+    service = server._FeedService(SimpleNamespace(data_directory=tmp_path), state_thread, None, None, None)
     slot_count = server._MAX_CONCURRENT_QUERY_COUNT
     tasks = [asyncio.create_task(service._read_database(lambda _: is_released.wait())) for _ in range(slot_count + 1)]
     await asyncio.sleep(0)

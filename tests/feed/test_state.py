@@ -1,6 +1,7 @@
-"""The feed service's state on a simulated clock, with a real database."""
+"""An edge's reports and the feed service's state on a simulated clock, with real databases."""
 
 import collections
+import contextlib
 import tempfile
 from pathlib import Path
 
@@ -9,175 +10,318 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from dpsplit.feed import database, layouts
+from dpsplit.edge.reporting.report_builder import ReportBuilder
+from dpsplit.feed import count_copies, database
+from dpsplit.feed.cameras import FLAG_HOLD_S, list_alert_kinds
 from dpsplit.feed.count_queries import query_counts
 from dpsplit.feed.state import FeedState
-from dpsplit.protocol.camera_layout import CameraLayout, Line
-from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import CamerasRequest, CountsRequest, IncidentsRequest
-from dpsplit.protocol.feed_messages import Crossing, FeedReport, Occupancy, ReportPart, StreamSummary
-from tests.support.feed import FIXED_CAMERA, LAYOUT
+from dpsplit.protocol.count_messages import (
+    FLAGS,
+    MAX_HELD_REPORT_COUNT,
+    HourRequest,
+    NumberedReport,
+    ShapeNames,
+    compress_report,
+)
+from dpsplit.protocol.feed_messages import StreamLiveness
+from tests.support.reports import build_crossing, build_summary
 
 START_MINUTE = 30_000_000
+YEAR_S = 365 * 86400
 CLASS_NAMES = {1: ("pedestrian", "cyclist"), 2: ("tram", "pedestrian")}
+SHAPE_NAMES = {1: ShapeNames(("gate",), ("left",)), 2: ShapeNames(("new", "gate"), ())}
+
+
+class Edge:
+    def __init__(self, run_id=1):
+        self.builder, self.run_id, self.reports = ReportBuilder(SHAPE_NAMES), run_id, []
+
+    def add_second(self, time_s, sequences=(), *, device_id="camera", occupancies=(), view_state="clear", **fields):
+        """Report one observed second, with a crossing of the first line by the first class at each sequence."""
+        fields = {"device_id": device_id, "stream_id": self.run_id, "minute": int(time_s // 60)} | fields
+        for sequence in sequences:
+            self.builder.add_crossing(build_crossing(sequence, time_s=time_s, **fields), CLASS_NAMES)
+        summary = build_summary(time_s, occupancies=occupancies, view_state=view_state, **fields)
+        self.builder.add_summary(summary, CLASS_NAMES)
+        content = compress_report(self.builder.take_report())
+        self.reports.append(NumberedReport(self.run_id, len(self.reports) + 1, content))
 
 
 class Service:
     def __init__(self, connection):
-        self.connection, self.time_s, self.report_count, self.release_time_s = connection, 60.0 * START_MINUTE, 0, 0.0
+        self.connection, self.time_s, self.release_time_s, self.edge = connection, 60.0 * START_MINUTE, 0.0, Edge()
         self.restart()
-        self.set_layout(LAYOUT)
 
     def restart(self):
         self.state = FeedState(self.connection, 2, lambda: self.time_s)
 
-    def set_layout(self, layout):
-        layouts.write_layout(self.connection, "camera", layout, self.time_s)
-        self.layout_id = layouts.list_layout_updates(self.connection, 0)[0].layout_id
-
-    def advance_time(self, duration_s):
+    def advance_time(self, duration_s, elapsed_s=None):
         self.time_s += duration_s
         with self.state.run_transaction() as now_s:
-            self.state.run_maintenance(now_s)
+            self.state.run_maintenance(now_s, duration_s if elapsed_s is None else elapsed_s)
 
-    def report_interval(self, crossing_count=0, *, version=1, frame_count=50, **fields):
-        """Report 5 s, with crossings of the first line by the first class."""
-        minute, self.report_count = int(self.time_s // 60), self.report_count + 1
-        self.release_time_s = self.time_s + 5 if frame_count else self.release_time_s
-        stream = {"device_id": "camera", "incarnation": 1, "stream_id": 1, "time_s": self.time_s + 5, "minute": minute}
-        stream |= {"model_version": version, "layout_id": self.layout_id}
-        summary = StreamSummary(
-            **stream,
-            duration_s=5,
-            frame_count=frame_count,
-            last_sequence=1,
-            last_release_time_s=self.release_time_s,
-            observed_seconds=31 << int(self.time_s % 60) if frame_count else 0,
-            observed_frame_count=frame_count,
-            occupancies=[],
-            view_state="clear",
-            has_moving_track=False,
-            idle_reason="",
-            is_closed=False,
-            camera=msgspec.structs.replace(FIXED_CAMERA, camera_type="moving"),
-        )
-        crossing = Crossing(
-            **stream, first_sequence=1, sequence=1, line_index=0, class_index=0, direction_index=0, track_id=1
-        )
-        part = ReportPart(CLASS_NAMES, [crossing] * crossing_count, [msgspec.structs.replace(summary, **fields)])
-        with self.state.run_transaction() as now_s:
-            self.state.store_report(
-                "edge-0", FeedReport(1, self.report_count, 0, [msgspec.Raw(encode_message(part))]), now_s
-            )
+    def pass_seconds(self, count):
+        for _ in range(count):
+            self.advance_time(1)
+
+    def store_reports(self, reports, edge_name="edge-0"):
+        with self.state.run_transaction():
+            self.state.store_reports([(edge_name, reports)])
+
+    def report_interval(self, crossing_count=0, **fields):
+        """Report 5 s. The crossings are in the first."""
+        for second in range(MAX_HELD_REPORT_COUNT):
+            self.edge.add_second(self.time_s + second, [1] * crossing_count * (second == 0), **fields)
+        self.store_reports(self.edge.reports[-MAX_HELD_REPORT_COUNT:])
         self.advance_time(5)
 
+    def report_liveness(self, *, is_releasing=True, view_state="clear", idle_reason=""):
+        self.time_s += 5
+        self.release_time_s = self.time_s if is_releasing else self.release_time_s
+        stream = StreamLiveness(
+            "camera", 1, self.time_s, self.release_time_s, 10, 1, view_state, idle_reason, False, 1, 10
+        )
+        self.state.table.add_stream("edge-0", stream, self.time_s)
+        self.advance_time(0)
+
+    def acknowledge_alerts(self):
+        kinds = list_alert_kinds(self.state.table.cameras["camera"])
+        self.state.table.set_acknowledgements({"camera": dict.fromkeys(kinds, self.time_s)})
+
+    def copy_counts(self, other):
+        for item in count_copies.read_coverage(other.connection, 0)[1]:
+            page = count_copies.read_hour(other.connection, HourRequest(item.hour))
+            with self.state.run_transaction():
+                count_copies.merge_hour(
+                    self.connection, self.state.counts, msgspec.structs.replace(page, coverage=[item])
+                )
+
     def query_series(self, *minutes):
-        response = query_counts(self.connection, CountsRequest([START_MINUTE + minute for minute in minutes]))
+        response = query_counts(self.connection, CountsRequest([START_MINUTE + minute for minute in minutes], "camera"))
         return {(item.name, item.class_name): item for item in response.series if item.direction != "backward"}
+
+    def query_gate(self, *minutes):
+        return self.query_series(*minutes or (0, 1))["gate", "pedestrian"]
 
     def get_status(self):
         (camera,) = self.state.table.list_cameras(CamerasRequest(), self.time_s).cameras
         return camera.state, *(alert.kind for alert in camera.alerts)
 
 
-@pytest.fixture
-def service(tmp_path):
-    database.create_database(tmp_path / "feed.sqlite")
-    with database.open_writer(tmp_path / "feed.sqlite") as connection:
+@contextlib.contextmanager
+def open_service():
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        database.open_writer(Path(directory) / "feed.sqlite") as connection,
+    ):
+        connection.execute("PRAGMA synchronous = OFF")
         yield Service(connection)
+
+
+@pytest.fixture
+def service():
+    with open_service() as service:
+        yield service
 
 
 @settings(max_examples=15)
 @given(
-    st.lists(st.tuples(st.sampled_from([0, 5, 55, 1800, 3600]), st.integers(0, 3)), min_size=1, max_size=20),
+    st.lists(
+        st.tuples(st.sampled_from([0, 5, 55, 1800, 3600]), st.integers(0, 3), st.booleans()), min_size=1, max_size=20
+    ),
     st.integers(1, 90),
 )
-def test_queries_equal_the_sums_of_the_reports_whatever_is_archived(steps, interval_minutes):
-    with tempfile.TemporaryDirectory() as directory:
-        database.create_database(path := Path(directory) / "feed.sqlite")
-        with database.open_writer(path) as connection:
-            service, counts, seconds = Service(connection), collections.Counter(), collections.Counter()
-            for gap_s, crossing_count in steps:
-                service.advance_time(gap_s)
-                index = int(service.time_s // 60 - START_MINUTE) // interval_minutes
-                counts[index], seconds[index] = counts[index] + crossing_count, seconds[index] + 5
-                service.report_interval(crossing_count)
-            series = service.query_series(*range(0, (index + 3) * interval_minutes, interval_minutes))[
-                "gate", "pedestrian"
-            ]
-    assert series.values == [counts.get(position) for position in range(index + 2)]
-    assert series.observed_s == [seconds[position] for position in range(index + 2)]
+def test_queries_equal_the_sums_of_the_reports_whatever_is_archived_repeated_or_copied(steps, interval_minutes):
+    with open_service() as service, open_service() as peer:
+        counts, seconds = collections.Counter(), collections.Counter()
+        for gap_s, crossing_count, is_copied in steps:
+            service.advance_time(gap_s)
+            index = int(service.time_s // 60 - START_MINUTE) // interval_minutes
+            counts[index], seconds[index] = counts[index] + crossing_count, seconds[index] + 5
+            service.report_interval(crossing_count)
+            service.store_reports(service.edge.reports)
+            peer.copy_counts(service) if is_copied else peer.store_reports(service.edge.reports)
+        service.copy_counts(peer)
+        for each in (service, peer):
+            series = each.query_gate(*range(0, (index + 3) * interval_minutes, interval_minutes))
+            assert series.values == [counts.get(position) for position in range(index + 2)]
+            assert series.observed_s == [seconds[position] for position in range(index + 2)]
+        assert not count_copies.find_lacking_coverage(
+            peer.connection, count_copies.read_coverage(service.connection, 0)[1]
+        )
+
+
+def test_pages_of_a_fleet_equal_the_queries_of_its_cameras(service):
+    device_ids = [f"camera-{index:02}" for index in range(30)]
+    for second in range(20):
+        for index, device_id in enumerate(device_ids):
+            fields = {"layout_id": 1 + (index + second // 10) % 3 // 2, "model_version": 1 + index * second % 7 // 6}
+            service.edge.add_second(service.time_s + 10 * second, range(index % 4), device_id=device_id, **fields)
+    service.store_reports(service.edge.reports)
+    request, series, page_count = CountsRequest(list(range(START_MINUTE, START_MINUTE + 5000))), [], 0
+    while request.first_device_id is not None:
+        response = query_counts(service.connection, request)
+        series, page_count = series + response.series, page_count + 1
+        request = msgspec.structs.replace(request, first_device_id=response.next_device_id)
+    requests = (CountsRequest(request.boundaries, device_id) for device_id in device_ids)
+    assert page_count > 2 and series == [
+        item for each in requests for item in query_counts(service.connection, each).series
+    ]
+    total = sum(sum(filter(None, item.values)) for item in series if item.kind == "line")
+    assert total == 20 * sum(index % 4 for index in range(30))
 
 
 def test_a_line_or_class_that_did_not_exist_is_missing(service):
     service.report_interval(2)
     service.advance_time(55)
-    service.set_layout(CameraLayout((Line("new", ((0, 0), (1, 1))), *LAYOUT.lines)))
-    service.report_interval(3, version=2)
+    service.report_interval(3, model_version=2, layout_id=2)
     values = {key: series.values for key, series in service.query_series(0, 1, 2, 3).items()}
     assert values["gate", "pedestrian"] == [2, 0, None] and values["gate", "cyclist"] == [0, None, None]
     assert values["new", "tram"] == [None, 3, None] and values["left", "pedestrian"] == [0, None, None]
 
 
 def test_a_late_report_joins_an_archived_hour_and_occupancy_is_a_mean(service):
-    service.report_interval(1, occupancies=[Occupancy(0, 0, 100, 3)])
+    service.report_interval(1, occupancies=[(0, 0, 20, 3)])
     service.advance_time(7195)
     service.time_s -= 7200
-    service.report_interval(1, occupancies=[Occupancy(0, 0, 50, 1)])
+    service.report_interval(1, occupancies=[(0, 0, 10, 1)])
     service.advance_time(7200)
     assert service.connection.execute("SELECT count(*) FROM archived_counts").fetchone() == (2,)
-    series = service.query_series(0, 1)
-    zone = series["left", "pedestrian"]
-    assert (series["gate", "pedestrian"].values, zone.values, zone.max_values, zone.observed_s) == (
-        [2],
-        [1.5],
-        [3],
-        [5],
-    )
+    zone = service.query_series(0, 1)["left", "pedestrian"]
+    assert (service.query_gate().values, zone.values, zone.max_values, zone.observed_s) == ([2], [1.5], [3], [5])
 
 
-def test_a_fixed_camera_is_missing_until_its_reference_has_refilled_after_a_gap(service):
-    service.report_interval(camera=FIXED_CAMERA)
-    service.advance_time(55)
-    for _ in range(12):
-        service.report_interval(camera=FIXED_CAMERA)
-    assert service.query_series(0, 1, 2)["gate", "pedestrian"].observed_s == [5, 35]
-
-
-@pytest.mark.parametrize("restart_index", [None, 6, 12, 15, 20])
-def test_only_a_real_gap_removes_time_and_its_crossings_whenever_the_service_restarts(service, restart_index):
-    service.report_interval(1, camera=FIXED_CAMERA)
-    for index in range(1, 24):
-        if index == restart_index:
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_sequence_that_two_sessions_report_is_stored_once(service, order, is_restarted):
+    first, second = Edge(1), Edge(2)
+    first.add_second(service.time_s, [100, 200], session_epoch=1)
+    second.add_second(service.time_s, [202, 300], session_epoch=2)
+    for edge in (first, second)[::order]:
+        service.store_reports(edge.reports, f"edge-{edge.run_id}")
+        if is_restarted:
             service.restart()
-        # The gap is in intervals 8 to 11, and a crossing needs more than the first interval after it.
-        service.report_interval(index not in range(8, 13), frame_count=0 if index in range(8, 12) else 50, camera=None)
-    series = service.query_series(0, 1, 2)["gate", "pedestrian"]
-    assert (series.observed_s, series.values) == ([40, 35], [8, 7])
+    assert service.query_gate().values == [3]
+
+
+def test_claims_outlast_the_compaction_of_their_log(service, monkeypatch):
+    monkeypatch.setattr("dpsplit.feed.crossing_claims._MIN_COMPACTION_CLAIM_COUNT", 1)
+    for second in range(40):
+        service.edge.add_second(service.time_s + second, [100 + second])
+        service.store_reports(service.edge.reports[-1:])
+    assert service.connection.execute("SELECT count(*) FROM claim_log").fetchone()[0] < 20
+    service.restart()
+    (other := Edge(2)).add_second(service.time_s, [105, 500])
+    service.store_reports(other.reports)
+    assert service.query_gate().values == [41]
+
+
+def test_the_time_of_lost_reports_is_missing_and_a_malformed_one_blocks_no_other(service):
+    for second in range(30):
+        service.edge.add_second(service.time_s + second, [second])
+    reports = service.edge.reports
+    reports[21].content = b"malformed"
+    service.store_reports(reports[:7] + reports[8:])
+    series = service.query_gate()
+    assert (series.values, series.observed_s) == ([28], [20])
+
+
+def test_a_dead_edge_leaves_no_reported_second_missing_and_its_tail_counts_nothing_twice(service):
+    for second in range(9):
+        service.edge.add_second(service.time_s + second, [second], occupancies=[(0, 0, 20, 2)])
+    service.store_reports(service.edge.reports)
+    assert service.query_gate().observed_s == [5]
+    service.store_reports(compress_report(service.edge.builder.build_tail()))
+    assert service.query_gate().observed_s == [9]
+    service.edge.add_second(service.time_s + 9, occupancies=[(0, 0, 20, 2)])
+    service.store_reports(service.edge.reports)
+    series, zone = service.query_gate(), service.query_series(0, 1)["left", "pedestrian"]
+    assert (series.values, series.observed_s, zone.values) == ([9], [10], [2])
+
+
+@pytest.mark.parametrize("flag", FLAGS)
+def test_time_in_which_a_camera_cannot_count_is_missing_or_flagged_with_an_alert(service, flag):
+    service.report_interval(1)
+    service.report_interval(view_state=flag)
+    service.advance_time(7200)
+    series = service.query_gate(0, 1, 2)
+    assert series.flags == [flag, ""] and series.values == [1, None]
+    assert (series.observed_s[0], series.flagged_s[0]) == ((5, 0) if flag == "covered" else (10, 5))
+    service.report_liveness(view_state=flag)
+    service.restart()
+    service.report_liveness()
+    assert service.get_status() == ("offloading", flag)
+    for _ in range(FLAG_HOLD_S // 5):
+        service.report_liveness()
+    assert service.get_status() == ("offloading", *[flag] * (flag == "moved"))
+    service.acknowledge_alerts()
+    service.report_liveness()
+    assert service.get_status() == ("offloading",)
+    service.report_liveness(view_state=flag)
+    assert service.get_status() == ("offloading", flag)
 
 
 def test_counts_end_with_the_retention_limit(service):
     service.report_interval(1)
     service.advance_time(2 * 86400)
-    assert service.query_series(0, 1)["gate", "pedestrian"].values == [1]
+    assert service.query_gate().values == [1]
     service.advance_time(3600)
-    assert service.query_series(0, 1)["gate", "pedestrian"].values == [None]
+    assert service.query_series(0, 1) == {}
 
 
-def test_a_silent_camera_is_named_within_30_s_and_again_after_an_acknowledgement(service):
+@pytest.mark.parametrize("offset_s", [YEAR_S, -YEAR_S])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_wrong_clock_deletes_nothing_and_delays_no_later_deletion(service, offset_s, is_restarted):
+    service.report_interval(1)
+    service.report_liveness(view_state="covered")
+    service.pass_seconds(60)
+    service.advance_time(7200)
+    service.time_s += offset_s
+    if is_restarted:
+        service.restart()
+    service.pass_seconds(10)
+    service.advance_time(-offset_s, 1)
+    assert service.query_gate().values == [1]
+    assert "covered" in {item.kind for item in service.state.incidents.list_incidents(IncidentsRequest("camera"))}
+    service.advance_time(2 * 86400)
+    assert service.query_series(0, 1) == {}
+
+
+def test_a_silent_camera_is_named_within_30_s_since_its_last_release_and_again_after_an_acknowledgement(service):
     for _ in range(2):
-        service.report_interval()
-        service.advance_time(10)
+        service.report_liveness()
+        service.pass_seconds(10)
         assert service.get_status() == ("offloading",)
-        service.advance_time(15)
+        service.pass_seconds(15)
         assert service.get_status() == ("silent", "silent")
-        service.state.table.acknowledge_alerts("camera")
-        service.advance_time(60)
+        assert service.state.table.cameras["camera"].record.alert_times_s == {"silent": service.release_time_s}
+        service.acknowledge_alerts()
+        service.pass_seconds(60)
         assert service.get_status() == ("silent",)
-    assert [item.end_s is None for item in service.state.incidents.list_incidents(IncidentsRequest("camera"))] == [
-        True,
-        False,
-    ]
+    incidents = service.state.incidents.list_incidents(IncidentsRequest("camera"))
+    assert [item.end_s is None for item in incidents] == [True, False]
+
+
+def test_a_pause_of_the_service_makes_no_camera_silent_and_a_dead_edge_is_named(service):
+    for _ in range(5):
+        service.report_liveness()
+    service.advance_time(60)
+    assert "silent" not in service.get_status()[1:]
+    service.state.table.unreachable_edges.add("edge-0")
+    service.pass_seconds(25)
+    (alert,) = service.state.table.list_cameras(CamerasRequest(), service.time_s).cameras[0].alerts
+    assert "edge-0 does not answer" in alert.description
+
+
+def test_a_camera_that_servers_refuse_for_its_version_is_outdated_until_it_reports(service):
+    service.report_liveness()
+    service.pass_seconds(30)
+    service.state.table.mark_outdated(["camera"])
+    service.pass_seconds(1)
+    assert service.get_status() == ("outdated", "outdated")
+    service.report_liveness()
+    assert service.get_status() == ("offloading",)
 
 
 @pytest.mark.parametrize(
@@ -189,19 +333,7 @@ def test_a_silent_camera_is_named_within_30_s_and_again_after_an_acknowledgement
     ],
 )
 def test_a_connected_camera_without_releases_is_not_offloading(service, reason, expected):
-    service.report_interval()
+    service.report_liveness()
     for _ in range(5):
-        service.report_interval(frame_count=0, idle_reason=reason)
+        service.report_liveness(is_releasing=False, view_state=None, idle_reason=reason)
     assert service.get_status() == expected
-
-
-def test_a_covered_camera_stays_covered_after_its_reference_has_turned_black(service):
-    service.report_interval(view_state="covered")
-    service.advance_time(55)
-    service.restart()
-    service.report_interval()
-    assert service.get_status() == ("offloading", "covered")
-    assert service.query_series(1, 2)["gate", "pedestrian"].values == [None]
-    service.report_interval(has_moving_track=True)
-    assert service.get_status() == ("offloading", "moved")
-    assert service.query_series(1, 2)["gate", "pedestrian"].values == [0]

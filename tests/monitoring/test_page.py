@@ -25,7 +25,7 @@ from dpsplit.transport.feed_client import call_feed_service
 from tests.support.browser import PHONE_VIEWPORT, list_overflowing_elements, open_page, requires_chromium
 from tests.support.control_room import DEFAULT_ROLES, ControlRoom, poll_until, run_in_background
 from tests.support.deployment import wait_until
-from tests.support.feed import FIXED_CAMERA, LAYOUT, WALK, ScriptedWorker
+from tests.support.feed import LAYOUT, WALK, ScriptedWorker
 from tests.support.tracking import build_boxes
 
 MARKUP = '<img id="injected" src="x">'
@@ -35,7 +35,7 @@ NO_BUDGET = BudgetPlan(feature_budget=0, training_budget=0, planned_frame_count=
 @contextlib.asynccontextmanager
 async def serve_page(directory, roles=DEFAULT_ROLES):
     room, addresses = ControlRoom(directory), []
-    port = room.configuration.feed_service.page_port
+    port = room.configuration.feed_services[0].page_port
     async with (
         room.run_servers(roles),
         run_in_background(run_status_page(room.monitor, host="127.0.0.1", port=port, on_ready=addresses.append)),
@@ -53,11 +53,17 @@ def get_part(page, name):
     return page.locator(f"[data-part={name}]")
 
 
-async def test_foreign_sites_and_viewers_can_change_nothing(tmp_path):
+async def sign_in(room, page):
+    await page.goto(link := (await room.run_command("sign-in", "--json"))["url"])
+    await expect(page.locator("#operator")).to_have_text("operator")
+    return link
+
+
+async def test_foreign_sites_and_viewers_can_change_nothing_and_see_no_tracks(tmp_path):
     change = {"layouts": {"camera": {}}}
     async with serve_page(tmp_path) as (room, url), aiohttp.ClientSession() as session:
         await room.enroll_devices("camera")
-        token = (await call_feed_service(room.operator, messages.ISSUE_TOKEN, Empty())).token
+        link_token, token = (await call_feed_service(room.operator, messages.ISSUE_TOKEN, Empty())).token, "t" * 32
         signed_change = change | {"token": token}
         for path, body, headers, expected_status in [
             ("", None, {"Host": "localhost:9000"}, 200),
@@ -70,12 +76,20 @@ async def test_foreign_sites_and_viewers_can_change_nothing(tmp_path):
             ("api/change_cameras", None, {}, 405),
             ("api/change_cameras", change, {}, 403),
             ("api/change_cameras", change | {"token": "other"}, {}, 403),
+            ("api/change_cameras", change | {"token": link_token}, {}, 403),
+            ("api/sign_in", {"link_token": link_token, "token": token}, {}, 200),
+            ("api/sign_in", {"link_token": link_token, "token": token}, {}, 200),
+            ("api/sign_in", {"link_token": link_token, "token": "u" * 32}, {}, 403),
+            ("api/read_frames", {"device_id": "camera"}, {}, 403),
+            ("api/read_frames", {"device_id": "camera"}, {"Dpsplit-Token": link_token}, 403),
+            ("api/read_frames", {"device_id": "camera"}, {"Dpsplit-Token": token}, 200),
             ("api/change_cameras", signed_change, {"Host": "rebound.invalid"}, 403),
             ("api/change_cameras", signed_change, {"Content-Type": "text/plain"}, 403),
             ("api/change_cameras", signed_change, {"Sec-Fetch-Site": "same-site"}, 403),
             ("api/change_cameras", {"token": token}, {}, 200),
             ("api/revoke_token", token, {}, 200),
             ("api/change_cameras", signed_change, {}, 403),
+            ("api/read_frames", {"device_id": "camera"}, {"Dpsplit-Token": token}, 403),
         ]:
             async with session.request(
                 "GET" if body is None else "POST", url + path, json=body, headers=headers
@@ -93,11 +107,12 @@ async def test_an_operator_draws_a_line_on_a_phone_and_exports_its_counts(tmp_pa
             run_in_background(repeat_frames(worker, WALK, class_names=(MARKUP,))),
             open_page(f"{url}#/camera/camera", viewport=PHONE_VIEWPORT) as page,
         ):
-            await expect(get_part(page, "legend")).to_have_text(f"{MARKUP} 1")
+            await expect(get_part(page, "liveState")).to_contain_text("sign-in")
             await expect(get_part(page, "addLine")).to_be_hidden()
-            await page.goto((await room.run_command("sign-in", "--json"))["url"])
+            await sign_in(room, page)
             await expect(page).to_have_url(f"{url}#/")
             await page.goto(f"{url}#/camera/camera")
+            await expect(get_part(page, "legend")).to_have_text(f"{MARKUP} 1")
             await get_part(page, "addLine").click()
             await page.get_by_label("Line name").fill(MARKUP)
             await page.locator("circle").last.drag_to(get_part(page, "overlay"), target_position={"x": 140, "y": 2})
@@ -128,8 +143,10 @@ async def test_an_operator_draws_a_line_on_a_phone_and_exports_its_counts(tmp_pa
 @requires_chromium
 async def test_refreshes_keep_the_order_the_selection_and_the_colours(tmp_path):
     names = [f"bus-{index:02}" for index in range(52)]
-    worker = ScriptedWorker(["bus-03"], camera=msgspec.structs.replace(FIXED_CAMERA, camera_type="moving"))
+    worker = ScriptedWorker(["bus-03"])
     async with serve_page(tmp_path) as (room, url), open_page(f"{url}#/cameras") as page:
+        await sign_in(room, page)
+        await page.goto(f"{url}#/cameras")
         await room.enroll_devices(*names)
         await room.enroll_devices("x" * 63, plan=NO_BUDGET)
         links = page.locator("tbody a")
@@ -143,7 +160,6 @@ async def test_refreshes_keep_the_order_the_selection_and_the_colours(tmp_path):
                 await page.get_by_label("Search cameras").fill("BUS edge-0")
                 await expect(links).to_have_text(["bus-03"])
                 await links.click()
-                await expect(get_part(page, "alerts")).to_contain_text("near vehicles and hardly any people")
                 style = await get_part(page, "legend").get_by_text("vehicle").get_attribute("style")
             async with run_in_background(
                 repeat_frames(worker, [build_boxes([(50, 50), (150, 50)], class_index=[2, 1])])
@@ -156,6 +172,71 @@ async def test_refreshes_keep_the_order_the_selection_and_the_colours(tmp_path):
             await page.goto(url + fragment)
             await expect(links).to_have_text(["x" * 63])
             assert await list_overflowing_elements(page) == []
+
+
+@requires_chromium
+async def test_a_used_link_and_an_ended_sign_in_do_not_show_as_signed_in(tmp_path):
+    async with serve_page(tmp_path) as (room, url), open_page(url) as page:
+        async with open_page(await sign_in(room, page)) as other_page:
+            await expect(other_page.locator("#account-error")).to_contain_text("already used")
+            await expect(other_page.locator("#operator")).to_have_text("Read-only")
+        await room.call_method(messages.REVOKE_TOKEN, await page.evaluate("JSON.parse(sessionStorage.session).token"))
+        await expect(page.locator("#operator")).to_have_text("Read-only")
+
+
+@requires_chromium
+async def test_the_list_finds_states_keeps_its_page_and_fits_long_names(tmp_path):
+    names = [f"{'w' * 60}{index:02}" for index in range(52)]
+    async with (
+        serve_page(tmp_path) as (room, url),
+        open_page(f"{url}#/cameras", viewport={"width": 1000, "height": 700}) as page,
+    ):
+        await room.enroll_devices(*names, layout=None)
+        await page.get_by_label("Search cameras").fill("Never seen")
+        await expect(get_part(page, "range")).to_have_text("1 to 50 of 52")
+        await get_part(page, "next").click()
+        await page.get_by_role("link", name=names[-1]).click()
+        await page.go_back()
+        await expect(get_part(page, "range")).to_have_text("51 to 52 of 52")
+        assert await page.locator("section").evaluate("(section) => section.scrollWidth <= section.clientWidth")
+
+
+@requires_chromium
+async def test_errors_are_plain_and_stay_until_they_are_resolved_and_an_export_has_the_chosen_class(tmp_path):
+    async with serve_page(tmp_path) as (room, url), open_page(url) as page:
+        await room.enroll_devices("camera")
+        await sign_in(room, page)
+        async with room.run_scripted_edge() as worker:
+            worker.add_frames(WALK)
+            await poll_until(room.count_crossings)
+        await page.goto(f"{url}#/camera/camera")
+        for name, expected in (("", "line 1 needs a name of 1 to 64 characters"), ("left", "got 'left' twice")):
+            await page.get_by_label("Line name").fill(name)
+            await get_part(page, "save").click()
+            await expect(get_part(page, "error")).to_have_text(re.compile(f"{expected}$"))
+        await get_part(page, "discard").click()
+        await expect(get_part(page, "error")).to_be_hidden()
+        await get_part(page, "className").select_option("cyclist")
+        async with page.expect_download() as download:
+            await get_part(page, "export").click()
+        content = (await (await download.value).path()).read_bytes()
+        assert content.startswith(b"\xef\xbb\xbf") and b"cyclist" in content and b"pedestrian" not in content
+        await room.kill_server()
+        await get_part(page, "export").click()
+        await expect(get_part(page, "exportError")).to_contain_text("The export failed")
+        await room.start_server()
+        await get_part(page, "period").select_option("1")
+        await expect(page.locator("figure .interval")).to_have_count(2 * 96)
+        await expect(get_part(page, "exportError")).to_be_visible()
+
+
+@requires_chromium
+async def test_the_tiles_claim_nothing_once_the_page_s_server_has_stopped(tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        async with serve_page(tmp_path, SERVER_ROLES) as (_, url):
+            page = await stack.enter_async_context(open_page(url))
+            await expect(get_part(page, "tiles")).to_contain_text("6 of 6")
+        await expect(get_part(page, "tiles").locator("strong")).to_have_text(["\N{EN DASH}"] * 5)
 
 
 @requires_chromium

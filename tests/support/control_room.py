@@ -6,7 +6,8 @@ import time
 
 import aiohttp
 
-from dpsplit.edge.feed import run_feed
+from dpsplit.edge.reporting.edge_feed import EdgeFeed
+from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
@@ -16,6 +17,7 @@ from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.feed_client import call_feed_service
+from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
 from tests.support.command import run_command_async
 from tests.support.deployment import wait_until
@@ -43,10 +45,18 @@ async def run_in_background(coroutine):
             await task
 
 
+async def run_edge_feed(runtime, exchange, wrap_handler=lambda handler: handler):
+    """Run the part of an edge that serves the feed."""
+    feed = EdgeFeed(runtime)
+    async with serve_methods(runtime, {method: wrap_handler(handler) for method, handler in feed.handlers.items()}):
+        await feed.run_forever(exchange)
+
+
 class ControlRoom:
-    def __init__(self, directory, overrides=None):
+    def __init__(self, directory, overrides=None, *, service_names=("feed",)):
         self.directory, self._runtimes = directory, []
-        self.configuration = initialize_deployment(directory, build_deployment_table(edge_count=2) | (overrides or {}))
+        overrides = {"feed_services": list(map(build_feed_service_table, service_names))} | (overrides or {})
+        self.configuration = initialize_deployment(directory, build_deployment_table(edge_count=2) | overrides)
         self.launcher = Launcher(ServerProgram, [str(directory)], directory / "logs")
         self.operator, self.monitor = self.build_runtime(Role.OPERATOR), self.build_runtime(Role.MONITOR)
 
@@ -80,9 +90,11 @@ class ControlRoom:
         await (await self.launcher.start_process(role, name)).wait_until_ready()
 
     @contextlib.asynccontextmanager
-    async def run_scripted_edge(self, name="edge-0", worker=None, *, has_layout=True, **runtime_options):
-        worker = worker or ScriptedWorker()
-        async with run_in_background(run_feed(self.build_runtime(Role.EDGE, name, **runtime_options), worker.exchange)):
+    async def run_scripted_edge(
+        self, name="edge-0", worker=None, *, has_layout=True, wrap_handler=lambda handler: handler, **runtime_options
+    ):
+        worker, runtime = worker or ScriptedWorker(), self.build_runtime(Role.EDGE, name, **runtime_options)
+        async with run_in_background(run_edge_feed(runtime, worker.exchange, wrap_handler)):
             await wait_until(lambda: worker.layouts or not has_layout)
             yield worker
 
@@ -101,7 +113,7 @@ class ControlRoom:
 
     async def fetch_metrics(self):
         url, context = (
-            f"https://127.0.0.1:{self.configuration.feed_service.port}/metrics",
+            f"https://127.0.0.1:{self.configuration.feed_services[0].port}/metrics",
             self.monitor.credentials.client_context,
         )
         async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:

@@ -1,4 +1,4 @@
-"""A backup: a ZIP archive with the pages of the store, and a header with their SHA-256 digest."""
+"""A backup: a ZIP archive with pages of the store and of the counts, and a header with their SHA-256 digests."""
 
 import contextlib
 import hashlib
@@ -9,14 +9,18 @@ from pathlib import Path
 import msgspec
 
 from dpsplit.accountant.records import ACCOUNT_PREFIX, iterate_account_entries
-from dpsplit.common.errors import ConflictError, InvalidInputError
+from dpsplit.backup.counts import merge_count_pages, read_count_pages
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.files import open_file_atomically
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.control_room_messages import TOKEN_PREFIX
+from dpsplit.protocol.count_messages import HourPage
 from dpsplit.store.interface import COMPLETE_KEY, LATEST_VERSION_KEY, ROLLBACK_KEY, Entry, Store
 from dpsplit.transport.runtime import Runtime
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # version 1 has no counts
 _HEADER_NAME = "header.json"
+_COUNTS_DIRECTORY = "counts"
 _MAX_MEMBER_BYTES = 2**23
 
 
@@ -32,9 +36,12 @@ class BackupHeader(_Versioned, frozen=True):
     key_count: int
     page_count: int
     sha256: str
+    count_page_count: int = 0
+    counts_sha256: str = hashlib.sha256().hexdigest()
+    counts_problem: str | None = None  # why the counts are incomplete
 
 
-async def write_backup(runtime: Runtime, store: Store, path: Path) -> BackupHeader:
+async def write_backup(runtime: Runtime, store: Store, path: Path, *, includes_counts: bool = True) -> BackupHeader:
     """Back up a running store. `path` appears complete and durable, or not at all."""
     if path.exists():
         raise InvalidInputError(f"{path} exists; a backup never replaces a file")
@@ -45,14 +52,33 @@ async def write_backup(runtime: Runtime, store: Store, path: Path) -> BackupHead
     digest, key_count, page_count = hashlib.sha256(), 0, 0
     with open_file_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
         async for entries in _iterate_pages(store):
-            page = encode_message({key: entry.value for key, entry in entries.items()})
+            page = encode_message(
+                {key: entry.value for key, entry in entries.items() if not key.startswith(TOKEN_PREFIX)}
+            )
             archive.writestr(_get_page_name(page_count), page)
             digest.update(page)
             key_count, page_count = key_count + len(entries), page_count + 1
         deployment_id = runtime.credentials.trust.deployment_id
         header = BackupHeader(FORMAT_VERSION, started_at_s, deployment_id, key_count, page_count, digest.hexdigest())
+        if includes_counts:
+            header = await _write_counts(runtime, archive, header)
         archive.writestr(_HEADER_NAME, msgspec.json.encode(header))
     return header
+
+
+async def _write_counts(runtime: Runtime, archive: zipfile.ZipFile, header: BackupHeader) -> BackupHeader:
+    """The accounts are worth a backup also while no feed service answers."""
+    digest, page_count, problem = hashlib.sha256(), 0, None
+    try:
+        async for page in read_count_pages(runtime):
+            archive.writestr(_get_page_name(page_count, _COUNTS_DIRECTORY), content := encode_message(page))
+            digest.update(content)
+            page_count += 1
+    except DpsplitError as error:
+        problem = str(error)
+    return msgspec.structs.replace(
+        header, count_page_count=page_count, counts_sha256=digest.hexdigest(), counts_problem=problem
+    )
 
 
 async def _iterate_pages(store: Store) -> AsyncIterator[dict[str, Entry]]:
@@ -70,8 +96,8 @@ def read_header(path: Path) -> BackupHeader:
     with _open_archive(path) as archive:
         content = _read_member(archive, _HEADER_NAME)
         format_version = msgspec.json.decode(content, type=_Versioned).format_version
-        if format_version != FORMAT_VERSION:
-            raise InvalidInputError(f"{path}: format_version must be {FORMAT_VERSION}, got {format_version}")
+        if not 1 <= format_version <= FORMAT_VERSION:
+            raise InvalidInputError(f"{path}: format_version must be 1 to {FORMAT_VERSION}, got {format_version}")
         return msgspec.json.decode(content, type=BackupHeader)
 
 
@@ -84,6 +110,24 @@ def read_verified_pages(path: Path, header: BackupHeader) -> Iterator[dict[str, 
             yield decode_message(content, dict[str, bytes])
     if digest.hexdigest() != header.sha256:
         raise InvalidInputError(f"{path}: the pages have the digest {digest.hexdigest()}, not {header.sha256}")
+
+
+async def restore_counts(runtime: Runtime, path: Path) -> str:
+    """Merge the backup's counts into a feed service, and return its name. No count is lowered or doubled."""
+    header, digest = read_header(path), hashlib.sha256()
+    if header.deployment_id != runtime.credentials.trust.deployment_id:
+        raise InvalidInputError(f"{path} is a backup of another deployment")
+
+    def read_contents() -> Iterator[bytes]:
+        with _open_archive(path) as archive:
+            for index in range(header.count_page_count):
+                yield _read_member(archive, _get_page_name(index, _COUNTS_DIRECTORY))
+
+    for content in read_contents():
+        digest.update(content)
+    if digest.hexdigest() != header.counts_sha256:
+        raise InvalidInputError(f"{path}: the counts have the digest {digest.hexdigest()}, not {header.counts_sha256}")
+    return await merge_count_pages(runtime, lambda: (decode_message(item, HourPage) for item in read_contents()))
 
 
 def read_pages(path: Path, indexes: Iterable[int]) -> Iterator[dict[str, bytes]]:
@@ -100,8 +144,8 @@ def _read_member(archive: zipfile.ZipFile, name: str) -> bytes:
     return content
 
 
-def _get_page_name(index: int) -> str:
-    return f"pages/{index:06d}.msgpack"
+def _get_page_name(index: int, directory: str = "pages") -> str:
+    return f"{directory}/{index:06d}.msgpack"
 
 
 @contextlib.contextmanager

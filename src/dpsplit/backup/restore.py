@@ -104,7 +104,7 @@ async def reconcile_store(
         if (mark := await retry_unavailable(lambda: client.store.get_entry(ROLLBACK_KEY))) is None:
             raise ConflictError("the store has detected no rollback, so there is nothing to reconcile without --force")
         create_private_directory(path.parent)
-        await retry_unavailable(lambda: write_backup(runtime, client.store, path))
+        await retry_unavailable(lambda: write_backup(runtime, client.store, path, includes_counts=False))
         plan = await asyncio.to_thread(plan_restore, runtime, path, options)
         closure = Transaction({ROLLBACK_KEY: mark.revision}, deletes=[COMPLETE_KEY])
         await retry_unavailable(lambda: client.store.commit_transaction(closure))

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from dpsplit.cli.control_room import run_calls
 from dpsplit.cli.operator import (
     ReasonOption,
     build_operator_runtime,
@@ -33,15 +34,21 @@ if TYPE_CHECKING:
 def create_backup(
     *,
     path: Annotated[Path, typer.Argument(metavar="FILE", help="The file to create.")],
+    omits_counts: Annotated[
+        bool, typer.Option("--without-counts", help="For a large fleet's frequent backups of its accounts and lines.")
+    ] = False,
     runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
-    """Write a consistent backup of the running store to a file."""
+    """Write a consistent backup of the accounts, models, lines and counts to a file."""
     from dpsplit.accountant.client import retry_unavailable
     from dpsplit.backup.backup_file import write_backup
 
     header = run_with_client(
-        runtime, lambda client: retry_unavailable(lambda: write_backup(runtime, client.store, path))
+        runtime,
+        lambda client: retry_unavailable(
+            lambda: write_backup(runtime, client.store, path, includes_counts=not omits_counts)
+        ),
     )
     size_bytes = path.stat().st_size
     if as_json:
@@ -55,6 +62,8 @@ def create_backup(
         )
     else:
         print(f"{path}: {header.key_count:,} keys, {size_bytes:,} bytes")
+    if header.counts_problem:
+        raise DpsplitError(f"{path} holds the store, but its counts are incomplete: {header.counts_problem}")
 
 
 def _build_restore_options(
@@ -87,6 +96,7 @@ def restore_store(
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into a new store, and charge every device the most that it can have spent since."""
+    from dpsplit.backup.backup_file import read_header
     from dpsplit.backup.restore import restore_backup
     from dpsplit.backup.restore_plan import plan_restore
 
@@ -96,6 +106,19 @@ def restore_store(
         stderr_console.print(f"Repeating the operator's changes since the backup from {log_path}", soft_wrap=True)
     result = _run_restore(runtime, configuration_path, lambda: restore_backup(runtime, plan), resets_data=True)
     _print_result(result, as_json)
+    if read_header(path).count_page_count:
+        try:
+            stderr_console.print(f"The counts are merged into those of {merge_counts(runtime, path)}.")
+        except DpsplitError as error:
+            step = f"start a feed service, and run `dpsplit feed restore {path}`"
+            raise DpsplitError(f"the store is restored, but not the counts ({error}); {step}") from error
+
+
+def merge_counts(runtime: "Runtime", path: Path) -> str:
+    """Return the name of the feed service that took the backup's counts."""
+    from dpsplit.backup.backup_file import restore_counts
+
+    return run_calls(runtime, restore_counts(runtime, path))
 
 
 @add_option_groups(options=_build_restore_options, runtime=build_operator_runtime)

@@ -1,10 +1,9 @@
 """`dpsplit counts`, `devices`, `acknowledge`, `lines` and `sign-in`."""
 
-import io
 import sys
 from collections.abc import Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, BinaryIO, TypeVar
 
 import typer
 
@@ -30,7 +29,7 @@ MonitorNameOption = Annotated[str, typer.Option(help="The name of the monitor's 
 lines_app = typer.Typer(help="Import and export the cameras' counting lines and zones.", no_args_is_help=True)
 _TIME_HELP = "A local time such as 2027-01-31T08:00, or an age such as 2h or 7d."
 _DEVICE_COLUMNS = (
-    *("Device", "State", "Alerts", "Last release", "Releases/s", "Edge", "Type", "Model", "Software", "Profile"),
+    *("Device", "State", "Alerts", "Last release", "Releases/s", "Edge", "Model", "Software", "Profile"),
     *("Certificate ends", "Spent", "Budget ends"),
 )
 
@@ -46,7 +45,7 @@ def build_monitor_runtime(
     return Runtime(load_configuration(configuration_path), Role.MONITOR, name)
 
 
-def _run_calls(runtime: "Runtime", coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+def run_calls(runtime: "Runtime", coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     import uvloop
 
     async def run_coroutine() -> ResultT:
@@ -79,49 +78,37 @@ def print_counts(
 
     from dpsplit.common.files import open_file_atomically
     from dpsplit.monitoring import counts
-    from dpsplit.protocol.control_room_messages import MOVING_CAMERA_NOTICE, CountsRequest
+    from dpsplit.protocol.control_room_messages import CountsRequest
 
     now_s = runtime.get_wall_time_s()
     boundaries = counts.build_boundaries(since=since, until=until, interval=interval, now_s=now_s)
 
-    async def write_rows(csv_file: io.TextIOWrapper | None) -> tuple[int, list[str]]:
+    async def write_rows(csv_file: BinaryIO | None) -> int:
         """Write each page as it arrives, because a fleet's rows do not fit in memory."""
-        row_count, moving_ids = 0, []
+        row_count = 0
         async for page in counts.fetch_counts(runtime, CountsRequest(boundaries, device_id, shape_name)):
-            if not (rows := list(counts.generate_rows(page, boundaries, now_s))):
-                continue
             if csv_file:
-                counts.write_csv_rows(csv_file, rows)
-            if as_json:
-                typer.echo((b"," if row_count else b'{"rows":[') + msgspec.json.encode(rows)[1:-1], nl=False)
-            elif not csv_file:
-                cells = (["-" if value is None else value for value in msgspec.structs.astuple(row)] for row in rows)
+                csv_file.write(counts.format_csv_rows(page, boundaries, now_s))
+            if page.series and as_json:
+                content = msgspec.json.encode(list(counts.generate_rows(page, boundaries, now_s)))
+                typer.echo((b"," if row_count else b'{"rows":[') + content[1:-1], nl=False)
+            elif page.series and not csv_file:
+                rows = map(msgspec.structs.astuple, counts.generate_rows(page, boundaries, now_s))
+                cells = (["-" if value in (None, "") else value for value in row] for row in rows)
                 print_table(counts.CountRow.__struct_fields__, cells)
-            row_count += len(rows)
-            moving_ids += page.moving_device_ids
-        return row_count, moving_ids
+            row_count += len(page.series) * (len(boundaries) - 1)
+        return row_count
 
-    with contextlib.ExitStack() as stack:
-        csv_file = None
-        if csv_path:
-            binary_file = stack.enter_context(open_file_atomically(csv_path))
-            csv_file = io.TextIOWrapper(binary_file, "utf-8", newline="", write_through=True)
-            counts.write_csv_header(csv_file)
-        row_count, moving_ids = _run_calls(runtime, write_rows(csv_file))
+    with open_file_atomically(csv_path) if csv_path else contextlib.nullcontext() as csv_file:
+        if csv_file:
+            csv_file.write(counts.CSV_HEADER)
+        row_count = run_calls(runtime, write_rows(csv_file))
     if as_json:
-        print(
-            "" if row_count else '{"rows":[',
-            '],"moving_cameras":',
-            msgspec.json.encode(moving_ids).decode(),
-            "}",
-            sep="",
-        )
+        print("]}" if row_count else '{"rows":[]}')
     elif csv_path:
         print(f"wrote {row_count:,} rows to {csv_path}")
     if not row_count:
         print("nothing has been counted: draw lines on the page, or run `dpsplit lines import`", file=sys.stderr)
-    if moving_ids:
-        print(f"{MOVING_CAMERA_NOTICE} Moving cameras in these rows: {len(moving_ids):,}", file=sys.stderr)
 
 
 @add_option_groups(runtime=build_monitor_runtime)
@@ -139,7 +126,7 @@ def print_devices(
     from dpsplit.monitoring.cameras import fetch_cameras
     from dpsplit.protocol.control_room_messages import CamerasRequest
 
-    response = _run_calls(runtime, fetch_cameras(runtime, CamerasRequest(device_ids or None, search, has_alert)))
+    response = run_calls(runtime, fetch_cameras(runtime, CamerasRequest(device_ids or None, search, has_alert)))
     if as_json:
         print_json({"devices": msgspec.to_builtins(response.cameras)})
     else:
@@ -154,10 +141,10 @@ def _format_camera(camera: "CameraStatus") -> list[object]:
         f"{camera.state}: {camera.idle_reason}" if camera.idle_reason else camera.state,
         ",".join(alert.kind for alert in camera.alerts),
         camera.last_release_at_s and format_time(camera.last_release_at_s),
-        *(camera.releases_per_s, camera.edge, camera.camera_type, camera.model_version, camera.software_version),
+        *(camera.releases_per_s, camera.edge, camera.model_version, camera.software_version),
         camera.profile,
         camera.certificate_expires_at_s and format_time(camera.certificate_expires_at_s).split()[0],
-        camera.feature_rho and f"{(camera.feature_rho_spent or 0) / camera.feature_rho:.2%}",
+        camera.feature_epsilon and f"{(camera.feature_epsilon_spent or 0) / camera.feature_epsilon:.2%}",
         camera.runs_out_at_s and format_time(camera.runs_out_at_s).split()[0],
     )
     return [cell or "-" for cell in cells]
@@ -177,7 +164,7 @@ def acknowledge_alerts(
     from dpsplit.transport.feed_client import call_feed_service
 
     request = ChangeRequest(acknowledged_device_ids=list(map(check_name, device_ids)), reason=reason)
-    changed_ids = _run_calls(runtime, call_feed_service(runtime, CHANGE_CAMERAS, request))
+    changed_ids = run_calls(runtime, call_feed_service(runtime, CHANGE_CAMERAS, request))
     print_changes("acknowledged", changed_ids, len(set(device_ids)), as_json=as_json)
 
 
@@ -195,7 +182,7 @@ def import_layouts(
 
     layouts = read_layout_file(path)
     print_changes(
-        "changed", _run_calls(runtime, apply_layouts(runtime, layouts, reason=reason)), len(layouts), as_json=as_json
+        "changed", run_calls(runtime, apply_layouts(runtime, layouts, reason=reason)), len(layouts), as_json=as_json
     )
 
 
@@ -209,7 +196,7 @@ def export_layouts(device_ids: DevicesArgument = None, *, runtime: "Runtime", as
     from dpsplit.transport.feed_client import call_feed_service
 
     request = LayoutsRequest(list(map(check_name, device_ids)) if device_ids else None)
-    layouts = _run_calls(runtime, call_feed_service(runtime, GET_LAYOUTS, request))
+    layouts = run_calls(runtime, call_feed_service(runtime, GET_LAYOUTS, request))
     typer.echo(format_layout_file(layouts).encode())  # `lines import` reads UTF-8 in any locale
 
 
@@ -220,15 +207,15 @@ def print_sign_in_link(
     runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
-    """Print a secret link with which the page makes changes in this operator's name, for 12 hours."""
+    """Print a secret link that signs one browser in as this operator for 12 hours, for live tracks and changes."""
     from dpsplit.configuration.endpoints import LOOPBACK_HOST
     from dpsplit.protocol.control_room_messages import ISSUE_TOKEN
     from dpsplit.protocol.messages import Empty
-    from dpsplit.transport.feed_client import call_feed_service, get_feed_endpoint
+    from dpsplit.transport.feed_client import call_feed_service
 
-    token = _run_calls(runtime, call_feed_service(runtime, ISSUE_TOKEN, Empty()))
-    url = url or f"http://{LOOPBACK_HOST}:{get_feed_endpoint(runtime.configuration).page_port}/"
-    link = f"{url}#/sign-in/{token.operator}/{token.token}"
+    token = run_calls(runtime, call_feed_service(runtime, ISSUE_TOKEN, Empty()))
+    url = url or f"http://{LOOPBACK_HOST}:{_get_page_port(runtime)}/"
+    link = f"{url}#/sign-in/{token.token}"
     if as_json:
         print_json({"url": link, "expires_at_s": token.expires_at_s})
     else:
@@ -256,11 +243,15 @@ async def serve_deployment_page(configuration_path: Path) -> None:
     from dpsplit.monitoring.status_page import run_status_page
 
     runtime = build_monitor_runtime(configuration_path)
-    port = runtime.configuration.feed_service.page_port if runtime.configuration.feed_service else 0
+    port = _get_page_port(runtime)
     try:
         await run_status_page(runtime, host=LOOPBACK_HOST, port=port, on_ready=_print_page_address)
     except DpsplitError as error:
         print(f"warning: {error}", file=sys.stderr)
+
+
+def _get_page_port(runtime: "Runtime") -> int:
+    return next((endpoint.page_port for endpoint in runtime.configuration.feed_services), 0)
 
 
 def _print_page_address(url: str) -> None:

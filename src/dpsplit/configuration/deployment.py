@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 from pydantic import Field, model_validator
 
@@ -42,7 +42,17 @@ class Configuration(Settings):
     coordinators: tuple[CoordinatorEndpoint, ...] = Field(min_length=1)
     edges: tuple[EdgeEndpoint, ...] = Field(min_length=1)
     aggregation_helper: AggregationHelperEndpoint | None = None
-    feed_service: FeedServiceEndpoint | None = None
+    feed_services: tuple[FeedServiceEndpoint, ...] = ()
+
+    @model_validator(mode="before")
+    @classmethod
+    def accept_single_feed_service(cls, table: Any) -> Any:
+        """A `[feed_service]` table is the first of the feed services."""
+        if not isinstance(table, dict) or "feed_service" not in table:
+            return table
+        table, others = dict(table), table.get("feed_services", [])
+        first = table.pop("feed_service")
+        return table | {"feed_services": [first, *others] if isinstance(others, list) else others}
 
     @model_validator(mode="after")
     def check_endpoints(self) -> Self:
@@ -81,7 +91,7 @@ class Configuration(Settings):
             Role.COORDINATOR: self.coordinators,
             Role.AGGREGATION_HELPER: [helper] if helper and helper.public_keys else [],
             Role.EDGE: self.edges,
-            Role.FEED: [self.feed_service] if self.feed_service else [],
+            Role.FEED: self.feed_services,
         }
         return endpoints_by_role.get(role, [])
 

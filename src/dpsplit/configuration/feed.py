@@ -1,4 +1,4 @@
-"""The `[feed_service]` and `[feed]` tables."""
+"""The `[[feed_services]]` and `[feed]` tables."""
 
 from typing import ClassVar
 
@@ -12,7 +12,7 @@ DEFAULT_PAGE_PORT = 8470
 
 
 class FeedServiceEndpoint(Endpoint):
-    """The server that stores counts, alerts and the state of every camera."""
+    """A server that stores counts, alerts and the state of every camera."""
 
     role: ClassVar[Role] = Role.FEED
     retention_days: int = Field(default=90, ge=1, le=3660)

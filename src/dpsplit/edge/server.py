@@ -17,9 +17,9 @@ from dpsplit.detector.model import Model
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.federation import EdgeFederation
-from dpsplit.edge.feed import run_feed
 from dpsplit.edge.metrics import EdgeCollector
 from dpsplit.edge.model_cache import ModelCache
+from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.datagrams import MIN_PROTOCOL_VERSION, Status
@@ -50,6 +50,7 @@ class _Edge:
             on_model=self._load_model,
             on_invitations=lambda: pool.set_invitations(self._federation.get_invited_round),
         )
+        self._feed = EdgeFeed(runtime)
         self._models: ModelCache = self._federation.models
         self._balancer = Balancer(
             runtime,
@@ -65,6 +66,7 @@ class _Edge:
             messages.OPEN_SESSION: self._open_session,
             GET_EDGE_STATUS: self._get_status,
             **self._federation.handlers,
+            **self._feed.handlers,
         }
         async with serve_methods(
             self._runtime, handlers, registry=registry, check_health=self._check_health, check_caller=self._check_caller
@@ -74,7 +76,7 @@ class _Edge:
                 self._follow_models(),
                 self._follow_policy(),
                 self._balance_when_ready(),
-                run_feed(self._runtime, self._pool.exchange_feed),
+                self._feed.run_forever(self._pool.exchange_feed),
             )
 
     async def _follow_models(self) -> None:

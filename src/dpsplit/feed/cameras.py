@@ -1,14 +1,15 @@
-"""The state and alerts of every camera, from its account and the edges' summaries. Nothing here does I/O."""
+"""The state and alerts of every camera, from its account and the edges' liveness reports. Nothing here does I/O."""
 
 import collections
-from collections.abc import Iterable
-from dataclasses import dataclass
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
 from typing import get_args
 
 from msgspec import Struct
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.privacy.accounting import convert_cost_to_rho
+from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.account_messages import DeviceRecord
 from dpsplit.protocol.control_room_messages import (
     Alert,
@@ -18,28 +19,32 @@ from dpsplit.protocol.control_room_messages import (
     CameraState,
     CameraStatus,
 )
-from dpsplit.protocol.feed_messages import SUMMARY_INTERVAL_S, StreamSummary, ViewState
+from dpsplit.protocol.count_messages import FLAGS
+from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 
-SILENCE_TIMEOUT_S = 4 * SUMMARY_INTERVAL_S
-# A fixed camera samples its reference only from frames that it releases, and sees little for a time after a gap.
-_MAX_GAP_S, _REFILL_DURATION_S = 10, 25
+SILENCE_TIMEOUT_S = 4 * LIVENESS_INTERVAL_S
+FLAG_HOLD_S = 30  # so that a state which comes and goes is one alert
 _SAVE_INTERVAL_S = 60
 _DAY_S = 86400
 ALERT_DESCRIPTIONS: dict[AlertKind, str] = {
-    "covered": "The whole picture was replaced: the camera may be covered, blinded or dark. Nothing is counted.",
-    "moved": "The whole view changed: the camera may have been moved. Check its lines, zones and calibration.",
-    "silent": "No release arrives from the camera.",
+    "covered": "The camera is covered, blinded or dark. Its time is missing from the counts.",
+    "moved": "The whole view changed: the camera may have been moved. Check its lines, zones and masks.",
+    "crowded": "The camera sees more objects than its releases can carry. Its counts are too low, and flagged.",
+    "low_level": "The camera's budget allows too low an epsilon for what it sees. Its counts are flagged.",
+    "low_frame_rate": "Too few releases per second arrive for tracking. The camera's counts are flagged.",
+    "silent": "No release of the camera reaches the feed.",
     "exhausted": "The privacy budget is spent. The camera detects on its own, and has no feed.",
+    "closed": "The camera has no budget in epsilon yet, and so no feed. Run `dpsplit budget open`.",
+    "outdated": "The camera's software is too old for the servers. It detects on its own until it is upgraded.",
     "certificate": f"The certificate has expired, or expires within {EXPIRY_WARNING_DAYS} days.",
 }
 
 
 class CameraRecord(Struct, omit_defaults=True):
-    """What the database keeps of a camera."""
+    """What the database keeps of a camera. Its times may be `_SAVE_INTERVAL_S` old."""
 
     edge: str | None = None
-    camera_type: str | None = None
     aspect_ratio: float | None = None
     fps: float = 1.0
     model_version: int = 0
@@ -47,15 +52,8 @@ class CameraRecord(Struct, omit_defaults=True):
     last_release_time_s: float = 0.0
     idle_reason: str = ""
     is_closed: bool = False
-    view_state: ViewState = "clear"  # outlasts the releases that show it, because the reference absorbs any new view
     alert_times_s: dict[AlertKind, float] = {}
-    acknowledged_kinds: frozenset[AlertKind] = frozenset()
     stream_id: int = 0
-    resumed_at_s: float = 0.0
-
-    def get_gap_state(self) -> tuple[int, float, bool]:
-        """Return the values whose changes are saved at once. Saved times may be `_SAVE_INTERVAL_S` old."""
-        return self.stream_id, self.resumed_at_s, self.summary_time_s - self.last_release_time_s > _MAX_GAP_S
 
 
 @dataclass(slots=True)
@@ -65,8 +63,10 @@ class Camera:
     state: CameraState = "never_seen"
     first_summary_time_s: float = 0.0
     releases_per_s: float = 0.0
-    is_view_change_acknowledged: bool = False
     saved_at_s: float = 0.0
+    is_outdated: bool = False  # a server has refused its protocol version, and no edge has reported it since
+    flag_times_s: dict[AlertKind, float] = field(default_factory=dict)  # when each was last reported
+    acknowledged_at_s: Mapping[AlertKind, float] = field(default_factory=dict)
 
 
 class CameraTable:
@@ -74,10 +74,13 @@ class CameraTable:
 
     def __init__(self, records: dict[str, CameraRecord], now_s: float) -> None:
         self.cameras = {device_id: Camera(record) for device_id, record in records.items()}
+        for camera in self.cameras.values():
+            camera.flag_times_s = {kind: now_s for kind in camera.record.alert_times_s if kind in FLAGS}
         self.changed_ids: set[str] = set()
         self.changed_alert_ids: set[str] = set()
+        self.unreachable_edges: set[str] = set()
         self.accounts_problem: str | None = "The accounts have not been read yet."
-        self._start_time_s = now_s
+        self._resumed_at_s = self._updated_at_s = now_s
 
     def set_accounts(self, accounts: Iterable[DeviceRecord], now_s: float) -> None:
         for account in accounts:
@@ -85,82 +88,72 @@ class CameraTable:
             camera.account = account
             camera.state = _find_state(camera, now_s)
 
-    def add_summary(self, edge_name: str, summary: StreamSummary, now_s: float) -> bool:
-        """Return whether the camera can see. The stream with the newest release describes a camera that has two."""
-        camera = self._get_camera(summary.device_id)
-        record, gap_state = camera.record, camera.record.get_gap_state()
-        continues_saved_stream = not camera.first_summary_time_s and summary.stream_id == record.stream_id
-        previous_time_s = record.summary_time_s if continues_saved_stream else summary.time_s - summary.duration_s
+    def set_acknowledgements(self, times_s: Mapping[str, Mapping[AlertKind, float]]) -> None:
+        for device_id, acknowledged_at_s in times_s.items():
+            if acknowledged_at_s or device_id in self.cameras:
+                self._get_camera(device_id).acknowledged_at_s = acknowledged_at_s
+
+    def mark_outdated(self, device_ids: Iterable[str]) -> None:
+        for device_id in device_ids:
+            self._get_camera(device_id).is_outdated = True
+
+    def add_stream(self, edge_name: str, stream: StreamLiveness, now_s: float) -> None:
+        """The stream with the newest release describes a camera that has two."""
+        camera = self._get_camera(stream.device_id)
+        record = camera.record
         camera.first_summary_time_s = camera.first_summary_time_s or now_s
-        if description := summary.camera:
-            record.camera_type, record.fps = description.camera_type, description.fps
-            record.aspect_ratio = description.frame_width * description.pixel_aspect_ratio / description.frame_height
-        if description or abs(now_s - camera.saved_at_s) > _SAVE_INTERVAL_S:
-            camera.saved_at_s = now_s
-            self.changed_ids.add(summary.device_id)
-        if (
-            summary.stream_id == record.stream_id
-            or summary.last_release_time_s >= record.last_release_time_s
-            or summary.time_s > record.summary_time_s + (0 if record.is_closed else 2 * SUMMARY_INTERVAL_S)
+        if not (
+            stream.stream_id == record.stream_id
+            or stream.last_release_time_s >= record.last_release_time_s
+            or stream.time_s > record.summary_time_s + (0 if record.is_closed else 2 * LIVENESS_INTERVAL_S)
             or record.last_release_time_s > now_s + SILENCE_TIMEOUT_S  # the clock has stepped back
         ):
-            record.stream_id, record.edge, record.summary_time_s = summary.stream_id, edge_name, summary.time_s
-            gap_s = previous_time_s - (record.last_release_time_s or summary.time_s)
-            if (
-                summary.last_release_time_s > record.last_release_time_s
-                and gap_s > _MAX_GAP_S
-                and record.camera_type == "fixed"
-            ):
-                record.resumed_at_s = summary.time_s
-            record.last_release_time_s = summary.last_release_time_s or record.last_release_time_s
-            record.model_version, record.idle_reason = (
-                summary.model_version or record.model_version,
-                summary.idle_reason,
-            )
-            record.is_closed = summary.is_closed
-            if summary.duration_s >= 1:
-                camera.releases_per_s = summary.frame_count / summary.duration_s
-            if summary.frame_count:
-                _update_view_state(camera, summary)
-            camera.state = _find_state(camera, now_s)
-        if record.get_gap_state() != gap_state:
-            self.changed_ids.add(summary.device_id)
-        return record.view_state != "covered" and not self.is_refilling(summary.device_id, summary.time_s)
-
-    def is_refilling(self, device_id: str, time_s: float) -> bool:
-        """Return whether the summary interval of `time_s` is missing, with its crossings, because it follows a gap."""
-        if not (camera := self.cameras.get(device_id)) or not camera.record.resumed_at_s:
-            return False
-        return 0 <= time_s - camera.record.resumed_at_s // SUMMARY_INTERVAL_S * SUMMARY_INTERVAL_S < _REFILL_DURATION_S
+            return
+        if (
+            stream.stream_id != record.stream_id
+            or stream.is_closed
+            or abs(now_s - camera.saved_at_s) > _SAVE_INTERVAL_S
+        ):
+            camera.saved_at_s = now_s
+            self.changed_ids.add(stream.device_id)
+        record.stream_id, record.edge, record.summary_time_s = stream.stream_id, edge_name, stream.time_s
+        record.last_release_time_s = stream.last_release_time_s or record.last_release_time_s
+        record.model_version = stream.model_version or record.model_version
+        record.idle_reason, record.is_closed = stream.idle_reason, stream.is_closed
+        record.aspect_ratio, record.fps, camera.is_outdated = stream.aspect_ratio, stream.fps, False
+        if stream.releases_per_s is not None:
+            camera.releases_per_s = stream.releases_per_s
+        if stream.view_state is not None and stream.view_state != "clear":
+            camera.flag_times_s[stream.view_state] = now_s
+        camera.state = _find_state(camera, now_s)
 
     def update_alerts(self, now_s: float) -> None:
-        """After the service's start, the edges get time to report before a camera becomes silent."""
-        is_starting = 0 <= now_s - self._start_time_s < SILENCE_TIMEOUT_S
+        """After a start, a pause or a step of the clock, the edges get time to report before a camera is silent."""
+        if abs(now_s - self._updated_at_s) > 2 * LIVENESS_INTERVAL_S:
+            self._resumed_at_s = now_s
+        self._updated_at_s, is_resuming = now_s, now_s - self._resumed_at_s < SILENCE_TIMEOUT_S
         max_expiry_s = now_s + EXPIRY_WARNING_DAYS * _DAY_S
         for device_id, camera in self.cameras.items():
             record, account, kinds = camera.record, camera.account, set[AlertKind]()
             camera.state = state = _find_state(camera, now_s)
-            if state == "exhausted":
-                kinds.add("exhausted")
-            elif _is_silent(camera, now_s) and (not is_starting or "silent" in record.alert_times_s):
+            if state in ("exhausted", "closed", "outdated"):
+                kinds.add(state)
+            elif (
+                state != "offloading"
+                and _is_silent(camera, now_s)
+                and (not is_resuming or "silent" in record.alert_times_s)
+            ):
                 kinds.add("silent")
             if state != "revoked":
-                if record.view_state != "clear":
-                    kinds.add(record.view_state)
+                if camera.flag_times_s:
+                    kinds.update(_update_flags(camera, now_s))
                 if account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s:
                     kinds.add("certificate")
             if kinds != record.alert_times_s.keys():
-                record.alert_times_s = {kind: record.alert_times_s.get(kind, now_s) for kind in sorted(kinds)}
-                record.acknowledged_kinds &= kinds
+                start_times_s = {"silent": min(record.last_release_time_s or now_s, now_s)} | record.alert_times_s
+                record.alert_times_s = {kind: start_times_s.get(kind, now_s) for kind in sorted(kinds)}
                 self.changed_ids.add(device_id)
                 self.changed_alert_ids.add(device_id)
-
-    def acknowledge_alerts(self, device_id: str) -> None:
-        """End a view alert, and hide each other alert until its cause has ended."""
-        camera = self.cameras[device_id]
-        camera.is_view_change_acknowledged = camera.record.view_state != "clear"
-        camera.record.acknowledged_kinds, camera.record.view_state = frozenset(camera.record.alert_times_s), "clear"
-        self.changed_ids.add(device_id)
 
     def list_cameras(self, request: CamerasRequest, now_s: float) -> CamerasResponse:
         if unknown_ids := set(request.device_ids or ()) - self.cameras.keys():
@@ -168,12 +161,12 @@ class CameraTable:
         device_ids = sorted(self.cameras if request.device_ids is None else set(request.device_ids))
         if request.has_alert:
             device_ids = [device_id for device_id in device_ids if list_alert_kinds(self.cameras[device_id])]
-        for word in request.search.casefold().split():
+        for word in _split_search(request.search):
             device_ids = [
                 device_id for device_id in device_ids if _matches_word(device_id, self.cameras[device_id], word)
             ]
         page = device_ids[request.offset : request.offset + request.limit]
-        statuses = [_describe_camera(device_id, self.cameras[device_id], now_s) for device_id in page]
+        statuses = [_describe_camera(name, self.cameras[name], self.unreachable_edges, now_s) for name in page]
         return CamerasResponse(statuses, len(device_ids), *self.count_cameras(), self.accounts_problem)
 
     def count_cameras(self) -> tuple[dict[CameraState, int], dict[AlertKind, int]]:
@@ -189,19 +182,38 @@ class CameraTable:
 
 
 def list_alert_kinds(camera: Camera) -> list[AlertKind]:
-    return [kind for kind in camera.record.alert_times_s if kind not in camera.record.acknowledged_kinds]
+    """Return the alerts that no operator has acknowledged."""
+    acknowledged_at_s = camera.acknowledged_at_s
+    return [
+        kind
+        for kind, since_s in camera.record.alert_times_s.items()
+        if since_s > acknowledged_at_s.get(kind, -math.inf)
+    ]
+
+
+def _update_flags(camera: Camera, now_s: float) -> Iterable[AlertKind]:
+    """Return the flags that last. A camera's lines stay wrong after it was moved, so that one needs acknowledging."""
+    is_move_pending = "moved" in list_alert_kinds(camera)
+    camera.flag_times_s = {
+        kind: time_s
+        for kind, time_s in camera.flag_times_s.items()
+        if abs(now_s - time_s) < FLAG_HOLD_S or (kind == "moved" and is_move_pending)
+    }
+    return camera.flag_times_s
 
 
 def _find_state(camera: Camera, now_s: float) -> CameraState:
     record, account_state = camera.record, camera.account.state if camera.account else None
     if account_state == "revoked":
         return "revoked"
-    if now_s - record.last_release_time_s < SILENCE_TIMEOUT_S + 1 / record.fps and record.idle_reason in (
-        "",
-        "unknown",
-    ):
+    is_releasing = now_s - record.last_release_time_s < SILENCE_TIMEOUT_S + 1 / record.fps
+    if is_releasing and record.idle_reason in ("", "unknown"):
         return "offloading"
     is_connected = not record.is_closed and now_s - record.summary_time_s < SILENCE_TIMEOUT_S
+    if camera.is_outdated:
+        return "outdated"
+    if account_state == "closed":
+        return "closed"
     if account_state == "exhausted" or (is_connected and record.idle_reason == "budget_exhausted"):
         return "exhausted"
     if is_connected:
@@ -216,46 +228,47 @@ def _is_silent(camera: Camera, now_s: float) -> bool:
     return silence_s > SILENCE_TIMEOUT_S and camera.record.idle_reason != "offloading_stopped"
 
 
-def _update_view_state(camera: Camera, summary: StreamSummary) -> None:
-    """Once a covered camera tracks something again, it may still point elsewhere than before."""
-    record = camera.record
-    if summary.view_state == "clear":
-        camera.is_view_change_acknowledged = False
-        if record.view_state == "covered" and summary.has_moving_track:
-            record.view_state = "moved"
-    elif not camera.is_view_change_acknowledged and record.view_state != "covered":
-        record.view_state = summary.view_state
+def _split_search(text: str) -> list[str]:
+    """A state or alert of several words, as the page spells it, is one word."""
+    text = " ".join(text.casefold().split())
+    for name in (*get_args(CameraState), *ALERT_DESCRIPTIONS):
+        text = text.replace(name.replace("_", " "), name)
+    return text.split()
 
 
 def _matches_word(device_id: str, camera: Camera, word: str) -> bool:
     record, settings = camera.record, camera.account.settings if camera.account else None
     return (
         word in device_id.casefold()
-        or word in (camera.state, f"state:{camera.state}", record.camera_type, record.edge and record.edge.casefold())
+        or word in (camera.state, f"state:{camera.state}", record.edge and record.edge.casefold())
         or (settings is not None and word in (settings.profile, settings.software_version))
-        or (word in record.alert_times_s and word not in record.acknowledged_kinds)
+        or (word in record.alert_times_s and word in list_alert_kinds(camera))
     )
 
 
-def _describe_camera(device_id: str, camera: Camera, now_s: float) -> CameraStatus:
+def _describe_camera(device_id: str, camera: Camera, unreachable_edges: set[str], now_s: float) -> CameraStatus:
     record, account = camera.record, camera.account
-    settings = account.settings if account else None
+    settings = account and (account.settings or (account.frozen and account.frozen.settings))
     days_left = account.forecast_days_left if account else None
+    descriptions = ALERT_DESCRIPTIONS
+    if record.edge in unreachable_edges and not record.is_closed:
+        text = f"Its edge {record.edge} does not answer, and no other edge reports the camera."
+        descriptions = descriptions | {"silent": text}
     return CameraStatus(
         device_id=device_id,
         state=camera.state,
         idle_reason=(record.idle_reason or "unknown") if camera.state == "idle" else None,
-        alerts=[Alert(kind, record.alert_times_s[kind], ALERT_DESCRIPTIONS[kind]) for kind in list_alert_kinds(camera)],
+        alerts=[Alert(kind, record.alert_times_s[kind], descriptions[kind]) for kind in list_alert_kinds(camera)],
         last_release_at_s=record.last_release_time_s or None,
         releases_per_s=round(camera.releases_per_s, 1) if camera.state == "offloading" else 0.0,
         edge=record.edge,
         model_version=record.model_version or None,
         software_version=settings.software_version if settings else None,
         profile=settings.profile if settings else None,
-        camera_type=record.camera_type,
         aspect_ratio=record.aspect_ratio,
         certificate_expires_at_s=account.certificate_expires_at_s if account else None,
-        feature_rho_spent=convert_cost_to_rho(account.feature_spend) if account else None,
-        feature_rho=convert_cost_to_rho(account.feature_budget) if account else None,
+        feature_epsilon_spent=account.feature_spend / COST_PER_EPSILON if account else None,
+        feature_epsilon=account.feature_budget / COST_PER_EPSILON if account else None,
+        remaining_hours=account.remaining_hours if account else None,
         runs_out_at_s=None if days_left is None else now_s + min(days_left, 365_000) * _DAY_S,
     )

@@ -1,5 +1,7 @@
 """Sums stored counts over intervals. Lines, zones and classes of equal names form one series across layouts."""
 
+import functools
+import itertools
 import json
 import sqlite3
 from collections.abc import Iterator
@@ -9,15 +11,25 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.feed import count_records
-from dpsplit.feed.count_records import OBSERVATION_SERIES
-from dpsplit.protocol.camera_layout import DIRECTIONS, CameraLayout
+from dpsplit.feed.count_copies import read_class_sets
+from dpsplit.feed.count_records import Records
+from dpsplit.feed.count_tables import RecordReader
+from dpsplit.protocol import count_messages
+from dpsplit.protocol.camera_layout import DIRECTIONS
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.control_room_messages import CountSeries, CountsRequest, CountsResponse
+from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ShapeNames
 
 MAX_CAMERA_VALUE_COUNT = 5_000_000
-_PAGE_VALUE_COUNT = 200_000
-_PAGE_DEVICE_COUNT = 500
+_PAGE_VALUE_COUNT = 400_000
+_PAGE_CAMERA_HOUR_COUNT = 2000
+_TYPICAL_SERIES_COUNT = 16
+_FLAG_TEXTS = np.array(
+    [" ".join(flag for index, flag in enumerate(FLAGS) if bits >> index & 1) for bits in range(1 << len(FLAGS))], object
+)
+
+# The encoded names of a layout's shapes, and the class names, under which some records were counted.
+_Source = tuple[bytes, tuple[str, ...]]
 
 
 class _SeriesKey(NamedTuple):
@@ -27,155 +39,192 @@ class _SeriesKey(NamedTuple):
     direction: str | None
 
 
-class _Source(NamedTuple):
-    """The records of one layout and class set."""
+class _Plan(NamedTuple):
+    """How a camera's sources form its rows. The rows of a group exist in the same sources, so share observed time."""
 
-    layout: CameraLayout
-    class_names: tuple[str, ...]
-    records: NDArray[np.int64]
+    keys: list[_SeriesKey]  # by row
+    row_groups: list[int]
+    group_count: int
+    source_rows: list[tuple[list[int], list[int]]]  # by source: its series, and their rows
+    source_groups: list[list[int]]
 
 
 def query_counts(connection: sqlite3.Connection, request: CountsRequest) -> CountsResponse:
     boundaries = np.array(request.boundaries)
     if (np.diff(boundaries) <= 0).any():
         raise InvalidInputError("the boundaries of the intervals must increase")
-    device_ids = [request.device_id] if request.device_id else _list_devices(connection, request.first_device_id)
-    reader, series = _RecordReader(connection, request.boundaries[0], request.boundaries[-1]), list[CountSeries]()
+    reader = RecordReader(connection, request.boundaries[0], request.boundaries[-1])
+    max_device_count = 1 + min(
+        _PAGE_CAMERA_HOUR_COUNT // reader.count_hours(), _PAGE_VALUE_COUNT // (_TYPICAL_SERIES_COUNT * len(boundaries))
+    )
+    device_ids = [request.device_id] if request.device_id else _list_devices(connection, request, max_device_count + 1)
+    layouts = _read_layouts(connection, device_ids[:max_device_count])
+    records = reader.read_records([layout_id for items in layouts.values() for layout_id, *_ in items])
+    records = records.compress((records["minute"] >= boundaries[0]) & (records["minute"] < boundaries[-1]))
+    page = _Page(records, read_class_sets(connection), boundaries)
     for index, device_id in enumerate(device_ids):
-        if index == _PAGE_DEVICE_COUNT or len(series) * len(boundaries) >= _PAGE_VALUE_COUNT:
-            return CountsResponse(series, [], device_id)
-        series += _build_series(device_id, reader.read_sources(device_id), boundaries, request.shape_name)
-    return CountsResponse(series, [], None)
+        if index == max_device_count or page.count_values() >= _PAGE_VALUE_COUNT:
+            return CountsResponse(list(page.build_series()), device_id)
+        page.add_camera(device_id, layouts.get(device_id, []), request.shape_name)
+    return CountsResponse(list(page.build_series()), None)
 
 
-def _list_devices(connection: sqlite3.Connection, first_device_id: str) -> list[str]:
-    query = "SELECT DISTINCT device_id FROM layouts WHERE device_id >= ? ORDER BY device_id LIMIT ?"
-    return [device_id for (device_id,) in connection.execute(query, [first_device_id, _PAGE_DEVICE_COUNT + 1])]
+def _list_devices(connection: sqlite3.Connection, request: CountsRequest, count: int) -> list[str]:
+    selection = "SELECT DISTINCT device_id FROM layouts WHERE device_id >= ? ORDER BY device_id LIMIT ?"
+    query = f"SELECT json_group_array(device_id) FROM ({selection})"
+    return sorted(json.loads(connection.execute(query, [request.first_device_id, count]).fetchone()[0]))
 
 
-class _RecordReader:
-    def __init__(self, connection: sqlite3.Connection, start_minute: int, end_minute: int) -> None:
-        self._connection, self._start_minute, self._end_minute = connection, start_minute, end_minute
-        rows = connection.execute("SELECT class_set_id, class_names FROM class_sets")
-        self._class_sets = {class_set_id: decode_message(content, tuple[str, ...]) for class_set_id, content in rows}
-        self._minutes_json = self._list_keys("recent_counts", "minute", start_minute, end_minute)
-        self._hours_json = self._list_keys("archived_counts", "hour", start_minute // 60, (end_minute + 59) // 60)
-
-    def read_sources(self, device_id: str) -> list[_Source]:
-        """The current layout is always among them, so that its series appear as missing if nothing was observed."""
-        execute = self._connection.execute
-        layouts = dict(execute("SELECT layout_id, layout FROM layouts WHERE device_id = ?", [device_id]))
-        if not layouts:
-            return []
-        chunks: dict[int, list[NDArray[np.int64]]] = {max(layouts): [count_records.parse_records("")]}
-        layout_ids_json = json.dumps(list(layouts))
-        query = """
-            SELECT layout_id, records FROM archived_counts
-            WHERE hour IN (SELECT value FROM json_each(?)) AND layout_id IN (SELECT value FROM json_each(?))
-        """
-        for layout_id, content in execute(query, [self._hours_json, layout_ids_json]):
-            chunks.setdefault(layout_id, []).append(count_records.decompress_records(content))
-        for layout_id, text in execute(count_records.SELECT_RECENT_RECORDS, [self._minutes_json, layout_ids_json]):
-            chunks.setdefault(layout_id, []).append(count_records.parse_records(text))
-        sources = []
-        for layout_id, layout_chunks in chunks.items():
-            layout, records = decode_message(layouts[layout_id], CameraLayout), np.concatenate(layout_chunks, 1)
-            is_in_range = (records[0] >= self._start_minute) & (records[0] < self._end_minute)
-            class_set_ids = np.flatnonzero(np.bincount(records[1][is_in_range])).tolist()
-            if not class_set_ids and layout_id == max(layouts) and self._class_sets:
-                class_set_ids = [max(self._class_sets)]
-            for class_set_id in class_set_ids:
-                selected = records.compress(is_in_range & (records[1] == class_set_id), 1)
-                sources.append(_Source(layout, self._class_sets[class_set_id], selected))
-        return sources
-
-    def _list_keys(self, table: str, column: str, start: int, end: int) -> str:
-        """Return the distinct values of an index's first column in a range, with one seek for each."""
-        query = f"""
-            WITH RECURSIVE keys (value) AS (
-                SELECT min({column}) FROM {table} WHERE {column} >= ?1 UNION ALL
-                SELECT (SELECT min({column}) FROM {table} WHERE {column} > value) FROM keys WHERE value < ?2
-            ) SELECT json_group_array(value) FROM keys WHERE value < ?2
-        """
-        return self._connection.execute(query, [start, end]).fetchone()[0]
+def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict[str, list[tuple[int, bytes, int]]]:
+    """Return the identifier, names and `is_current` of each device's layouts, the current one first."""
+    query = """
+        SELECT device_id, layout_id, names, is_current FROM layouts
+        WHERE device_id IN (SELECT value FROM json_each(?)) ORDER BY device_id, is_current DESC, layout_id
+    """
+    rows = connection.execute(query, [json.dumps(device_ids)]).fetchall()
+    return {name: [row[1:] for row in group] for name, group in itertools.groupby(rows, lambda row: row[0])}
 
 
-def _list_series(source: _Source) -> Iterator[tuple[_SeriesKey, int]]:
-    for line_index, line in enumerate(source.layout.lines):
-        for class_index, class_name in enumerate(source.class_names):
-            for direction_index, direction in enumerate(DIRECTIONS):
-                series = count_records.get_line_series(line_index, class_index, direction_index)
-                yield _SeriesKey("line", line.name, class_name, direction), series
-    for zone_index, zone in enumerate(source.layout.zones):
-        for class_index, class_name in enumerate(source.class_names):
-            yield (
-                _SeriesKey("zone", zone.name, class_name, None),
-                count_records.get_zone_series(zone_index, class_index),
-            )
-
-
-def _build_series(
-    device_id: str, sources: list[_Source], boundaries: NDArray[np.int64], shape_name: str | None
-) -> Iterator[CountSeries]:
-    members: dict[_SeriesKey, dict[int, int]] = {}  # the series of each key, by the index of its source
-    for source_index, source in enumerate(sources):
-        for key, series in _list_series(source):
+@functools.lru_cache(maxsize=1024)
+def _build_plan(sources: tuple[_Source, ...], shape_name: str | None) -> _Plan:
+    members: dict[_SeriesKey, dict[int, int]] = {}  # the series of each row, by the index of its source
+    for source_index, (content, class_names) in enumerate(sources):
+        for key, series in _list_series(decode_message(content, ShapeNames), class_names):
             if shape_name in (None, key.name):
                 members.setdefault(key, {})[source_index] = series
-    interval_count = len(boundaries) - 1
-    if len(members) * interval_count > MAX_CAMERA_VALUE_COUNT:
-        raise InvalidInputError(
-            f"{device_id} has {len(members)} series of {interval_count:,} intervals, and a query returns at most "
-            f"{MAX_CAMERA_VALUE_COUNT:,} values per camera; choose a longer interval or one line"
+    groups = list(dict.fromkeys(map(tuple, members.values())))
+    source_rows = [
+        (
+            [series[index] for series in members.values() if index in series],
+            [row for row, series in enumerate(members.values()) if index in series],
         )
-    observations = {
-        indexes: _sum_observations([sources[index] for index in indexes], boundaries)
-        for indexes in set(map(tuple, members.values()))
-    }
-    if not members:
-        return
-    observed_s, frame_counts = np.array([observations[tuple(series)] for series in members.values()]).swapaxes(0, 1)
-    totals, peaks = _sum_records(sources, list(members.values()), boundaries)
-    # A crossing arrives some seconds before the summary of its time.
-    has_count, has_frames = (observed_s > 0) | (totals > 0), frame_counts > 0
-    is_line = np.array([key.kind == "line" for key in members])
-    is_zone = ~is_line
-    counts = iter(_list_values(totals[is_line], has_count[is_line]))
-    means = iter(_list_values((totals[is_zone] / np.maximum(frame_counts[is_zone], 1)).round(3), has_frames[is_zone]))
-    maxima = iter(_list_values(peaks[is_zone], has_frames[is_zone]))
-    for key, seconds in zip(members, observed_s.tolist(), strict=True):
-        values, max_values = (next(counts), None) if key.kind == "line" else (next(means), next(maxima))
-        yield CountSeries(device_id, *key, seconds, values, max_values)
+        for index in range(len(sources))
+    ]
+    source_groups = [[group for group, item in enumerate(groups) if index in item] for index in range(len(sources))]
+    row_groups = [groups.index(tuple(series)) for series in members.values()]
+    return _Plan(list(members), row_groups, len(groups), source_rows, source_groups)
 
 
-def _sum_records(
-    sources: list[_Source], rows: list[dict[int, int]], boundaries: NDArray[np.int64]
-) -> NDArray[np.int64]:
-    """Return the totals and the peaks, by row and interval. A row names its series by the index of their source."""
-    interval_count = len(boundaries) - 1
-    sums = np.zeros((2, (len(rows) + 1) * interval_count), np.int64)  # The last row takes the unselected series.
-    for source_index, source in enumerate(sources):
-        minutes, _, series, totals, peaks = source.records
-        row_indexes = {row[source_index]: index for index, row in enumerate(rows) if source_index in row}
-        row_table = np.full(max([series.max(initial=0), *row_indexes]) + 1, len(rows))
-        row_table[list(row_indexes)] = list(row_indexes.values())
-        indexes = row_table[series] * interval_count + boundaries[1:].searchsorted(minutes, "right")
-        np.add.at(sums[0], indexes, totals)
-        np.maximum.at(sums[1], indexes, peaks)
-    return sums.reshape(2, -1, interval_count)[:, :-1]
+def _list_series(names: ShapeNames, class_names: tuple[str, ...]) -> Iterator[tuple[_SeriesKey, int]]:
+    for (line_index, line), (class_index, class_name) in itertools.product(
+        enumerate(names.lines), enumerate(class_names)
+    ):
+        for direction_index, direction in enumerate(DIRECTIONS):
+            series = count_messages.get_line_series(line_index, class_index, direction_index)
+            yield _SeriesKey("line", line, class_name, direction), series
+    for (zone_index, zone), (class_index, class_name) in itertools.product(
+        enumerate(names.zones), enumerate(class_names)
+    ):
+        yield _SeriesKey("zone", zone, class_name, None), count_messages.get_zone_series(zone_index, class_index)
 
 
-def _sum_observations(sources: list[_Source], boundaries: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return each interval's observed seconds and frames. A second that two edges observed counts once."""
-    records = np.concatenate(
-        [source.records.compress(source.records[2] == OBSERVATION_SERIES, 1) for source in sources], 1
-    )
-    minutes, minute_indexes = np.unique(records[0], return_inverse=True)
-    seconds = np.zeros(len(minutes), np.int64)
-    np.bitwise_or.at(seconds, minute_indexes, records[4])
-    intervals, interval_count = boundaries.searchsorted(minutes, "right") - 1, len(boundaries) - 1
-    observed_s = np.bincount(intervals, np.bitwise_count(seconds), interval_count)
-    return np.array([observed_s, np.bincount(intervals[minute_indexes], records[3], interval_count)], np.int64)
+class _Page:
+    """The rows of several cameras, which are summed together. Sources, rows and groups are numbered across cameras."""
+
+    def __init__(self, records: Records, class_sets: dict[int, tuple[str, ...]], boundaries: NDArray[np.int64]) -> None:
+        self._records, self._class_sets, self._boundaries = records, class_sets, boundaries
+        is_start = np.ones(len(records), np.bool_)  # stored rows are long runs of one source
+        is_start[1:] = (np.diff(records["layout_id"]) != 0) | (np.diff(records["class_set_id"]) != 0)
+        layout_ids, layout_indexes = np.unique(records["layout_id"][is_start], return_inverse=True)
+        keys, indexes = np.unique(layout_indexes << 32 | records["class_set_id"][is_start], return_inverse=True)
+        self._record_sources = indexes[is_start.cumsum() - 1]
+        self._layout_sources: dict[int, list[tuple[int, int]]] = {}  # the source and class set, by layout
+        for source, (layout_id, key) in enumerate(zip(layout_ids[keys >> 32].tolist(), keys.tolist(), strict=True)):
+            self._layout_sources.setdefault(layout_id, []).append((source, key % 2**32))
+        self._source_groups: list[list[int]] = [[] for _ in keys]
+        self._series_keys: list[int] = []  # source * SERIES_COUNT + series
+        self._series_rows: list[int] = []
+        self._rows: list[tuple[str, _SeriesKey, int]] = []  # with the group
+        self._group_count = 0
+
+    def count_values(self) -> int:
+        return len(self._rows) * (len(self._boundaries) - 1)
+
+    def add_camera(self, device_id: str, layouts: list[tuple[int, bytes, int]], shape_name: str | None) -> None:
+        """The current layout is always a source, so that its series appear as missing if nothing was observed."""
+        sources: list[tuple[int | None, _Source]] = []
+        for layout_id, names, is_current in layouts:
+            items = self._layout_sources.get(layout_id, [])
+            sources += [(source, (names, self._class_sets[class_set_id])) for source, class_set_id in items]
+            if is_current and self._class_sets and not items:
+                sources.append((None, (names, next(reversed(self._class_sets.values())))))
+        plan, interval_count = _build_plan(tuple(item for _, item in sources), shape_name), len(self._boundaries) - 1
+        if len(plan.keys) * interval_count > MAX_CAMERA_VALUE_COUNT:
+            raise InvalidInputError(
+                f"{device_id} has {len(plan.keys)} series of {interval_count:,} intervals, and a query returns at most "
+                f"{MAX_CAMERA_VALUE_COUNT:,} values per camera; choose a longer interval or one line"
+            )
+        first_row, first_group = len(self._rows), self._group_count
+        for (source, _), (series, rows), groups in zip(sources, plan.source_rows, plan.source_groups, strict=True):
+            if source is not None:
+                self._series_keys += [source * SERIES_COUNT + item for item in series]
+                self._series_rows += [first_row + row for row in rows]
+                self._source_groups[source] = [first_group + group for group in groups]
+        self._rows += [
+            (device_id, key, first_group + group) for key, group in zip(plan.keys, plan.row_groups, strict=True)
+        ]
+        self._group_count += plan.group_count
+
+    def build_series(self) -> Iterator[CountSeries]:
+        if not self._rows:
+            return
+        observed_s, frame_counts, flagged_s, flag_bits = self._sum_seconds()
+        totals, peaks = self._sum_rows()
+        groups = np.array([group for _, _, group in self._rows])
+        is_line = np.array([key.kind == "line" for _, key, _ in self._rows])
+        # A crossing arrives some seconds before its observed time.
+        counts = iter(_list_values(totals[is_line], (observed_s[groups[is_line]] > 0) | (totals[is_line] > 0)))
+        zone_frame_counts = frame_counts[groups[~is_line]]
+        means = (totals[~is_line] / np.maximum(zone_frame_counts, 1)).round(3)
+        zones = zip(*(_list_values(item, zone_frame_counts > 0) for item in (means, peaks[~is_line])), strict=True)
+        observed_lists = observed_s.tolist()
+        flag_lists = {
+            group: (flagged_s[group].tolist(), _FLAG_TEXTS[flag_bits[group]].tolist())
+            for group in flag_bits.any(1).nonzero()[0].tolist()
+        }
+        for device_id, key, group in self._rows:
+            values, max_values = (next(counts), None) if key.kind == "line" else next(zones)
+            yield CountSeries(device_id, *key, observed_lists[group], values, max_values, *flag_lists.get(group, ()))
+
+    def _find_intervals(self, minutes: NDArray[np.integer]) -> NDArray[np.intp]:
+        return self._boundaries[1:].searchsorted(minutes, "right")
+
+    def _sum_rows(self) -> NDArray[np.int64]:
+        """Return the totals and the peaks, by row and interval."""
+        records, interval_count = self._records, len(self._boundaries) - 1
+        order = np.argsort(keys := np.array([*self._series_keys, 2**62]))
+        record_keys = self._record_sources * SERIES_COUNT + records["series"]
+        positions = order[keys[order].searchsorted(record_keys)]
+        # The last row takes the records of unselected series.
+        rows = np.where(keys[positions] == record_keys, np.array([*self._series_rows, 0])[positions], len(self._rows))
+        indexes = rows * interval_count + self._find_intervals(records["minute"])
+        sums = np.zeros((2, (len(self._rows) + 1) * interval_count), np.int64)
+        np.add.at(sums[0], indexes, records["total"].astype(np.int64))
+        np.maximum.at(sums[1], indexes, records["peak"].astype(np.int64))
+        return sums.reshape(2, -1, interval_count)[:, :-1]
+
+    def _sum_seconds(self) -> NDArray[np.int64]:
+        """Return observed seconds, observed frames, flagged seconds and the bits of FLAGS, by group and interval.
+
+        A second that two edges observed counts once.
+        """
+        (indexes,) = (self._records["series"] & KIND_MASK == SECONDS_KIND).nonzero()
+        sources, sizes = self._record_sources[indexes], np.array([*map(len, self._source_groups)], np.intp)
+        counts, all_groups = sizes[sources], np.fromiter(itertools.chain.from_iterable(self._source_groups), np.int64)
+        # Each record is repeated for every group of its source.
+        groups = all_groups[(sizes.cumsum()[sources] - counts.cumsum()).repeat(counts) + np.arange(counts.sum())]
+        records = self._records.take(indexes.repeat(counts))
+        keys, key_indexes = np.unique(groups << 32 | records["minute"], return_inverse=True)
+        flag_numbers, interval_count = np.minimum(records["series"] >> 2, len(FLAGS) + 1), len(self._boundaries) - 1
+        seconds = np.zeros((len(FLAGS) + 2, len(keys)), np.int64)  # observed, each flag, and unknown flags
+        np.bitwise_or.at(seconds, (flag_numbers, key_indexes), records["peak"])
+        cells = (keys >> 32) * interval_count + self._find_intervals(keys % 2**32)
+        sums = np.zeros((4, self._group_count * interval_count), np.int64)
+        np.add.at(sums[0], cells, np.bitwise_count(seconds[0]).astype(np.int64))
+        np.add.at(sums[1], cells[key_indexes], records["total"].astype(np.int64) * (flag_numbers == 0))
+        np.add.at(sums[2], cells, np.bitwise_count(seconds[0] & np.bitwise_or.reduce(seconds[1:])).astype(np.int64))
+        np.bitwise_or.at(sums[3], cells, (1 << np.arange(len(FLAGS))) @ (seconds[1:-1] != 0))
+        return sums.reshape(4, -1, interval_count)
 
 
 def _list_values(values: NDArray[Any], is_observed: NDArray[np.bool_]) -> list[Any]:

@@ -1,51 +1,108 @@
-"""The stored form of counts: records of (minute, class set, series, total, peak) for each layout.
+"""Arrays of the records that protocol/count_messages.py describes, and their stored forms."""
 
-| series      | total                             | peak                                      |
-| ----------- | --------------------------------- | ----------------------------------------- |
-| observation | observed frames                   | bit i: second i of the minute was observed |
-| a line      | crossings                         | 0                                         |
-| a zone      | objects, summed over those frames | the most objects in one frame             |
-
-Records with equal keys combine by the sum of `total`, and the bitwise OR or the maximum of `peak`.
-"""
-
+import hashlib
 import zlib
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-OBSERVATION_SERIES = 0
-_FIELD_COUNT = 5
-# The parameters are JSON arrays of minutes and of layout identifiers. Text is several times faster to fetch than rows.
-_RECENT_RECORDS = """
-    recent_counts WHERE minute IN (SELECT value FROM json_each(?)) AND layout_id IN (SELECT value FROM json_each(?))
-"""
-SELECT_RECENT_RECORDS = f"""
-    SELECT layout_id, group_concat(printf('%d,%d,%d,%d,%d', minute, class_set_id, series, total, peak))
-    FROM {_RECENT_RECORDS} GROUP BY layout_id
-"""
-DELETE_RECENT_RECORDS = f"DELETE FROM {_RECENT_RECORDS}"
+from dpsplit.common.errors import InvalidInputError
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.count_messages import KIND_MASK, SECONDS_KIND, SERIES_COUNT, ShapeNames
+
+RECORD_DTYPE = np.dtype(
+    [
+        ("layout_id", "<i8"),
+        ("minute", "<i4"),
+        ("class_set_id", "<i4"),
+        ("series", "<i2"),
+        ("total", "<i4"),
+        ("peak", "<i8"),
+    ]
+)
+SHARD_COUNT = 16
+_KEY_FIELDS = ("layout_id", "class_set_id", "series", "minute")
+_COMPRESSED_FIELDS = ("minute", "class_set_id", "series", "total", "peak")
+_MAX_HOUR_BYTES = 2**26
+
+Records = NDArray[np.void]
 
 
-def get_line_series(line_index: int, class_index: int, direction_index: int) -> int:
-    return class_index << 6 | line_index << 2 | 1 + direction_index
+def compute_layout_id(device_id: str, names: ShapeNames) -> int:
+    """Identifiers follow from content, so that services and backups agree on them."""
+    return int.from_bytes(hashlib.sha256(encode_message((device_id, names))).digest()[:8]) >> 1
 
 
-def get_zone_series(zone_index: int, class_index: int) -> int:
-    return class_index << 6 | zone_index << 2 | 3
+def compute_class_set_id(class_names: Sequence[str]) -> int:
+    return int.from_bytes(hashlib.sha256(encode_message(class_names)).digest()[:4]) >> 1
 
 
-def parse_records(text: str) -> NDArray[np.int64]:
-    """Return one row per field, from records as comma-separated integers."""
-    return np.fromstring(text, np.int64, sep=",").reshape(-1, _FIELD_COUNT).T
+def join_records(contents: Iterable[bytes]) -> Records:
+    return np.frombuffer(b"".join(contents), RECORD_DTYPE)
 
 
-def compress_records(records: NDArray[np.int64]) -> bytes:
-    """Equal series and equal byte positions are made adjacent, so that they compress well."""
-    ordered = np.ascontiguousarray(records[:, records[2].argsort(kind="stable")], "<i8")
-    return zlib.compress(ordered.view(np.uint8).reshape(-1, 8).T.tobytes(), 1)
+def sum_records(records: Records) -> Records:
+    """Return sorted records with distinct keys. Totals add, sets of seconds unite, and the highest peak stays."""
+    records = records.take(np.lexsort([records[name] for name in reversed(_KEY_FIELDS)]))
+    if not len(starts := find_starts(records, _KEY_FIELDS)):
+        return records
+    sums, peaks = records.take(starts), records["peak"]
+    sums["total"] = np.add.reduceat(records["total"], starts)
+    is_seconds = sums["series"] & KIND_MASK == SECONDS_KIND
+    sums["peak"] = np.where(is_seconds, np.bitwise_or.reduceat(peaks, starts), np.maximum.reduceat(peaks, starts))
+    return sums
 
 
-def decompress_records(content: bytes) -> NDArray[np.int64]:
-    planes = np.frombuffer(zlib.decompress(content), np.uint8).reshape(8, -1)
-    return planes.T.copy().view("<i8").reshape(_FIELD_COUNT, -1)
+def select_largest_records(first: Records, second: Records) -> Records:
+    """Merge two services' sums. Each holds some of the same reports, so the larger of two records is the completer."""
+    records = join_records([first.tobytes(), second.tobytes()])
+    order = np.lexsort([-records["peak"], -records["total"], *(records[name] for name in reversed(_KEY_FIELDS))])
+    records = records.take(order)
+    return records.take(find_starts(records, _KEY_FIELDS))
+
+
+def find_starts(records: Records, field_names: Sequence[str]) -> NDArray[np.intp]:
+    """Return the index of each record that differs from its predecessor in one of the fields."""
+    is_start = np.zeros(len(records), np.bool_)
+    is_start[:1] = True
+    for name in field_names:
+        is_start[1:] |= records[name][1:] != records[name][:-1]
+    return is_start.nonzero()[0]
+
+
+def split_layouts(records: Records) -> Iterable[tuple[int, Records]]:
+    """Yield each layout's part of sorted records."""
+    starts = find_starts(records, ["layout_id"]).tolist()
+    for layout_id, start, end in zip(records["layout_id"][starts].tolist(), starts, [*starts[1:], None], strict=False):
+        yield layout_id, records[start:end]
+
+
+def compress_records(records: Records) -> bytes:
+    """Encode the sorted records of one layout. Equal byte positions are made adjacent, so that they compress well."""
+    columns = np.array([records[name] for name in _COMPRESSED_FIELDS], "<i8")
+    return zlib.compress(columns.view(np.uint8).reshape(-1, 8).T.tobytes(), 1)
+
+
+def decompress_records(rows: Sequence[tuple[int, bytes]]) -> Records:
+    """Return the records of rows of a layout's identifier and a result of `compress_records`."""
+    try:
+        contents = [zlib.decompressobj().decompress(content, _MAX_HOUR_BYTES) for _, content in rows]
+        planes = [np.frombuffer(content, np.uint8).reshape(8, len(_COMPRESSED_FIELDS), -1) for content in contents]
+    except (zlib.error, ValueError) as error:
+        raise InvalidInputError(f"malformed records of counts: {error}") from error
+    counts = [item.shape[2] for item in planes]
+    records = np.empty(sum(counts), RECORD_DTYPE)
+    if planes:
+        records["layout_id"] = np.repeat([layout_id for layout_id, _ in rows], counts)
+        columns = np.stack(list(np.concatenate(planes, 2)), -1).view("<i8")[..., 0]
+        for name, column in zip(_COMPRESSED_FIELDS, columns, strict=True):
+            records[name] = column
+    return records
+
+
+def check_records(series: NDArray[np.integer], totals: NDArray[np.integer], peaks: NDArray[np.integer]) -> None:
+    if len(series) and not (
+        min(series.min(), totals.min(), peaks.min()) >= 0 and series.max() < SERIES_COUNT and totals.max() < 2**24
+    ):
+        raise InvalidInputError("a record of counts has a series, total or peak that is out of range")

@@ -1,147 +1,150 @@
-"""Adds the edges' reports to the stored counts, archives past hours, and applies the retention limit."""
+"""Adds the edges' reports to the stored counts, each once."""
 
-import functools
-import json
+import collections
+import itertools
+import logging
 import sqlite3
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
+import numpy as np
+
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.feed import count_records
-from dpsplit.feed.count_records import OBSERVATION_SERIES, get_line_series, get_zone_series
-from dpsplit.feed.database import DELETION_STEP_ROW_COUNT
-from dpsplit.protocol.camera_layout import DIRECTIONS, CameraLayout
-from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.feed_messages import Crossing, FeedReport, StreamSummary
-from dpsplit.transport.mqtt import FeedCrossing
+from dpsplit.feed.count_records import RECORD_DTYPE, SHARD_COUNT, Records
+from dpsplit.feed.crossing_claims import CrossingClaims
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.count_messages import (
+    MAX_HELD_REPORT_COUNT,
+    OBSERVATION_SERIES,
+    RECORD_FIELD_COUNT,
+    CountReport,
+    NumberedReport,
+    ShapeNames,
+    decompress_report,
+)
 
-# Older reports are ignored, so that the records which recognise a repetition can be deleted.
-MAX_REPORT_AGE_MINUTES = 24 * 60
-_ARCHIVE_DELAY_MINUTES = 2
-_ARCHIVE_STEP_LAYOUT_COUNT = 50
-# One statement for all records, since `executemany` must acquire the interpreter lock again after each row.
-_ADD_RECORDS = f"""
-    INSERT INTO recent_counts SELECT {", ".join(f"json_extract(value, '$[{index}]')" for index in range(6))}
-    FROM json_each(?) WHERE true ON CONFLICT DO UPDATE SET total = total + excluded.total,
-    peak = iif(series = {OBSERVATION_SERIES}, peak | excluded.peak, max(peak, excluded.peak))
+_ADD_COVERAGE = """
+    REPLACE INTO coverage (hour, edge, run_id, stored_count, copied_count)
+    SELECT ?1, ?2, ?3, coalesce(max(stored_count), 0) + ?4, max(coalesce(max(copied_count), 0), ?5)
+    FROM coverage WHERE hour = ?1 AND edge = ?2 AND run_id = ?3
 """
-_CLAIM_SPAN = """
-    INSERT INTO crossing_spans SELECT ?1, ?2, ?3, ?4, ?5, ?6 WHERE NOT EXISTS (
-        SELECT 1 FROM crossing_spans
-        WHERE device_id = ?1 AND incarnation = ?2 AND stream_id != ?3 AND first_sequence <= ?5 AND last_sequence >= ?4
-    ) ON CONFLICT DO UPDATE
-    SET first_sequence = min(first_sequence, ?4), last_sequence = max(last_sequence, ?5), minute = max(minute, ?6)
-"""
+
+_logger = logging.getLogger(__name__)
+
+
+class StoredReport(NamedTuple):
+    report: CountReport  # without the crossings that another session had supplied
+    should_publish: bool
 
 
 class CountWriter:
-    """Every method runs inside the caller's transaction."""
+    """Methods run inside the caller's transaction. Reports need `write_changes`. A rollback invalidates the writer."""
 
     def __init__(self, connection: sqlite3.Connection) -> None:
-        self._connection = connection
-        self._get_layout = functools.lru_cache(maxsize=2**17)(self._read_layout)
+        self._execute = connection.execute
+        self._claims = CrossingClaims(connection)
+        self._layout_ids: dict[ShapeNames, dict[str, int]] = collections.defaultdict(dict)
+        self._class_set_ids: dict[tuple[str, ...], int] = {}
+        self._records: list[bytes] = []
 
-    def claim_report(self, report: FeedReport, minute: int) -> bool:
-        """Return whether `report` is new."""
-        statement = """
-            INSERT INTO reporters VALUES (?1, ?2, ?3)
-            ON CONFLICT DO UPDATE SET report_number = ?2, minute = ?3 WHERE report_number < ?2
-        """
-        return self._connection.execute(statement, [report.reporter_id, report.number, minute]).rowcount > 0
-
-    def add_crossings(
-        self, crossings: Sequence[Crossing], class_names: Mapping[int, tuple[str, ...]], minute: int
-    ) -> list[tuple[Crossing, FeedCrossing]]:
-        """Return the crossings that were stored.
-
-        After a failover two edges may track the same releases. A crossing is dropped if another stream has already
-        supplied one from any release of its track.
-        """
-        class_set_ids, stored, records = self._get_class_set_ids(class_names), [], []
-        for crossing in crossings:
-            device_id, line_names = self._get_layout(crossing.layout_id)
-            names = class_names.get(crossing.model_version, ())
-            is_valid = crossing.line_index < len(line_names) and crossing.class_index < len(names)
-            if (
-                not is_valid
-                or device_id != crossing.device_id
-                or abs(crossing.minute - minute) > MAX_REPORT_AGE_MINUTES
-            ):
-                continue
-            span = crossing.incarnation, crossing.stream_id, crossing.first_sequence, crossing.sequence
-            if not self._connection.execute(_CLAIM_SPAN, [device_id, *span, crossing.minute]).rowcount:
-                continue
-            series = get_line_series(crossing.line_index, crossing.class_index, crossing.direction_index)
-            records.append((crossing.minute, crossing.layout_id, class_set_ids[crossing.model_version], series, 1, 0))
-            named_crossing = FeedCrossing(
-                device_id=device_id,
-                line=line_names[crossing.line_index],
-                class_name=names[crossing.class_index],
-                direction=DIRECTIONS[crossing.direction_index],
-                track_id=crossing.track_id,
-                time_s=crossing.time_s,
-                incarnation=crossing.incarnation,
-                sequence=crossing.sequence,
-            )
-            stored.append((crossing, named_crossing))
-        self._connection.execute(_ADD_RECORDS, [json.dumps(records)])
+    def add_reports(self, edge_name: str, reports: Iterable[NumberedReport]) -> list[StoredReport]:
+        """Return the reports that were new. After a gap, observed time counts only once its crossings are known."""
+        stored = []
+        for run_id, run_reports in itertools.groupby(reports, lambda report: report.run_id):
+            query = "SELECT number, min_trusted_number FROM runs WHERE edge = ? AND run_id = ?"
+            number, min_trusted_number = self._execute(query, [edge_name, run_id]).fetchone() or (0, 0)
+            report_counts: collections.Counter[int] = collections.Counter()
+            for item in run_reports:
+                if item.number > number + 1:
+                    min_trusted_number = item.number + MAX_HELD_REPORT_COUNT + 1
+                if item.number > number and (
+                    report := self.add_report(item.content, item.number >= min_trusted_number)
+                ):
+                    number = item.number
+                    report_counts.update({stream.minute // 60 for stream in report.streams})
+                    stored.append(StoredReport(report, item.should_publish))
+            self._execute("REPLACE INTO runs VALUES (?, ?, ?, ?)", [edge_name, run_id, number, min_trusted_number])
+            for hour, count in report_counts.items():
+                self.add_coverage(hour, edge_name, run_id, stored_count=count)
         return stored
 
-    def add_summaries(
-        self, summaries: Sequence[StreamSummary], class_names: Mapping[int, tuple[str, ...]], minute: int
-    ) -> None:
-        class_set_ids, records = self._get_class_set_ids(class_names), []
-        for summary in summaries:
-            if (
-                summary.observed_seconds
-                and summary.model_version in class_set_ids
-                and self._get_layout(summary.layout_id)[0] == summary.device_id
-                and abs(summary.minute - minute) <= MAX_REPORT_AGE_MINUTES
-            ):
-                key = summary.minute, summary.layout_id, class_set_ids[summary.model_version]
-                records.append((*key, OBSERVATION_SERIES, summary.observed_frame_count, summary.observed_seconds))
-                for item in summary.occupancies:
-                    series = get_zone_series(item.zone_index, item.class_index)
-                    records.append((*key, series, item.total_count, item.max_count))
-        self._connection.execute(_ADD_RECORDS, [json.dumps(records)])
+    def add_report(self, content: bytes, has_observed_time: bool = True) -> CountReport | None:
+        """Return None for a malformed report. A refusal would block all that follow it."""
+        try:
+            report = decompress_report(content)
+            records = self._build_records(report)
+        except InvalidInputError as error:
+            _logger.error("dropped a report: %s", error)
+            return None
+        if not has_observed_time:
+            records["peak"][records["series"] == OBSERVATION_SERIES] = 0
+        self._records.append(records.tobytes())
+        return report
 
-    def archive_counts(self, minute: int) -> bool:
-        """Compress the oldest finished hour of some layouts, and return whether there was one."""
-        execute = self._connection.execute
-        (oldest_minute,) = execute("SELECT min(minute) FROM recent_counts").fetchone()
-        if oldest_minute is None or (hour := oldest_minute // 60) >= (minute - _ARCHIVE_DELAY_MINUTES) // 60:
-            return False
-        query = "SELECT DISTINCT layout_id FROM recent_counts WHERE minute = ? ORDER BY layout_id LIMIT ?"
-        layout_ids = [layout_id for (layout_id,) in execute(query, [oldest_minute, _ARCHIVE_STEP_LAYOUT_COUNT])]
-        selection = [json.dumps(list(range(60 * hour, 60 * hour + 60))), json.dumps(layout_ids)]
-        for layout_id, text in execute(count_records.SELECT_RECENT_RECORDS, selection).fetchall():
-            content = count_records.compress_records(count_records.parse_records(text))
-            execute("INSERT INTO archived_counts VALUES (?, ?, ?)", [hour, layout_id, content])
-        execute(count_records.DELETE_RECENT_RECORDS, selection)
-        return True
+    def write_changes(self, min_claim_minute: int) -> None:
+        records, self._records = count_records.join_records(self._records), []
+        shards = records["layout_id"] % SHARD_COUNT
+        for shard in np.bincount(shards).nonzero()[0].tolist():
+            selected = records.compress(shards == shard)
+            row = [shard, int(selected["minute"].min()), int(selected["minute"].max()), selected.tobytes()]
+            self._execute("INSERT INTO pending_counts VALUES (?, ?, ?, ?)", row)
+        self._claims.write_changes(min_claim_minute)
 
-    def delete_expired_counts(self, min_minute: int) -> None:
-        """Delete some of the archived hours that end by `min_minute`."""
-        self._connection.execute(
-            "DELETE FROM archived_counts WHERE rowid IN (SELECT rowid FROM archived_counts WHERE hour < ? LIMIT ?)",
-            [min_minute // 60, DELETION_STEP_ROW_COUNT],
+    def add_coverage(self, hour: int, edge: str, run_id: int, *, stored_count: int = 0, copied_count: int = 0) -> None:
+        self._execute(_ADD_COVERAGE, [hour, edge, run_id, stored_count, copied_count])
+
+    def set_current_layouts(self, layouts: Mapping[str, ShapeNames]) -> None:
+        """A current layout's lines and zones appear in queries also before anything was counted."""
+        for device_id, names in layouts.items():
+            statement = (
+                "UPDATE layouts SET is_current = layout_id = ?1 WHERE device_id = ?2 AND is_current != (layout_id = ?1)"
+            )
+            self._execute(statement, [self._get_layout_id(device_id, names), device_id])
+
+    def add_layout(self, layout_id: int, device_id: str, names: ShapeNames) -> None:
+        self._execute(
+            "INSERT OR IGNORE INTO layouts VALUES (?, ?, ?, 0)", [layout_id, device_id, encode_message(names)]
         )
 
-    def delete_expired_claims(self, minute: int) -> None:
-        self._connection.execute("DELETE FROM crossing_spans WHERE minute < ?", [minute - 2 * MAX_REPORT_AGE_MINUTES])
-        self._connection.execute("DELETE FROM reporters WHERE minute < ?", [minute - 2 * MAX_REPORT_AGE_MINUTES])
+    def add_class_set(self, class_set_id: int, class_names: tuple[str, ...]) -> None:
+        self._execute("INSERT OR IGNORE INTO class_sets VALUES (?, ?)", [class_set_id, encode_message(class_names)])
 
-    def _read_layout(self, layout_id: int) -> tuple[str, tuple[str, ...]]:
-        """Return the layout's device and the names of its lines. An edge may hold a layout that a restore removed."""
-        row = self._connection.execute(
-            "SELECT device_id, layout FROM layouts WHERE layout_id = ?", [layout_id]
-        ).fetchone()
-        return (row[0], tuple(line.name for line in decode_message(row[1], CameraLayout).lines)) if row else ("", ())
+    def _get_layout_id(self, device_id: str, names: ShapeNames) -> int:
+        if device_id not in self._layout_ids[names]:
+            self._layout_ids[names][device_id] = layout_id = count_records.compute_layout_id(device_id, names)
+            self.add_layout(layout_id, device_id, names)
+        return self._layout_ids[names][device_id]
 
-    def _get_class_set_ids(self, class_names: Mapping[int, tuple[str, ...]]) -> dict[int, int]:
-        execute, identifiers = self._connection.execute, {}
-        for version, names in class_names.items():
-            content = encode_message(names)
-            execute("INSERT OR IGNORE INTO class_sets (class_names) VALUES (?)", [content])
-            (identifiers[version],) = execute(
-                "SELECT class_set_id FROM class_sets WHERE class_names = ?", [content]
-            ).fetchone()
-        return identifiers
+    def _get_class_set_id(self, class_names: tuple[str, ...]) -> int:
+        if class_names not in self._class_set_ids:
+            self._class_set_ids[class_names] = class_set_id = count_records.compute_class_set_id(class_names)
+            self.add_class_set(class_set_id, class_names)
+        return self._class_set_ids[class_names]
+
+    def _build_records(self, report: CountReport) -> Records:
+        streams, known_ids = report.streams, [self._layout_ids[names] for names, _ in report.names]
+        for stream in streams:
+            if stream.crossing_count:
+                self._claims.claim_crossings(stream)
+        indexes = np.array([stream.names_index for stream in streams], np.intp)
+        counts, remainders = np.divmod(
+            np.array([len(stream.records) for stream in streams], np.intp), RECORD_FIELD_COUNT
+        )
+        if remainders.any() or (indexes >= len(report.names)).any():
+            raise InvalidInputError("a stream has an incomplete record, or a names_index that is out of range")
+        layout_ids = [
+            known_ids[item.names_index].get(item.device_id)
+            or self._get_layout_id(item.device_id, report.names[item.names_index][0])
+            for item in streams
+        ]
+        values = np.fromiter(itertools.chain.from_iterable([stream.records for stream in streams]), np.int64)
+        series, totals, peaks = values.reshape(-1, RECORD_FIELD_COUNT).T
+        count_records.check_records(series, totals, peaks)
+        records = np.empty(len(series), RECORD_DTYPE)
+        records["series"], records["total"], records["peak"] = series, totals, peaks
+        records["layout_id"] = np.repeat(layout_ids, counts)
+        records["minute"] = np.repeat([stream.minute for stream in streams], counts)
+        class_set_ids = np.array([self._get_class_set_id(class_names) for _, class_names in report.names])
+        records["class_set_id"] = class_set_ids[indexes].repeat(counts)
+        return records

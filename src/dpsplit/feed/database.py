@@ -1,102 +1,104 @@
-"""The feed service's SQLite file: its schema, its format version, and its backups."""
+"""The feed service's SQLite file: its schema, its format version, and copies of it."""
 
 import contextlib
 import fcntl
+import logging
 import os
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
+from dpsplit.common import sqlite_files
 from dpsplit.common.errors import ConflictError, InvalidInputError, UnavailableError
-from dpsplit.common.files import (
-    create_private_directory,
-    inherit_directory_owner,
-    synchronize_directory,
-    write_file_atomically,
-)
-from dpsplit.configuration.deployment import Configuration
-from dpsplit.protocol.identity import Role
-from dpsplit.transport.feed_client import get_feed_endpoint
+from dpsplit.common.files import create_private_directory, inherit_directory_owner, synchronize_directory
+from dpsplit.common.sqlite_support import require_sqlite
+from dpsplit.feed import migration
 
-FORMAT_VERSION = 1
+FILE_NAME = "feed.sqlite"
+FORMAT_VERSION = 2
 DELETION_STEP_ROW_COUNT = 2000  # per table and maintenance pass
 _APPLICATION_ID = int.from_bytes(b"dpfd")
+_SUBJECT = "the feed's database"
+# Tables that exist already are those of format version 1, which `migration` has not set aside.
 _SCHEMA = f"""
     PRAGMA application_id = {_APPLICATION_ID};
     PRAGMA user_version = {FORMAT_VERSION};
-    -- A layout never changes. A device's current one has its highest identifier.
-    CREATE TABLE layouts (layout_id INTEGER PRIMARY KEY, device_id TEXT NOT NULL, layout BLOB NOT NULL);
-    CREATE INDEX layouts_by_device ON layouts (device_id);
-    CREATE TABLE class_sets (class_set_id INTEGER PRIMARY KEY, class_names BLOB NOT NULL UNIQUE);
-    -- count_records.py describes these two. Both are ordered by time, so that writes and deletions touch few pages.
-    CREATE TABLE recent_counts (
-        minute INTEGER, layout_id INTEGER, class_set_id INTEGER, series INTEGER, total INTEGER, peak INTEGER,
-        PRIMARY KEY (minute, layout_id, class_set_id, series)
-    ) WITHOUT ROWID;
-    CREATE TABLE archived_counts (hour INTEGER, layout_id INTEGER, records BLOB NOT NULL);
-    CREATE INDEX archived_counts_by_hour ON archived_counts (hour, layout_id);
-    -- The releases from which each stream's stored crossings derive.
-    CREATE TABLE crossing_spans (
-        device_id TEXT, incarnation INTEGER, stream_id INTEGER, first_sequence INTEGER, last_sequence INTEGER,
-        minute INTEGER, PRIMARY KEY (device_id, incarnation, stream_id)
-    ) WITHOUT ROWID;
-    CREATE TABLE reporters (reporter_id INTEGER PRIMARY KEY, report_number INTEGER NOT NULL, minute INTEGER NOT NULL);
-    CREATE TABLE cameras (device_id TEXT PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
-    CREATE TABLE servers (role TEXT, name TEXT, instance_id TEXT, seen_at_s REAL, PRIMARY KEY (role, name));
-    CREATE TABLE incidents (
+    CREATE TABLE layouts (
+        layout_id INTEGER PRIMARY KEY, device_id TEXT NOT NULL, names BLOB NOT NULL, is_current INTEGER NOT NULL
+    );
+    CREATE INDEX layouts_of_devices ON layouts (device_id);
+    CREATE TABLE class_sets (class_set_id INTEGER NOT NULL UNIQUE, class_names BLOB NOT NULL);
+    -- count_tables.py describes these four. All are ordered by time, so that writes and deletions touch few pages.
+    CREATE TABLE pending_counts (shard INTEGER, min_minute INTEGER, max_minute INTEGER, records BLOB NOT NULL);
+    CREATE INDEX pending_counts_by_shard ON pending_counts (shard);
+    CREATE TABLE recent_counts (minute INTEGER, layout_id INTEGER, records BLOB NOT NULL);
+    CREATE INDEX recent_counts_by_minute ON recent_counts (minute, layout_id);
+    CREATE TABLE IF NOT EXISTS archived_counts (hour INTEGER, layout_id INTEGER, records BLOB NOT NULL);
+    CREATE INDEX IF NOT EXISTS archived_counts_by_hour ON archived_counts (hour, layout_id);
+    CREATE TABLE copied_counts (hour INTEGER, layout_id INTEGER, records BLOB NOT NULL, UNIQUE (hour, layout_id));
+    -- How many reports of each run have counts in each hour: stored here, and included in the copies.
+    CREATE TABLE coverage (
+        change_number INTEGER PRIMARY KEY AUTOINCREMENT, hour INTEGER, edge TEXT, run_id INTEGER,
+        stored_count INTEGER, copied_count INTEGER, UNIQUE (hour, edge, run_id)
+    );
+    -- A run is never forgotten, since an edge may return with its reports at any time. The latest has the last rowid.
+    CREATE TABLE runs (edge TEXT, run_id INTEGER, number INTEGER, min_trusted_number INTEGER, UNIQUE (edge, run_id));
+    CREATE TABLE claim_log (claims BLOB NOT NULL);
+    CREATE TABLE retention_clock (time_s REAL);
+    INSERT INTO retention_clock VALUES (NULL);
+    -- The lines and the log of format version 1. The service adds those that the store lacks.
+    CREATE TABLE store_entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS cameras (device_id TEXT PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS servers (
+        role TEXT, name TEXT, instance_id TEXT, seen_at_s REAL, PRIMARY KEY (role, name)
+    );
+    CREATE TABLE IF NOT EXISTS incidents (
         incident_id INTEGER PRIMARY KEY, role TEXT, name TEXT, kind TEXT, description TEXT, start_s REAL, end_s REAL
     );
-    CREATE INDEX incidents_by_subject ON incidents (role, name, end_s);
-    CREATE INDEX incidents_by_end ON incidents (end_s);
-    CREATE INDEX server_incidents ON incidents (start_s) WHERE role != 'device';
-    CREATE TABLE actions (action BLOB NOT NULL);
-    CREATE TABLE tokens (digest BLOB PRIMARY KEY, operator TEXT, key_digest BLOB, expires_at_s REAL);
+    CREATE INDEX IF NOT EXISTS incidents_by_subject ON incidents (role, name, end_s);
+    CREATE INDEX IF NOT EXISTS incidents_by_end ON incidents (end_s);
+    CREATE INDEX IF NOT EXISTS server_incidents ON incidents (start_s) WHERE role != 'device';
 """
-_WRITER_SETTINGS = f"""
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL;
-    PRAGMA cache_size = -65536;
-    PRAGMA wal_autocheckpoint = 8192;
-    PRAGMA journal_size_limit = {64 * 2**20};
-    PRAGMA wal_checkpoint(FULL);
-"""
+_WRITER_SETTINGS = "PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192;"
 
-
-def get_database_path(configuration: Configuration) -> Path:
-    return configuration.get_data_directory(Role.FEED, get_feed_endpoint(configuration).name) / "feed.sqlite"
-
-
-def create_database(path: Path) -> None:
-    create_private_directory(path.parent)
-    with contextlib.closing(sqlite3.connect(":memory:")) as connection:
-        connection.executescript(_SCHEMA)
-        write_file_atomically(path, connection.serialize())
+_logger = logging.getLogger(__name__)
 
 
 @contextlib.contextmanager
 def open_reader(path: Path) -> Iterator[sqlite3.Connection]:
     """Yield a connection that reads one snapshot of durable data."""
-    with contextlib.closing(_connect(path)) as connection, run_transaction(connection):
+    connection, format_version = _connect(path)
+    with contextlib.closing(connection), run_transaction(connection):
+        if format_version != FORMAT_VERSION:
+            raise UnavailableError(f"{path} has format version {format_version}; start the feed service to upgrade it")
         yield connection
 
 
 @contextlib.contextmanager
 def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
-    """Yield the only writing connection. Its checkpoint makes durable what a killed service had not synchronised."""
-    if not path.exists():
-        raise InvalidInputError(
-            f"{path}: the feed's database is missing; restore it with `dpsplit feed restore`, or create an empty one "
-            "with `dpsplit feed init`"
-        )
-    with _lock_directory(path.parent), contextlib.closing(_connect(path)) as connection:
-        with _translate_errors():
-            connection.executescript(_WRITER_SETTINGS)
-        yield connection
+    """Yield the only writing connection, after creating a missing database or upgrading an old one."""
+    require_sqlite((3, 35), "the feed service", needs_json=True)
+    create_private_directory(path.parent)
+    with _lock_directory(path.parent):
+        path.touch(0o600)
+        connection, format_version = _connect(path)
+        with contextlib.closing(connection):
+            with sqlite_files.translate_errors(path):
+                sqlite_files.prepare_writes(connection)
+                connection.executescript(_WRITER_SETTINGS)
+                if not format_version:
+                    _logger.info("creating %s; it receives the counts that the edges and other services hold", path)
+                    connection.executescript(f"BEGIN; {_SCHEMA} COMMIT;")
+                elif format_version < FORMAT_VERSION:
+                    with connection:
+                        connection.executescript(f"BEGIN; {migration.SET_ASIDE_TABLES} {_SCHEMA}")
+                        migration.convert_tables(connection)
+            yield connection
 
 
 @contextlib.contextmanager
 def run_transaction(connection: sqlite3.Connection) -> Iterator[None]:
-    with _translate_errors(), connection:
+    with sqlite_files.translate_errors(_SUBJECT), connection:
         connection.execute("BEGIN")
         yield
 
@@ -118,15 +120,15 @@ def restore_backup(path: Path, backup_path: Path) -> None:
 
 
 def _copy_database(source_path: Path, target_path: Path) -> None:
+    if not (source_path.is_file() and source_path.stat().st_size):
+        raise InvalidInputError(f"{source_path}: expected a feed service's database, got no file or an empty one")
     temporary_path = target_path.with_name(f".{target_path.name}.partial")
-    with contextlib.closing(_connect(source_path)) as source:
+    with contextlib.closing(_connect(source_path)[0]) as source:
         try:
             temporary_path.unlink(missing_ok=True)
             temporary_path.touch(mode=0o600)
-            with _translate_errors():
+            with sqlite_files.translate_errors(target_path):
                 source.execute("VACUUM INTO ?", [temporary_path.resolve().as_uri()])
-                with contextlib.closing(_connect(temporary_path)) as copy:
-                    copy.execute("DELETE FROM tokens")  # a restore must not revive a token that was revoked since
             with temporary_path.open("rb") as file:
                 os.fsync(file.fileno())
             inherit_directory_owner(temporary_path)
@@ -136,20 +138,13 @@ def _copy_database(source_path: Path, target_path: Path) -> None:
     synchronize_directory(target_path.parent)
 
 
-def _connect(path: Path) -> sqlite3.Connection:
-    try:
-        connection = sqlite3.connect(
-            f"{path.resolve().as_uri()}?mode=rw", uri=True, isolation_level=None, check_same_thread=False
-        )
-        query = "SELECT * FROM pragma_application_id, pragma_user_version"
-        application_id, format_version = connection.execute(query).fetchone()
-    except sqlite3.Error as error:
-        raise InvalidInputError(f"{path}: cannot open the feed's database: {error}") from error
-    if (application_id, format_version) != (_APPLICATION_ID, FORMAT_VERSION):
-        connection.close()
-        found = f"format version {format_version}" if application_id == _APPLICATION_ID else "another kind of file"
-        raise InvalidInputError(f"{path}: expected a feed database of format version {FORMAT_VERSION}, got {found}")
-    return connection
+def _connect(path: Path) -> tuple[sqlite3.Connection, int]:
+    """Return a connection and the format version."""
+    with sqlite_files.translate_errors(path), contextlib.ExitStack() as stack:
+        connection = stack.enter_context(contextlib.closing(sqlite_files.connect_file(path)))
+        format_version = sqlite_files.read_format_version(connection, path, _APPLICATION_ID, FORMAT_VERSION)
+        stack.pop_all()
+    return connection, format_version
 
 
 @contextlib.contextmanager
@@ -163,11 +158,3 @@ def _lock_directory(directory: Path) -> Iterator[None]:
         yield
     finally:
         os.close(descriptor)
-
-
-@contextlib.contextmanager
-def _translate_errors() -> Iterator[None]:
-    try:
-        yield
-    except sqlite3.Error as error:
-        raise UnavailableError(f"the feed's database failed: {error}") from error

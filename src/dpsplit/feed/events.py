@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 
 from dpsplit.common.events import Event
-from dpsplit.protocol.feed_messages import Crossing
+from dpsplit.protocol.count_messages import StreamCounts
 
 
 @dataclass(frozen=True, slots=True)
 class CrossingsStored(Event):
-    """The crossings are durably counted, and their report is not yet acknowledged."""
+    """The streams of one report are durably counted, and their crossings are not yet published."""
 
-    crossings: list[Crossing]
+    streams: list[StreamCounts]

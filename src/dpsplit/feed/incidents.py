@@ -31,6 +31,10 @@ class IncidentLog:
     def record_silence(self, role: Role, name: str, now_s: float) -> None:
         self.set_open_incidents(role, name, {_OUTAGE: ("The server does not answer.", now_s)}, now_s)
 
+    def record_hang(self, role: Role, name: str, start_s: float, end_s: float) -> None:
+        statement = "INSERT INTO incidents VALUES (NULL, ?, ?, ?, 'The server did not answer.', ?, ?)"
+        self._execute(statement, [role, name, _OUTAGE, start_s, end_s])
+
     def record_answer(self, role: Role, name: str, health: ServerHealth, now_s: float) -> None:
         """An edge announces each start with its first report, which also shows two restarts between polls."""
         if role is not Role.EDGE:

@@ -2,8 +2,10 @@
 
 import collections
 import itertools
+import secrets
 import time
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.protocol.feed_messages import (
@@ -18,17 +20,24 @@ MAX_WATCHED_COUNT = 256
 MAX_DEVICE_WATCHED_COUNT = 192  # devices that read their own feed leave room for operators
 _WATCH_TIMEOUT_S = 10
 _EDGE_TIMEOUT_S = 3
+_MAX_FIRST_FRAME_AGE_S = 2
 _MAX_FRAME_COUNT = 300
 _MAX_RESPONSE_FRAME_COUNT = 60
 # An edge learns of a watch from one report's acknowledgement, and its workers have it two reports later.
 _PROPAGATION_REPORT_COUNT = 3
 
 
+class _Entry(NamedTuple):
+    cursor: int
+    received_at_s: float
+    frame: TrackedFrame
+
+
 @dataclass
 class _Watch:
     report_counts: collections.Counter[str]  # of the edges when the watch began
     read_at_s: float = 0.0
-    frames: dict[tuple[int, int], tuple[int, TrackedFrame]] = field(default_factory=dict)  # with cursors, by release
+    frames: dict[tuple[int, int], _Entry] = field(default_factory=dict)  # by release
     picture: ReleasePicture | None = None
 
 
@@ -37,7 +46,7 @@ class LiveFrames:
         self._watches: dict[str, _Watch] = {}
         self._report_counts: collections.Counter[str] = collections.Counter()
         self._report_times_s: dict[str, float] = {}
-        self._cursor = time.time_ns() // 1000  # above the cursors of an earlier process
+        self._cursor = self._first_cursor = 1 + secrets.randbits(51)  # apart from those of any other process
 
     def list_watched_devices(self, edge_name: str) -> list[str]:
         """Return the cameras whose frames the edges must forward, for the acknowledgement of one edge's report."""
@@ -54,7 +63,7 @@ class LiveFrames:
             watch, release = self._watches.get(frame.device_id), (frame.incarnation, frame.sequence)
             if watch and release not in watch.frames:
                 self._cursor += 1
-                watch.frames[release] = self._cursor, frame
+                watch.frames[release] = _Entry(self._cursor, time.monotonic(), frame)
                 if len(watch.frames) > _MAX_FRAME_COUNT:
                     del watch.frames[next(iter(watch.frames))]
         for device_id in part.pictures.keys() & self._watches.keys():
@@ -72,11 +81,14 @@ class LiveFrames:
             for name, time_s in self._report_times_s.items()
             if now_s < time_s + _EDGE_TIMEOUT_S
         ]
-        unread = (item for item in watch.frames.values() if item[0] > request.cursor)
+        if self._first_cursor <= request.cursor <= self._cursor:
+            unread = (item for item in watch.frames.values() if item.cursor > request.cursor)
+        else:  # a new reader gets no frames that a camera sent before it stopped
+            unread = (item for item in watch.frames.values() if item.received_at_s > now_s - _MAX_FIRST_FRAME_AGE_S)
         items = list(itertools.islice(unread, _MAX_RESPONSE_FRAME_COUNT))
         return ReadFramesResponse(
             is_watched=min(report_counts, default=0) >= _PROPAGATION_REPORT_COUNT,
-            cursor=items[-1][0] if items else self._cursor,
-            frames=[frame for _, frame in items],
+            cursor=items[-1].cursor if items else self._cursor,
+            frames=[item.frame for item in items],
             picture=watch.picture if request.needs_picture and items else None,
         )

@@ -1,66 +1,71 @@
-"""Tokens that carry an operator's authority to the page, and the log of operators' changes."""
+"""Tokens that carry an operator's authority to the page. The store holds their digests, for every feed service."""
 
 import hashlib
 import secrets
-import sqlite3
 from collections.abc import Container
-from typing import Any
+from typing import Literal
 
-from dpsplit.accountant.client import check_reason
+from msgspec import Struct, structs
+
 from dpsplit.common.errors import PermissionDeniedError
-from dpsplit.protocol.account_messages import OperatorAction
-from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.control_room_messages import OperatorToken
-from dpsplit.protocol.identity import Identity, Role
+from dpsplit.feed.camera_setups import build_action_put
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.control_room_messages import TOKEN_PREFIX, OperatorToken, SignInRequest
+from dpsplit.protocol.identity import Identity
+from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Store, Transaction
+from dpsplit.store.records import decode_record, read_record
 
 TOKEN_LIFETIME_S = 12 * 3600
+_SIGN_IN_STEP = "run `dpsplit sign-in`, and open the link that it prints"
 
 
-def issue_token(connection: sqlite3.Connection, operator: Identity, now_s: float) -> OperatorToken:
+class _TokenRecord(Struct, frozen=True):
+    operator: str
+    key_digest: bytes
+    expires_at_s: float
+    is_link: bool  # a link's token is good for one sign-in, and for nothing else
+    format_version: Literal[1] = 1
+
+
+async def issue_token(store: Store, operator: Identity, now_s: float) -> OperatorToken:
+    """Return the token of a link, and delete some expired tokens."""
     token = OperatorToken(secrets.token_urlsafe(24), operator.name, now_s + TOKEN_LIFETIME_S)
-    connection.execute("DELETE FROM tokens WHERE expires_at_s < ?", [now_s])
-    row = [_compute_digest(token.token), operator.name, operator.key_digest, token.expires_at_s]
-    connection.execute("INSERT INTO tokens VALUES (?, ?, ?, ?)", row)
-    log_action(connection, operator.name, "sign_in", "", {}, now_s)
+    record = _TokenRecord(operator.name, operator.key_digest, token.expires_at_s, is_link=True)
+    puts = {_build_key(token.token): encode_message(record)} | build_action_put(operator.name, "sign_in", "", {}, now_s)
+    entries = await store.scan_prefix(TOKEN_PREFIX)
+    keys = [key for key, entry in entries.items() if decode_record(key, entry.value, _TokenRecord).expires_at_s < now_s]
+    await store.commit_transaction(Transaction({}, puts, keys[: MAX_TRANSACTION_KEY_COUNT - len(puts)]))
     return token
 
 
-def revoke_token(connection: sqlite3.Connection, token: str) -> None:
-    connection.execute("DELETE FROM tokens WHERE digest = ?", [_compute_digest(token)])
+async def sign_in(store: Store, request: SignInRequest, revoked_keys: Container[bytes], now_s: float) -> OperatorToken:
+    record, revision = await read_record(store, link_key := _build_key(request.link_token), _TokenRecord)
+    if record and record.is_link:
+        puts = {_build_key(request.token): encode_message(structs.replace(record, is_link=False))}
+        deletes = {link_key} - puts.keys()
+        await store.commit_transaction(Transaction({link_key: revision}, puts, list(deletes)))
+    try:
+        return await check_token(store, request.token, revoked_keys, now_s)
+    except PermissionDeniedError:
+        raise PermissionDeniedError(f"the link has expired, or was already used: {_SIGN_IN_STEP}") from None
 
 
-def authorize_change(
-    connection: sqlite3.Connection,
-    caller: Identity,
-    token: str | None,
-    revoked_key_digests: Container[bytes],
-    now_s: float,
-) -> str:
-    """Return the name of the operator on whose authority `caller` acts."""
-    if caller.role is Role.OPERATOR:
-        return caller.name
-    query = "SELECT operator, key_digest FROM tokens WHERE digest = ? AND expires_at_s > ?"
-    row = connection.execute(query, [_compute_digest(token or ""), now_s]).fetchone()
-    if row is None or row[1] in revoked_key_digests:
-        raise PermissionDeniedError(
-            "a change needs an operator: run `dpsplit sign-in`, and open the link that it prints"
-        )
-    return row[0]
+async def check_token(store: Store, token: str, revoked_keys: Container[bytes], now_s: float) -> OperatorToken:
+    """Raise PermissionDeniedError unless `token` is that of a current sign-in."""
+    record, _ = await read_record(store, _build_key(token), _TokenRecord)
+    if (
+        not record
+        or record.is_link
+        or record.key_digest in revoked_keys
+        or not 0 < record.expires_at_s - now_s < 2 * TOKEN_LIFETIME_S
+    ):
+        raise PermissionDeniedError(f"this needs an operator: {_SIGN_IN_STEP}")
+    return OperatorToken(token, record.operator, record.expires_at_s)
 
 
-def log_action(
-    connection: sqlite3.Connection, operator: str, name: str, reason: str, changes: dict[str, Any], now_s: float
-) -> None:
-    check_reason(reason)
-    action = OperatorAction(
-        action_id=secrets.token_hex(8), time_s=now_s, operator=operator, action=name, reason=reason, changes=changes
-    )
-    connection.execute("INSERT INTO actions VALUES (?)", [encode_message(action)])
+async def revoke_token(store: Store, token: str) -> None:
+    await store.commit_transaction(Transaction({}, deletes=[_build_key(token)]))
 
 
-def list_actions(connection: sqlite3.Connection) -> list[OperatorAction]:
-    return [decode_message(content, OperatorAction) for (content,) in connection.execute("SELECT action FROM actions")]
-
-
-def _compute_digest(token: str) -> bytes:
-    return hashlib.sha256(token.encode()).digest()
+def _build_key(token: str) -> str:
+    return TOKEN_PREFIX + hashlib.sha256(token.encode()).hexdigest()

@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
-import functools
 import gc
 import itertools
+import logging
 import secrets
 import sys
 import time
@@ -15,35 +15,53 @@ from typing import NoReturn, TypeVar
 
 import prometheus_client
 
-from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.feed import count_queries, database, layouts, operators
+from dpsplit.configuration.feed import FeedServiceEndpoint
+from dpsplit.feed import camera_setups, count_copies, count_queries, database, operators
+from dpsplit.feed.camera_setups import CameraSetup, SetupReader
+from dpsplit.feed.cameras import list_alert_kinds
+from dpsplit.feed.catch_up import CatchUp
+from dpsplit.feed.clock import FeedClock
+from dpsplit.feed.count_writer import StoredReport
+from dpsplit.feed.crossing_publisher import publish_crossings
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.live_frames import LiveFrames
 from dpsplit.feed.metrics import FleetCollector
 from dpsplit.feed.server_watch import watch_servers
-from dpsplit.feed.state import FeedState, StoredReport
+from dpsplit.feed.state import FeedState
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol import control_room_messages as messages
-from dpsplit.protocol import feed_messages
+from dpsplit.protocol import count_messages, feed_messages
 from dpsplit.protocol.camera_layout import CameraLayout
-from dpsplit.protocol.feed_messages import FeedReport, ReadFramesRequest, ReadFramesResponse, ReportAcknowledgement
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.count_messages import CoverageRequest, CoverageResponse, HourPage
+from dpsplit.protocol.feed_messages import (
+    LivenessReport,
+    LivenessResponse,
+    ReadFramesRequest,
+    ReadFramesResponse,
+    ReportPart,
+)
 from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.protocol.messages import Empty
-from dpsplit.store.batching import Batcher
+from dpsplit.store.client import connect_store
+from dpsplit.store.interface import Store
 from dpsplit.transport.device_list import fetch_device_records
-from dpsplit.transport.feed_client import get_feed_endpoint
-from dpsplit.transport.mqtt import CrossingMessage, FeedClient, connect_broker
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
+from dpsplit.transport.mqtt import FeedClient, connect_broker
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
-_GROUP_COMMIT_INTERVAL_S = 0.05
 _MAINTENANCE_INTERVAL_S = 1
+_MIN_HANG_DURATION_S = 5
 _METRICS_INTERVAL_S = 5
+_SETUP_INTERVAL_S = 0.5
 _ACCOUNT_READS_PER_S = 2000
+_SETUP_READS_PER_S = 20_000
+_SETUP_STEP_COUNT = 2000
 _MAX_CONCURRENT_QUERY_COUNT = 2
 _MAX_QUERY_WAIT_S = 2
 # SQLite releases the interpreter lock for each row, and the default interval of 5 ms would then stall the state thread.
@@ -52,95 +70,137 @@ _GC_THRESHOLD_OBJECT_COUNT = 50_000
 
 ResultT = TypeVar("ResultT")
 
+_logger = logging.getLogger(__name__)
+
 
 async def run_feed_service(runtime: Runtime) -> None:
-    configuration = runtime.configuration
+    endpoint, settings, clock = runtime.endpoint, runtime.configuration.feed, FeedClock(runtime.get_wall_time_s)
+    assert isinstance(endpoint, FeedServiceEndpoint)
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
     with contextlib.ExitStack() as stack:
-        connection = stack.enter_context(database.open_writer(database.get_database_path(configuration)))
-        state = FeedState(connection, get_feed_endpoint(configuration).retention_days, runtime.get_wall_time_s)
+        connection = stack.enter_context(database.open_writer(runtime.data_directory / database.FILE_NAME))
+        state = FeedState(connection, endpoint.retention_days, clock.get_time_s)
         thread = StateThread(state, stack.enter_context(ThreadPoolExecutor(1)))
-        broker = (
-            stack.enter_context(connect_broker(configuration.feed, runtime.credentials)) if configuration.feed else None
-        )
-        await _FeedService(runtime, thread, broker).serve_forever()
+        broker = stack.enter_context(connect_broker(settings, runtime.credentials)) if settings else None
+        async with connect_store(runtime) as store:
+            await _FeedService(runtime, thread, clock, store, broker).serve_forever()
 
 
 class _FeedService:
-    def __init__(self, runtime: Runtime, thread: StateThread, broker: FeedClient | None) -> None:
-        self._runtime, self._thread, self._broker = runtime, thread, broker
+    def __init__(
+        self, runtime: Runtime, thread: StateThread, clock: FeedClock, store: Store, broker: FeedClient | None
+    ) -> None:
+        self._runtime, self._thread, self._clock, self._store, self._broker = runtime, thread, clock, store, broker
         self._state, self._table = thread.state, thread.state.table
         self._instance_id = secrets.randbits(52)
-        self._live_frames = LiveFrames()
-        self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
-        self._batcher = Batcher(
-            self._store_reports, lambda items: len(list(items)), max_running_count=1, max_wait_s=DEFAULT_TIMEOUT_S
+        self._catch_up = CatchUp(
+            runtime, thread, can_publish=lambda: bool(broker and broker.is_connected()), on_stored=self._handle_report
         )
+        self._live_frames = LiveFrames()
+        self._setups, self._setup_lock = SetupReader(store), asyncio.Lock()
+        self._unapplied_setups: dict[str, CameraSetup] = {}
+        self._layouts, self._are_layouts_current = LayoutTable(), False
+        self._edge_run_ids: dict[str, int] = {}
+        self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
         self._registry, self._collector = prometheus_client.CollectorRegistry(), FleetCollector()
         self._registry.register(self._collector)
-        self._frame_counter, self._crossing_counter, self._unpublished_counter = (
+        self._crossing_counter, self._unpublished_counter = (
             prometheus_client.Counter(f"dpsplit_feed_{name}", description, ["edge"], registry=self._registry)
             for name, description in (
-                ("frames", "Releases that were tracked"),
                 ("crossings", "Crossings that were stored"),
                 ("unpublished_crossings", "Stored crossings that the MQTT broker could not take"),
             )
         )
+        prometheus_client.Gauge(
+            "dpsplit_feed_backlog_reports", "Reports that wait on reachable edges", registry=self._registry
+        ).set_function(self._catch_up.count_remaining_reports)
 
     async def serve_forever(self) -> None:
-        connection, read = self._state.connection, self._read_database
+        read, store, get_time_s = self._read_database, self._store, self._clock.get_time_s
         handlers: Handlers = {
-            feed_messages.REPORT_FEED: self._report_feed,
+            feed_messages.REPORT_LIVENESS: self._report_liveness,
             feed_messages.READ_FRAMES: self._read_frames,
+            count_messages.READ_COVERAGE: self._read_coverage,
+            count_messages.READ_HOUR: lambda _, request: read(lambda reader: count_copies.read_hour(reader, request)),
+            count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
             messages.LIST_CAMERAS: self._list_cameras,
             messages.CHANGE_CAMERAS: self._change_cameras,
-            messages.REVOKE_TOKEN: self._revoke_token,
-            messages.ISSUE_TOKEN: lambda caller, _: self._thread.run_transaction(
-                functools.partial(operators.issue_token, connection, caller)
+            messages.GET_LAYOUTS: self._get_layouts,
+            messages.ISSUE_TOKEN: lambda caller, _: operators.issue_token(store, caller, get_time_s()),
+            messages.SIGN_IN: lambda _, request: operators.sign_in(
+                store, request, self._get_revoked_keys(), get_time_s()
             ),
+            messages.CHECK_TOKEN: lambda _, token: self._check_token(token),
+            messages.REVOKE_TOKEN: self._revoke_token,
             messages.LIST_INCIDENTS: lambda _, request: read(
                 lambda reader: IncidentLog(reader).list_incidents(request)
             ),
-            messages.GET_LAYOUTS: self._get_layouts,
-            messages.LIST_FEED_ACTIONS: lambda _caller, _request: read(operators.list_actions),
+            messages.LIST_FEED_ACTIONS: lambda _caller, _request: camera_setups.list_actions(store),
         }
         async with serve_methods(self._runtime, handlers, registry=self._registry, check_health=self._check_health):
             self._runtime.emit_event(Ready())
             await run_concurrently(
-                self._maintain_state(), self._follow_accounts(), watch_servers(self._runtime, self._thread)
+                self._maintain_state(),
+                self._keep_time(),
+                self._follow_accounts(),
+                self._follow_setups(),
+                watch_servers(self._runtime, self._thread, self._catch_up),
             )
 
     async def _check_health(self) -> None:
         if self._thread.write_error:
             raise UnavailableError(str(self._thread.write_error))
+        await self._catch_up.wait_for_start()
 
-    async def _report_feed(self, caller: Identity, report: FeedReport) -> ReportAcknowledgement:
-        await asyncio.sleep(-time.monotonic() % _GROUP_COMMIT_INTERVAL_S)
-        stored = await self._batcher.submit_item((caller.name, report))
-        for part in stored.parts:
-            self._live_frames.add_part(part)
-            self._frame_counter.labels(caller.name).inc(sum(summary.frame_count for summary in part.summaries))
-        if stored.crossings:
-            self._runtime.emit_event(CrossingsStored([item for item, _ in stored.crossings]))
-            self._crossing_counter.labels(caller.name).inc(len(stored.crossings))
-        if stored.crossings and self._broker and (settings := self._runtime.configuration.feed):
-            if self._broker.has_capacity():
-                topic, crossings = (
-                    f"{settings.topic_prefix}/crossings/{caller.name}",
-                    [item for _, item in stored.crossings],
+    async def _report_liveness(self, caller: Identity, report: LivenessReport) -> LivenessResponse:
+        self._clock.add_vote(caller.name, report.wall_time_s, report.feed_time_s)
+        for content in report.frame_parts:
+            self._live_frames.add_part(decode_message(bytes(content), ReportPart))
+
+        def add_streams() -> None:
+            now_s = self._clock.get_time_s()
+            for stream in report.streams:
+                self._table.add_stream(caller.name, stream, now_s)
+
+        if report.streams:
+            await self._thread.run_function(add_streams)
+        if self._edge_run_ids.get(caller.name) != report.run_id:
+            with contextlib.suppress(UnavailableError):
+                await self._thread.run_transaction(
+                    lambda now_s: self._state.incidents.record_start(Role.EDGE, caller.name, str(report.run_id), now_s)
                 )
-                self._broker.publish_items(topic, crossings, functools.partial(CrossingMessage, 1, caller.name))
-            else:
-                self._unpublished_counter.labels(caller.name).inc(len(stored.crossings))
-        watched_ids = self._live_frames.list_watched_devices(caller.name)
-        return ReportAcknowledgement(self._instance_id, self._runtime.get_wall_time_s(), stored.layouts, watched_ids)
+                self._edge_run_ids[caller.name] = report.run_id
+        digests = report.layout_digests
+        buckets = self._layouts.select_buckets(digests) if digests and self._are_layouts_current else None
+        return LivenessResponse(self._clock.get_time_s(), buckets, self._live_frames.list_watched_devices(caller.name))
 
-    async def _store_reports(self, reports: list[tuple[str, FeedReport]]) -> list[StoredReport]:
-        return await self._thread.run_transaction(
-            lambda now_s: [self._state.store_report(edge_name, report, now_s) for edge_name, report in reports]
-        )
+    def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
+        if not (streams := [stream for stream in stored.report.streams if stream.crossing_count]):
+            return
+        self._runtime.emit_event(CrossingsStored(streams))
+        self._crossing_counter.labels(edge_name).inc(count := sum(stream.crossing_count for stream in streams))
+        if self._broker and (settings := self._runtime.configuration.feed):
+            if not self._broker.has_capacity():
+                self._unpublished_counter.labels(edge_name).inc(count)
+            elif stored.should_publish:
+                try:
+                    publish_crossings(self._broker, settings.topic_prefix, edge_name, stored.report)
+                except (InvalidInputError, IndexError) as error:
+                    _logger.error("cannot publish the crossings of a report of %s: %s", edge_name, error)
+
+    async def _read_coverage(self, caller: Identity, request: CoverageRequest) -> CoverageResponse:
+        """A peer gets whatever is here, since two services may start together. A backup waits as a query does."""
+        if caller.role is not Role.FEED:
+            await self._catch_up.wait_until_current()
+        change_number = request.change_number if request.instance_id == self._instance_id else 0
+        coverage = await self._read_database(lambda reader: count_copies.read_coverage(reader, change_number))
+        return CoverageResponse(self._instance_id, *coverage)
+
+    async def _merge_hour(self, caller: Identity, page: HourPage) -> Empty:
+        await self._catch_up.merge_hour(page)
+        return Empty()
 
     async def _read_frames(self, caller: Identity, request: ReadFramesRequest) -> ReadFramesResponse:
         if caller.role is Role.DEVICE and caller.name != request.device_id:
@@ -152,36 +212,49 @@ class _FeedService:
 
     async def _query_counts(self, caller: Identity, request: messages.CountsRequest) -> messages.CountsResponse:
         await self._require_devices([request.device_id] if request.device_id else [])
-        response = await self._read_database(lambda reader: count_queries.query_counts(reader, request))
-        for device_id in dict.fromkeys(series.device_id for series in response.series):
-            if (camera := self._table.cameras.get(device_id)) and camera.record.camera_type == "moving":
-                response.moving_device_ids.append(device_id)
-        return response
+        await (self._catch_up.wait_for_start() if request.first_device_id else self._catch_up.wait_until_current())
+        return await self._read_database(lambda reader: count_queries.query_counts(reader, request))
 
     async def _list_cameras(self, caller: Identity, request: messages.CamerasRequest) -> messages.CamerasResponse:
         await self._require_devices(request.device_ids or [])
-        return await self._thread.run_function(
-            lambda: self._table.list_cameras(request, self._runtime.get_wall_time_s())
-        )
+        return await self._thread.run_function(lambda: self._table.list_cameras(request, self._clock.get_time_s()))
 
     async def _get_layouts(self, caller: Identity, request: messages.LayoutsRequest) -> dict[str, CameraLayout]:
+        """Return the layouts of the named devices, or of every device that has a line or a zone."""
         await self._require_devices(request.device_ids or [])
-        return await self._read_database(lambda reader: layouts.read_layouts(reader, request.device_ids))
+        setups = await self._read_setups()
+        if request.device_ids is None:
+            return {name: setup.layout for name, setup in setups.items() if setup.layout != CameraLayout()}
+        return {name: setups.get(name, CameraSetup()).layout for name in request.device_ids}
 
     async def _change_cameras(self, caller: Identity, request: messages.ChangeRequest) -> list[str]:
-        await self._require_devices([*request.layouts, *request.acknowledged_device_ids])
-        revoked_keys = self._runtime.fleet.revoked_credential_keys
-        return await self._thread.run_transaction(
-            functools.partial(self._state.change_cameras, caller, request, revoked_keys)
+        operator = (
+            caller.name if caller.role is Role.OPERATOR else (await self._check_token(request.token or "")).operator
         )
+        await self._require_devices([*request.layouts, *request.acknowledged_device_ids])
+        if self._setups.setups is None:  # the lines of an upgraded database must reach the store first
+            await self._read_setups()
+        alerts = {name: list_alert_kinds(self._table.cameras[name]) for name in request.acknowledged_device_ids}
+        changed_ids = await camera_setups.change_cameras(
+            self._store, operator, request, alerts, self._clock.get_time_s()
+        )
+        if alerts:
+            await self._read_setups()
+        return changed_ids
+
+    def _get_revoked_keys(self) -> Collection[bytes]:
+        return self._runtime.fleet.revoked_credential_keys
+
+    async def _check_token(self, token: str) -> messages.OperatorToken:
+        return await operators.check_token(self._store, token, self._get_revoked_keys(), self._clock.get_time_s())
 
     async def _revoke_token(self, caller: Identity, token: str) -> Empty:
-        await self._thread.run_transaction(lambda _: operators.revoke_token(self._state.connection, token))
+        await operators.revoke_token(self._store, token)
         return Empty()
 
     async def _read_database(self, query: Callable[[Connection], ResultT]) -> ResultT:
         def run_query() -> ResultT:
-            with database.open_reader(database.get_database_path(self._runtime.configuration)) as reader:
+            with database.open_reader(self._runtime.data_directory / database.FILE_NAME) as reader:
                 return query(reader)
 
         timeout_at_s = time.monotonic() + _MAX_QUERY_WAIT_S
@@ -197,7 +270,7 @@ class _FeedService:
 
     async def _read_accounts(self, device_ids: list[str] | None) -> None:
         accounts = await fetch_device_records(self._runtime, device_ids)
-        await self._thread.run_function(lambda: self._table.set_accounts(accounts, self._runtime.get_wall_time_s()))
+        await self._thread.run_function(lambda: self._table.set_accounts(accounts, self._clock.get_time_s()))
 
     async def _follow_accounts(self) -> NoReturn:
         """A small fleet's accounts are read every second, and a large one's less often."""
@@ -211,10 +284,58 @@ class _FeedService:
                 )
             await asyncio.sleep(1 + len(self._table.cameras) / _ACCOUNT_READS_PER_S)
 
+    async def _read_setups(self) -> dict[str, CameraSetup]:
+        """Return every camera's current setup, and pass its changes on to the alerts, the edges and the queries."""
+        async with self._setup_lock:
+            if self._setups.setups is None:
+                query = "SELECT key, value FROM store_entries"
+                entries = await self._thread.run_function(lambda: dict(self._state.connection.execute(query)))
+                await camera_setups.add_absent_entries(self._store, entries)
+            if changes := await self._setups.read_changes():
+                layouts = {name: encode_message(setup.layout) for name, setup in changes.items()}
+                self._layouts.set_layouts(self._layouts.layouts | layouts)
+                times_s = {name: setup.acknowledged_at_s for name, setup in changes.items()}
+                await self._thread.run_function(lambda: self._table.set_acknowledgements(times_s))
+                self._unapplied_setups |= changes
+            with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
+                while self._unapplied_setups:
+                    await self._store_current_layouts(list(itertools.islice(self._unapplied_setups, _SETUP_STEP_COUNT)))
+            return self._setups.setups or {}
+
+    async def _store_current_layouts(self, device_ids: list[str]) -> None:
+        names = {name: count_messages.get_shape_names(self._unapplied_setups[name].layout) for name in device_ids}
+        await self._thread.run_transaction(lambda _: self._state.counts.set_current_layouts(names))
+        for name in device_ids:
+            del self._unapplied_setups[name]
+
+    async def _follow_setups(self) -> NoReturn:
+        while True:
+            try:
+                await self._read_setups()
+                self._are_layouts_current = True
+            except DpsplitError:  # the store's own health reports it
+                self._are_layouts_current = False
+            await asyncio.sleep(_SETUP_INTERVAL_S + len(self._layouts.layouts) / _SETUP_READS_PER_S)
+
+    async def _keep_time(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            self._clock.update_time()
+
     async def _maintain_state(self) -> None:
+        """A pass that starts late shows that this service hung, which no poll of its own could see."""
+        previous_s = time.monotonic()
+
+        def run_pass(now_s: float) -> None:
+            nonlocal previous_s
+            elapsed_s, previous_s = time.monotonic() - previous_s, time.monotonic()
+            if elapsed_s > _MIN_HANG_DURATION_S:
+                self._state.incidents.record_hang(Role.FEED, self._runtime.name, now_s - elapsed_s, now_s)
+            self._state.run_maintenance(now_s, elapsed_s)
+
         for pass_index in itertools.count():
             with contextlib.suppress(UnavailableError):  # logged, and shown as this server's health
-                await self._thread.run_transaction(self._state.run_maintenance)
+                await self._thread.run_transaction(run_pass)
             if pass_index % (_METRICS_INTERVAL_S // _MAINTENANCE_INTERVAL_S) == 0:
                 await self._thread.run_function(lambda: self._collector.update_metrics(self._table))
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)

@@ -1,4 +1,4 @@
-"""Asks every server for its health, and records its outages and restarts."""
+"""Finds the deployment's servers, asks each for its health, and records its outages and restarts."""
 
 import asyncio
 import contextlib
@@ -8,9 +8,10 @@ from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.feed.catch_up import CatchUp
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.edge_messages import LIST_EDGES
-from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S
+from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S, LIST_OUTDATED_DEVICES
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.edge_list import merge_edges
@@ -18,40 +19,52 @@ from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 1
-_LIST_INTERVAL_S = 5
-# An edge that only announced itself, and is not in the configuration, is removed after this many unanswered polls.
+_LIST_INTERVAL_S = 2
+_LIST_TIMEOUT_S = 1
+# A server that is no longer listed is removed after this many unanswered polls.
 _MAX_UNLISTED_FAILURE_COUNT = 3600
 # Servers start in any order, so one that has not answered since this service started gets this many polls.
 _START_FAILURE_COUNT = 20
 
 
-async def watch_servers(runtime: Runtime, thread: StateThread) -> NoReturn:
-    configuration = runtime.configuration
-    accountants = ReplicaClient(runtime.client, configuration.accountants)
-    endpoints = [endpoint for role in Role for endpoint in configuration.get_endpoints(role)]
-    if not configuration.rounds.enabled:
-        endpoints = [endpoint for endpoint in endpoints if endpoint.role is not Role.AGGREGATION_HELPER]
+async def watch_servers(runtime: Runtime, thread: StateThread, catch_up: CatchUp) -> NoReturn:
+    """Also follow the counts of each edge, and of each other feed service."""
+    configuration, fleet = runtime.configuration, runtime.fleet
+    accountants = ReplicaClient(runtime.client, fleet.get_endpoints(Role.ACCOUNTANT))
+    roles = [role for role in Role if role is not Role.AGGREGATION_HELPER or configuration.rounds.enabled]
+    tasks: dict[tuple[Role, str], tuple[Endpoint, asyncio.Task[None]]] = {}
+    listed: dict[tuple[Role, str], Endpoint] = {}
+
+    async def follow_server(endpoint: Endpoint) -> None:
+        async with asyncio.TaskGroup() as server_group:
+            follower = server_group.create_task(catch_up.follow_server(endpoint))
+            await _watch_server(runtime, thread, endpoint, lambda: (endpoint.role, endpoint.name) in listed)
+            follower.cancel()
+
+    with contextlib.suppress(UnavailableError):  # the statement may name further edges and services
+        await fleet.wait_until_current()
     async with asyncio.TaskGroup() as group:
-        for endpoint in endpoints:
-            group.create_task(_watch_server(runtime, thread, endpoint, is_configured=True))
-        tasks: dict[str, tuple[Endpoint, asyncio.Task[None]]] = {}
         while True:
-            await asyncio.sleep(_LIST_INTERVAL_S)
+            endpoints = [endpoint for role in roles for endpoint in fleet.get_endpoints(role)]
             with contextlib.suppress(DpsplitError):
-                for edge in merge_edges(configuration.edges, await accountants.call_method(LIST_EDGES, Empty())):
-                    watched_edge, task = tasks.get(edge.name, (None, None))
-                    if edge not in endpoints and (task is None or task.done() or watched_edge != edge):
-                        if task:
-                            task.cancel()
-                        tasks[edge.name] = (
-                            edge,
-                            group.create_task(_watch_server(runtime, thread, edge, is_configured=False)),
-                        )
+                listings = await accountants.call_method(LIST_EDGES, Empty(), timeout_s=_LIST_TIMEOUT_S)
+                endpoints += merge_edges(fleet.get_endpoints(Role.EDGE), listings)
+            listed = {(endpoint.role, endpoint.name): endpoint for endpoint in endpoints}
+            for key, endpoint in listed.items():
+                watched_endpoint, task = tasks.get(key, (None, None))
+                if task is None or task.done() or watched_endpoint != endpoint:
+                    if task:
+                        task.cancel()
+                    tasks[key] = endpoint, group.create_task(follow_server(endpoint))
+            catch_up.expect_servers(listed.values())
+            await asyncio.sleep(_LIST_INTERVAL_S)
 
 
-async def _watch_server(runtime: Runtime, thread: StateThread, endpoint: Endpoint, *, is_configured: bool) -> None:
+async def _watch_server(
+    runtime: Runtime, thread: StateThread, endpoint: Endpoint, is_listed: Callable[[], bool]
+) -> None:
     role, name, incidents = endpoint.role, endpoint.name, thread.state.incidents
-    failure_count = -_START_FAILURE_COUNT
+    failure_count, outdated_ids = -_START_FAILURE_COUNT, set[str]()
     while True:
         record: Callable[[float], None] | None = None
         try:
@@ -59,10 +72,19 @@ async def _watch_server(runtime: Runtime, thread: StateThread, endpoint: Endpoin
                 endpoint, GET_HEALTH, Empty(), timeout_s=HEALTH_CHECK_TIMEOUT_S + 1
             )
             failure_count, record = 0, functools.partial(incidents.record_answer, role, name, health)
+            if health.outdated_device_count != len(outdated_ids):
+                known_ids, outdated_ids = (
+                    outdated_ids,
+                    set(await runtime.client.call_method(endpoint, LIST_OUTDATED_DEVICES, Empty())),
+                )
+                await thread.run_function(functools.partial(thread.state.table.mark_outdated, outdated_ids - known_ids))
         except DpsplitError:
             failure_count += 1
-        is_removed = not is_configured and failure_count > _MAX_UNLISTED_FAILURE_COUNT
-        if failure_count > 0:
+        if role is Role.EDGE:
+            edge_names = thread.state.table.unreachable_edges
+            (edge_names.add if failure_count else edge_names.discard)(name)
+        is_removed = not is_listed() and failure_count > _MAX_UNLISTED_FAILURE_COUNT
+        if failure_count > 0 and (role, name) != (runtime.role, runtime.name):
             record = functools.partial(incidents.remove_server if is_removed else incidents.record_silence, role, name)
         if record:
             with contextlib.suppress(UnavailableError):

@@ -9,45 +9,41 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import inherit_directory_owner, write_file_atomically
 from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, load_configuration
 from dpsplit.configuration.endpoints import LOOPBACK_HOST
-from dpsplit.feed.database import create_database, get_database_path
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.pki.authority import Authority
+from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.credentials import TRUST_FILE_NAME
-from dpsplit.transport.feed_client import get_feed_endpoint
+
+DEFAULT_NAME = "feed"
 
 
-def build_feed_service_table() -> dict[str, Any]:
+def build_feed_service_table(name: str = DEFAULT_NAME) -> dict[str, Any]:
     ports = generate_free_ports()
-    return {"name": "feed", "port": next(ports), "page_port": next(ports)}
+    return {"name": name, "port": next(ports), "page_port": next(ports)}
 
 
-def add_feed_service(configuration_path: Path, authority_directory: Path) -> list[Path]:
-    """Create whichever of the service's table, credentials and database are missing, and return their paths."""
+def add_feed_service(configuration_path: Path, authority_directory: Path, name: str | None = None) -> list[Path]:
+    """Create the table of the service `name`, or of a first one, and all missing credentials. Return their paths."""
     path = configuration_path / CONFIGURATION_FILE_NAME if configuration_path.is_dir() else configuration_path
     configuration, created_paths = load_configuration(path), []
-    if configuration.feed_service is None:
+    names = [endpoint.name for endpoint in configuration.feed_services]
+    if (name := check_name(name or next(iter(names), DEFAULT_NAME))) not in names:
         if any(edge.host != LOOPBACK_HOST for edge in configuration.edges):
             raise InvalidInputError(
-                f"{path}: the edges have their own hosts; add a [feed_service] with name, host and port"
+                f"{path}: the edges have their own hosts; add a [[feed_services]] table with name, host and port"
             )
-        mode, table = path.stat().st_mode, tomli_w.dumps({"feed_service": build_feed_service_table()})
-        write_file_atomically(path.resolve(), path.read_bytes() + f"\n{table}".encode())
+        mode, table = path.stat().st_mode, tomli_w.dumps(build_feed_service_table(name))
+        write_file_atomically(path.resolve(), path.read_bytes() + f"\n[[feed_services]]\n{table}".encode())
         path.chmod(mode)
         configuration = load_configuration(path)
         created_paths.append(path)
-    endpoint = get_feed_endpoint(configuration)
-    credentials_directory = configuration.get_credentials_directory(Role.FEED, endpoint.name)
-    if not (credentials_directory / TRUST_FILE_NAME).exists():
-        Authority(authority_directory).issue_credentials(
-            credentials_directory, Role.FEED, endpoint.name, [endpoint.host]
-        )
-        _inherit_owner(credentials_directory)
-        created_paths.append(credentials_directory)
-    if not (database_path := get_database_path(configuration)).exists():
-        create_database(database_path)
-        _inherit_owner(database_path.parent)
-        created_paths.append(database_path)
+    for endpoint in configuration.feed_services:
+        directory = configuration.get_credentials_directory(Role.FEED, endpoint.name)
+        if not (directory / TRUST_FILE_NAME).exists():
+            Authority(authority_directory).issue_credentials(directory, Role.FEED, endpoint.name, [endpoint.host])
+            _inherit_owner(directory)
+            created_paths.append(directory)
     return created_paths
 
 

@@ -13,7 +13,6 @@ from dpsplit.configuration.privacy import FleetSettings
 from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.configuration.settings import describe_validation_error
 from dpsplit.detector.model import load_model
-from dpsplit.feed.database import create_database, get_database_path
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
@@ -40,7 +39,7 @@ _TABLE_COMMENTS = {
     "coordinators": "Run rounds and serve model versions. One leads, and the others stand by.",
     "aggregation_helper": "Unmasks one sum per round. Another party operates it.",
     "edges": "One per district. Each finishes detection for its district's devices.",
-    "feed_service": "Stores counts and the state of every camera. `dpsplit up` serves the page on page_port.",
+    "feed_services": "Each stores counts and the state of every camera. `dpsplit up` serves the page on page_port.",
 }
 
 
@@ -67,7 +66,7 @@ def build_deployment_table(
         edge_count=edge_count, accountant_count=accountant_count, store_kind=store_kind, worker_count=worker_count
     )
     del table["aggregation_helper"]
-    return table | {"feed_service": build_feed_service_table()}
+    return table | {"feed_services": [build_feed_service_table()]}
 
 
 def format_configuration(table: dict[str, Any]) -> str:
@@ -112,8 +111,6 @@ def initialize_deployment(
     write_helper_certificate(authority, configuration)
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
-    if configuration.feed_service and not get_database_path(configuration).exists():
-        create_database(get_database_path(configuration))
     file_content = file_content or format_configuration(table).encode()
     if configuration.approval is None:
         file_content += format_approval_table(create_approval_key(directory / APPROVAL_DIRECTORY_NAME)).encode()

@@ -2,20 +2,28 @@
 
 import csv
 import datetime
+import functools
+import io
 import itertools
 import math
 import re
-from collections.abc import AsyncIterator, Iterable, Iterator
-from typing import Any, TextIO
+from collections.abc import AsyncIterator, Iterator
 
 from msgspec import Struct, structs
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.pki.enrollment import check_name
-from dpsplit.protocol.control_room_messages import MAX_INTERVAL_COUNT, QUERY_COUNTS, CountsRequest, CountsResponse
+from dpsplit.protocol.control_room_messages import (
+    MAX_INTERVAL_COUNT,
+    QUERY_COUNTS,
+    CountSeries,
+    CountsRequest,
+    CountsResponse,
+)
 from dpsplit.transport.feed_client import call_feed_service
 from dpsplit.transport.runtime import Runtime
 
+_DAY_MINUTES = 1440
 _UNIT_MINUTES = {"m": 1, "min": 1, "h": 60, "d": 1440, "w": 10_080}
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 
@@ -34,10 +42,16 @@ class CountRow(Struct, gc=False):
     max_occupancy: int | None
     observed_s: int
     missing_s: int
+    flagged_s: int  # the part of `observed_s` whose counts are unreliable
+    flags: str  # the reasons for flagged or missing time
+
+
+# The byte order mark makes spreadsheets read the file as UTF-8.
+CSV_HEADER = f"{','.join(CountRow.__struct_fields__)}\r\n".encode("utf-8-sig")
 
 
 def build_boundaries(*, since: str | None, until: str | None, interval: str, now_s: float) -> list[int]:
-    """Return the intervals' boundaries in minutes since the Unix epoch. Whole days follow the local calendar."""
+    """Return the intervals' boundaries in minutes since the Unix epoch. Days start at local midnight."""
     interval_minutes = _parse_duration(interval)
     if not interval_minutes:
         raise InvalidInputError(
@@ -45,21 +59,34 @@ def build_boundaries(*, since: str | None, until: str | None, interval: str, now
         )
     next_minute = int(now_s // 60) + 1
     end = math.ceil(_parse_time("until", until, next_minute)) if until else next_minute
-    if since:
-        start = math.floor(_parse_time("since", since, next_minute))
-    else:
-        start = int(datetime.datetime.fromtimestamp(60 * (end - 1)).replace(hour=0, minute=0).timestamp() // 60)
+    is_daily = interval_minutes % _DAY_MINUTES == 0
+    start = (
+        math.floor(_parse_time("since", since, next_minute))
+        if since
+        else _find_midnight(_get_local_time(end - 1).date())
+    )
     if not 0 <= start < end:
         raise InvalidInputError(f"since = {since!r} must be before until = {until or 'now'!r}")
-    if (interval_count := math.ceil((end - start) / interval_minutes)) >= MAX_INTERVAL_COUNT:
+    if (interval_count := math.ceil((end - start) / interval_minutes)) >= MAX_INTERVAL_COUNT - 1:
         raise InvalidInputError(
-            f"interval = {interval!r} gives {interval_count:,} intervals; the limit is {MAX_INTERVAL_COUNT - 1:,}"
+            f"interval = {interval!r} gives {interval_count:,} intervals; the limit is {MAX_INTERVAL_COUNT - 2:,}"
         )
-    if interval_minutes % 1440 or interval_count == 1:
+    if not is_daily:
         return [*range(start, end, interval_minutes), end]
-    first, step = datetime.datetime.fromtimestamp(60 * start), datetime.timedelta(minutes=interval_minutes)
-    starts = (int((first + index * step).timestamp() // 60) for index in itertools.count())
-    return [*itertools.takewhile(lambda minute: minute < end, starts), end]
+    first_date, step_day_count = _get_local_time(start).date(), interval_minutes // _DAY_MINUTES
+    day_counts = range(step_day_count, (_get_local_time(end).date() - first_date).days + 2, step_day_count)
+    midnights = {_find_midnight(first_date + datetime.timedelta(days=count)) for count in day_counts}
+    return [start, *sorted(minute for minute in midnights if start < minute < end), end]
+
+
+def _get_local_time(minute: int) -> datetime.datetime:
+    return datetime.datetime.fromtimestamp(60 * minute, datetime.UTC).astimezone()
+
+
+def _find_midnight(date: datetime.date) -> int:
+    """Return the first minute whose local date is `date` or later. A zone may skip or repeat its midnight."""
+    candidates = (int(datetime.datetime.combine(date, datetime.time(fold=fold)).timestamp() // 60) for fold in (0, 1))
+    return min(minute for minute in candidates if _get_local_time(minute).date() >= date)
 
 
 def _parse_duration(text: str) -> int | None:
@@ -102,17 +129,16 @@ async def fetch_counts(runtime: Runtime, request: CountsRequest) -> AsyncIterato
 
 
 def generate_rows(response: CountsResponse, boundaries: list[int], now_s: float) -> Iterator[CountRow]:
-    """Yield rows by camera, then by time. Time that has not passed yet is not missing."""
-    starts = [datetime.datetime.fromtimestamp(60 * minute).astimezone().isoformat() for minute in boundaries]
+    """Yield rows by camera, then by time."""
+    starts, durations_s = _describe_intervals(tuple(boundaries), int(now_s))
     for _, group in itertools.groupby(response.series, lambda series: series.device_id):
-        camera_series = list(group)
-        for index, (start, end) in enumerate(itertools.pairwise(boundaries)):
-            elapsed_s = min(60 * end, int(now_s)) - 60 * start
-            for series in camera_series:
-                value, observed_s, is_line = series.values[index], series.observed_s[index], series.kind == "line"
+        camera_series = [(series, *_list_times(series)) for series in group]
+        for index, (start, duration_s) in enumerate(zip(starts, durations_s, strict=True)):
+            for series, observed_s, flagged_s, flags in camera_series:
+                value, is_line = series.values[index], series.kind == "line"
                 yield CountRow(
                     series.device_id,
-                    starts[index],
+                    start,
                     series.name if is_line else None,
                     None if is_line else series.name,
                     series.class_name,
@@ -120,24 +146,58 @@ def generate_rows(response: CountsResponse, boundaries: list[int], now_s: float)
                     value if is_line else None,
                     None if is_line else value,
                     series.max_values[index] if series.max_values else None,
-                    observed_s,
-                    max(0, elapsed_s - observed_s),
+                    observed_s[index],
+                    max(0, duration_s - observed_s[index]),
+                    flagged_s[index],
+                    flags[index],
                 )
 
 
-def write_csv_header(file: TextIO) -> None:
-    csv.writer(file).writerow(CountRow.__struct_fields__)
+def format_csv_rows(response: CountsResponse, boundaries: list[int], now_s: float) -> bytes:
+    """Return the rows of `generate_rows`. Cells that repeat are formatted once, which is several times faster."""
+    starts, durations_s = _describe_intervals(tuple(boundaries), int(now_s))
+    lines: list[str] = []
+    for device_id, group in itertools.groupby(response.series, lambda series: series.device_id):
+        heads, columns, times = [f"{device_id},{start}," for start in starts], [], None
+        for series in group:
+            if times != (times := (series.observed_s, series.flagged_s, series.flags)):
+                tails = [
+                    f",{observed_s},{max(0, duration_s - observed_s)},{flagged_s},{flags}\r\n"
+                    for duration_s, observed_s, flagged_s, flags in zip(durations_s, *_list_times(series), strict=False)
+                ]
+            names = _format_names(series.kind, series.name, series.class_name, series.direction)
+            if series.max_values is None:
+                cells = zip(heads, series.values, tails, strict=True)
+                columns.append(
+                    [f"{head}{names}{'' if value is None else value},,{tail}" for head, value, tail in cells]
+                )
+            else:
+                values = (
+                    ",," if mean is None else f",{mean},{peak}"
+                    for mean, peak in zip(series.values, series.max_values, strict=True)
+                )
+                columns.append(
+                    [f"{head}{names}{value}{tail}" for head, value, tail in zip(heads, values, tails, strict=True)]
+                )
+        lines += itertools.chain.from_iterable(zip(*columns, strict=True))
+    return "".join(lines).encode()
 
 
-def write_csv_rows(file: TextIO, rows: Iterable[CountRow]) -> None:
+@functools.lru_cache(maxsize=4096)
+def _format_names(kind: str, name: str, class_name: str, direction: str | None) -> str:
     """A name that a spreadsheet would run as a formula gets a leading apostrophe."""
+    name, class_name = (f"'{text}" if text.startswith(_FORMULA_PREFIXES) else text for text in (name, class_name))
+    csv.writer(file := io.StringIO()).writerow([*((name, "") if kind == "line" else ("", name)), class_name, direction])
+    return file.getvalue().removesuffix("\r\n") + ","
 
-    def escape_names(row: CountRow) -> tuple[Any, ...]:
-        values = structs.astuple(row)
-        if not (
-            (row.line or row.zone or "").startswith(_FORMULA_PREFIXES) or row.class_name.startswith(_FORMULA_PREFIXES)
-        ):
-            return values
-        return tuple(f"'{value}" if str(value).startswith(_FORMULA_PREFIXES) else value for value in values)
 
-    csv.writer(file).writerows(map(escape_names, rows))
+@functools.lru_cache(maxsize=1)
+def _describe_intervals(boundaries: tuple[int, ...], now_s: int) -> tuple[list[str], list[int]]:
+    """Return each interval's start in local time, and its seconds. Time that has not passed yet is not missing."""
+    starts = [_get_local_time(minute).isoformat() for minute in boundaries[:-1]]
+    return starts, [min(60 * end, now_s) - 60 * start for start, end in itertools.pairwise(boundaries)]
+
+
+def _list_times(series: CountSeries) -> tuple[list[int], list[int], list[str]]:
+    count = len(series.observed_s)
+    return series.observed_s, series.flagged_s or [0] * count, series.flags or [""] * count

@@ -17,7 +17,6 @@ from dpsplit.privacy.accounting import format_epsilon
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
 from dpsplit.privacy.regions import FACE_REGION
-from dpsplit.protocol.control_room_messages import MOVING_CAMERA_NOTICE
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.tracking.release_picture import build_release_picture
 
@@ -43,7 +42,6 @@ def render_privacy_page(report: dict[str, Any], graphs: Graphs, model: Model) ->
         pictures=_render_example(SplitDetector(graphs, model), profile_name),
         picture_profile=profile_name,
         averaged_duration_s=_AVERAGED_DURATION_S,
-        moving_camera_notice=MOVING_CAMERA_NOTICE,
     )
 
 

@@ -73,7 +73,7 @@ async def build_privacy_report(client: OperatorClient, region_size: int | None) 
             "operator's profile."
         )
     try:
-        if configuration.feed_service:
+        if configuration.feed_services:
             actions += await call_feed_service(client.runtime, LIST_FEED_ACTIONS, Empty())
     except UnavailableError:
         warnings.append("The feed service did not answer, so the log lacks sign-ins and changes to lines and alerts.")
@@ -91,7 +91,7 @@ async def build_privacy_report(client: OperatorClient, region_size: int | None) 
         "camera_groups": groups,
         "unreported_cameras": unreported_ids,
         "limits": LIMITS,
-        "retention_days": configuration.feed_service.retention_days if configuration.feed_service else None,
+        "retention_days": max((item.retention_days for item in configuration.feed_services), default=None),
         "has_broker": configuration.feed is not None,
         "fleet": msgspec.to_builtins(summarize_fleet(accounts)),
         "max_spend": {kind: {"rho": rho, "epsilon": compute_epsilon(rho=rho)} for kind, rho in max_spent_rhos.items()},

@@ -1,14 +1,16 @@
 """Serves the control room's page with a monitor's credentials, and forwards its calls to the feed service.
 
-This process can change nothing by itself. A change carries an operator's token, which the feed service checks.
+This process can change nothing by itself. A change, or a call for tracks, carries an operator's token,
+which the feed service checks.
 """
 
 import asyncio
 import importlib.resources
-import io
 import ipaddress
 import json
 import logging
+import re
+import time
 from collections.abc import Callable
 from pathlib import PurePath
 from typing import Any, NoReturn
@@ -37,6 +39,8 @@ from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 2
 _BODY_TIMEOUT_S = 10
+_TOKEN_CHECK_INTERVAL_S = 2
+_TOKEN_HEADER = "Dpsplit-Token"
 _CONTENT_TYPES = {".html": "text/html", ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml"}
 _HEADERS = {
     "Content-Security-Policy": (
@@ -55,11 +59,12 @@ _METHODS: tuple[Method[Any, Any], ...] = (
     messages.LIST_INCIDENTS,
     messages.GET_LAYOUTS,
     messages.CHANGE_CAMERAS,
+    messages.SIGN_IN,
+    messages.CHECK_TOKEN,
     messages.REVOKE_TOKEN,
 )
 _METHODS_BY_PATH = {f"/api/{method.name}": method for method in _METHODS} | {_CSV_PATH: messages.QUERY_COUNTS}
 _CONSTANTS = {
-    "MOVING_CAMERA_NOTICE": messages.MOVING_CAMERA_NOTICE,
     "MAX_SHAPE_COUNTS": {"lines": camera_layout.MAX_LINE_COUNT, "zones": camera_layout.MAX_ZONE_COUNT},
     "MAX_ZONE_POINT_COUNT": camera_layout.MAX_ZONE_POINT_COUNT,
     "FRAME_WIDTH": FRAME_WIDTH,
@@ -100,6 +105,7 @@ class _Page:
         self._runtime, self._listen_host = runtime, listen_host
         self._poller = StatusPoller(runtime)
         self._has_status = asyncio.Event()
+        self._token_times_s: dict[str, float] = {}  # when the feed service last accepted each
         self._files = {
             f"/{file.name}": (file.read_bytes(), content_type)
             for file in (importlib.resources.files(__package__) / "page").iterdir()
@@ -155,18 +161,39 @@ class _Page:
             async with asyncio.timeout(_BODY_TIMEOUT_S):
                 message = msgspec.json.decode(await request.read(), type=method.request_type)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, TimeoutError) as error:
-            raise InvalidInputError(str(error) or "the request's body did not arrive") from error
+            raise InvalidInputError(_describe_invalid_request(error)) from error
+        if method is READ_FRAMES:
+            await self._check_token(request.headers.get(_TOKEN_HEADER, ""))
+        if method is messages.REVOKE_TOKEN:
+            self._token_times_s.pop(message, None)
         response = await call_feed_service(self._runtime, method, message)
         if request.path == _CSV_PATH:
-            text = await asyncio.to_thread(_format_csv, message, response, self._runtime.get_wall_time_s())
-            return web.Response(text=text, content_type="text/csv")
+            if class_name := request.query.get("class_name"):
+                response.series = [series for series in response.series if series.class_name == class_name]
+            body = await asyncio.to_thread(_format_csv, message, response, self._runtime.get_wall_time_s())
+            return web.Response(body=body, content_type="text/csv", charset="utf-8")
         return web.Response(body=msgspec.json.encode(response), content_type="application/json")
 
+    async def _check_token(self, token: str) -> None:
+        """Tracks are personal data, so only a browser that an operator has signed in gets them."""
+        now_s = time.monotonic()
+        self._token_times_s = {
+            key: time_s for key, time_s in self._token_times_s.items() if now_s - time_s < _TOKEN_CHECK_INTERVAL_S
+        }
+        if token not in self._token_times_s:
+            await call_feed_service(self._runtime, messages.CHECK_TOKEN, token if token.isascii() else "")
+            self._token_times_s[token] = now_s
 
-def _format_csv(request: messages.CountsRequest, response: messages.CountsResponse, now_s: float) -> str:
+
+def _describe_invalid_request(error: Exception) -> str:
+    """Name a faulty line or zone as the editor shows it, without the path of the field."""
+    text, _, path = str(error).partition(" - at `")
+    if match := re.search(r"\.(line|zone)s\[(\d+)\]\.name", path):
+        return f"{match[1]} {int(match[2]) + 1} needs a name of 1 to {camera_layout.MAX_NAME_LENGTH} characters"
+    return text if path.startswith("$.layouts") else str(error) or "the request's body did not arrive"
+
+
+def _format_csv(request: messages.CountsRequest, response: messages.CountsResponse, now_s: float) -> bytes:
     if request.device_id is None:
         raise InvalidInputError("the page exports one device_id; `dpsplit counts --csv` exports the fleet")
-    file = io.StringIO()
-    counts.write_csv_header(file)
-    counts.write_csv_rows(file, counts.generate_rows(response, request.boundaries, now_s))
-    return file.getvalue()
+    return counts.CSV_HEADER + counts.format_csv_rows(response, request.boundaries, now_s)

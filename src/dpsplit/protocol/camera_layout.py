@@ -7,13 +7,14 @@ from msgspec import Meta, Struct
 MAX_LINE_COUNT = 16
 MAX_ZONE_COUNT = 8
 MAX_ZONE_POINT_COUNT = 24
+MAX_NAME_LENGTH = 64
 # A forward crossing passes from the left of the line to its right, as seen from its first point towards its second.
 DIRECTIONS = ("forward", "backward")
 _MIN_EXTENT = 0.01
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Point = tuple[Fraction, Fraction]
-ShapeName = Annotated[str, Meta(min_length=1, max_length=64)]
+ShapeName = Annotated[str, Meta(min_length=1, max_length=MAX_NAME_LENGTH)]
 
 
 class Line(Struct, frozen=True, forbid_unknown_fields=True):

@@ -13,12 +13,23 @@ from dpsplit.protocol.method import Method, RequestT, ResponseT
 
 MAX_INTERVAL_COUNT = 50_000
 MAX_PAGE_SIZE = 10_000
-MOVING_CAMERA_NOTICE = "The feed of a moving camera finds near vehicles and hardly any people."
+TOKEN_PREFIX = "feed/tokens/"  # in the store; a backup omits it, so that no restore revives a token
 _MAX_REQUEST_BYTES = 2**20
 _MAX_RESPONSE_BYTES = 128 * 2**20
 
-CameraState = Literal["offloading", "idle", "silent", "exhausted", "revoked", "never_seen"]
-AlertKind = Literal["covered", "moved", "silent", "exhausted", "certificate"]
+CameraState = Literal["offloading", "idle", "silent", "exhausted", "closed", "revoked", "outdated", "never_seen"]
+AlertKind = Literal[
+    "covered",
+    "moved",
+    "crowded",
+    "low_level",
+    "low_frame_rate",
+    "silent",
+    "exhausted",
+    "closed",
+    "outdated",
+    "certificate",
+]
 PageSize = Annotated[int, Meta(ge=0, le=MAX_PAGE_SIZE)]
 
 
@@ -42,11 +53,12 @@ class CountSeries(Struct):
     observed_s: list[int]
     values: list[int | float | None]
     max_values: list[int | None] | None  # of a zone
+    flagged_s: list[int] = []  # the observed seconds in which counts are unreliable; empty if no interval has a flag
+    flags: list[str] = []  # likewise: the reasons for flagged or missing time, separated by spaces
 
 
 class CountsResponse(Struct):
     series: list[CountSeries]
-    moving_device_ids: list[str]
     next_device_id: str | None
 
 
@@ -69,16 +81,16 @@ class CameraStatus(Struct, kw_only=True):
     model_version: int | None
     software_version: str | None
     profile: str | None
-    camera_type: str | None
     aspect_ratio: float | None
     certificate_expires_at_s: float | None
-    feature_rho_spent: float | None
-    feature_rho: float | None
+    feature_epsilon_spent: float | None
+    feature_epsilon: float | None
+    remaining_hours: float | None  # of releasing every frame at the cap
     runs_out_at_s: float | None
 
 
 class CamerasRequest(Struct, frozen=True):
-    """Each word of `search` must occur in a camera's name, or be its edge, profile, type, state or alert."""
+    """Each word of `search` must occur in a camera's name, or be its edge, profile, state or alert."""
 
     device_ids: list[Name] | None = None
     search: Annotated[str, Meta(max_length=200)] = ""
@@ -136,6 +148,13 @@ class OperatorToken(Struct, frozen=True):
     expires_at_s: float
 
 
+class SignInRequest(Struct, frozen=True):
+    """Exchanges a link's token for `token`, which the browser has drawn. Only that browser can repeat the request."""
+
+    link_token: Annotated[str, Meta(max_length=200)]
+    token: Annotated[str, Meta(min_length=32, max_length=200)]
+
+
 def _declare_method(
     name: str, request_type: type[RequestT], response_type: type[ResponseT]
 ) -> Method[RequestT, ResponseT]:
@@ -151,4 +170,6 @@ GET_LAYOUTS = _declare_method("get_layouts", LayoutsRequest, dict[str, CameraLay
 LIST_FEED_ACTIONS = _declare_method("list_feed_actions", Empty, list[OperatorAction])
 CHANGE_CAMERAS = _declare_method("change_cameras", ChangeRequest, list[str])  # returns the devices that changed
 ISSUE_TOKEN = Method("issue_token", Empty, OperatorToken, [Role.OPERATOR])
+SIGN_IN = _declare_method("sign_in", SignInRequest, OperatorToken)
+CHECK_TOKEN = _declare_method("check_token", str, OperatorToken)
 REVOKE_TOKEN = _declare_method("revoke_token", str, Empty)

@@ -6,12 +6,14 @@ from msgspec import Meta, Raw, Struct
 
 from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.layout_table import BUCKET_COUNT
 from dpsplit.protocol.messages import CameraDescription, Count, Name
 from dpsplit.protocol.method import Method
 
 REPORT_INTERVAL_S = 0.25
 SUMMARY_INTERVAL_S = 5  # divides a minute
 MAX_REPORT_BYTES = 8 * 2**20
+LIVENESS_INTERVAL_S = 5
 
 Corners = tuple[float, float, float, float]
 ClassIndex = Annotated[int, Meta(ge=0, le=255)]
@@ -112,27 +114,40 @@ class ReportPart(Struct):
     pictures: dict[str, ReleasePicture] = {}
 
 
-class FeedReport(Struct):
-    """An edge process repeats a report until it is acknowledged. The service stores each `number` at most once."""
-
-    reporter_id: Count
-    number: Count
-    max_layout_id: Count  # the edge holds every current layout up to this identifier
-    parts: list[Raw]  # encoded ReportPart values
-
-
 class LayoutUpdate(Struct, array_like=True, gc=False):
     device_id: str
     layout_id: int
     layout: bytes  # an encoded CameraLayout
 
 
-class ReportAcknowledgement(Struct):
-    """The report is durable. `instance_id` changes when the service restarts."""
+class StreamLiveness(Struct, array_like=True, gc=False):
+    """The state of one session at `time_s`."""
 
-    instance_id: int
-    time_s: float
-    layouts: list[LayoutUpdate]  # in ascending order of identifier
+    device_id: Name
+    stream_id: Count
+    time_s: UnixTime
+    last_release_time_s: UnixTime
+    releases_per_s: float | None  # None after too short a time
+    model_version: Count
+    view_state: ViewState | None  # None without releases
+    idle_reason: Annotated[str, Meta(max_length=32)]
+    is_closed: bool
+    aspect_ratio: float
+    fps: Annotated[float, Meta(gt=0)]
+
+
+class LivenessReport(Struct):
+    run_id: Count
+    wall_time_s: UnixTime
+    feed_time_s: UnixTime | None  # the time of the feed service that the edge last followed
+    layout_digests: bytes | None  # of the edge's LayoutTable; None if another service supplies it
+    streams: list[StreamLiveness]
+    frame_parts: list[Raw]  # encoded ReportPart values
+
+
+class LivenessResponse(Struct):
+    time_s: UnixTime
+    layout_buckets: dict[Annotated[int, Meta(ge=0, lt=BUCKET_COUNT)], bytes] | None  # None unless they are current
     watched_device_ids: list[str]
 
 
@@ -152,10 +167,10 @@ class ReadFramesResponse(Struct):
 
 
 # Served by the feed service.
-REPORT_FEED = Method(
-    "report_feed",
-    FeedReport,
-    ReportAcknowledgement,
+REPORT_LIVENESS = Method(
+    "report_liveness",
+    LivenessReport,
+    LivenessResponse,
     [Role.EDGE],
     max_request_bytes=MAX_REPORT_BYTES,
     max_response_bytes=16 * 2**20,

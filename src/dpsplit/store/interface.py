@@ -15,6 +15,7 @@ WRITABLE_PREFIXES = {
     Role.ACCOUNTANT: ("accounts/",),
     Role.COORDINATOR: ("rounds/", "models/"),
     Role.AGGREGATION_HELPER: ("answers/",),
+    Role.FEED: ("feed/",),
 }
 # Holds the encoded `Signed` statement of the latest committed `ModelVersion`.
 LATEST_VERSION_KEY = "models/latest"

@@ -17,7 +17,7 @@ from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, 
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.runtime import Runtime
 
-_CLIENT_ROLES = (Role.ACCOUNTANT, Role.COORDINATOR, Role.OPERATOR)
+_CLIENT_ROLES = (Role.ACCOUNTANT, Role.COORDINATOR, Role.FEED, Role.OPERATOR)
 _MAX_ENTRY_BYTES = 2 * MAX_KEY_BYTES + MAX_VALUE_BYTES + 64
 _FAILOVER_TIMEOUT_S = 1.0
 _READ_RETRY_PERIOD_S = 2.5

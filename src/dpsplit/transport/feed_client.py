@@ -1,47 +1,95 @@
-"""Calls to the feed service, and a reader of one camera's frames."""
+"""Calls to whichever feed service answers, and a reader of one camera's frames."""
 
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
-from dpsplit.configuration.deployment import Configuration
-from dpsplit.configuration.feed import FeedServiceEndpoint
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS
+from dpsplit.protocol.count_messages import Coverage, HourPage, HourRequest
 from dpsplit.protocol.feed_messages import READ_FRAMES, REPORT_INTERVAL_S, ReadFramesRequest, TrackedFrame
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method, RequestT, ResponseT
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, RpcClient
 from dpsplit.transport.runtime import Runtime
 
 _QUERY_TIMEOUT_S = 30
+_FAILOVER_DELAY_S = 0.8
+_CHANGE_FAILOVER_DELAY_S = 5  # of two services that apply one change, the second reports that nothing changed
 _START_TIMEOUT_S = 10
 _FRAME_TIMEOUT_S = 10
 
+_preferred_names: weakref.WeakKeyDictionary[RpcClient, str] = weakref.WeakKeyDictionary()
 _logger = logging.getLogger(__name__)
 
 
-def get_feed_endpoint(configuration: Configuration) -> FeedServiceEndpoint:
-    if configuration.feed_service is None:
-        raise InvalidInputError(
-            "the configuration has no [feed_service] table; `dpsplit feed init` creates the service"
-        )
-    return configuration.feed_service
+def list_feed_services(runtime: Runtime) -> Sequence[Endpoint]:
+    if not (endpoints := runtime.fleet.get_endpoints(Role.FEED)):
+        raise InvalidInputError("the configuration has no [[feed_services]] table; `dpsplit feed init` creates one")
+    return endpoints
 
 
 async def call_feed_service(
     runtime: Runtime, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = _QUERY_TIMEOUT_S
 ) -> ResponseT:
-    endpoint = get_feed_endpoint(runtime.configuration)
-    return await runtime.client.call_method(endpoint, method, request, timeout_s=timeout_s)
+    return (await call_any_service(runtime, method, request, timeout_s=timeout_s))[1]
+
+
+async def call_any_service(
+    runtime: Runtime, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = _QUERY_TIMEOUT_S
+) -> tuple[Endpoint, ResponseT]:
+    """Return the first answer and its service, and stay with that. A slow service's call runs beside the next one's."""
+    preferred_name = _preferred_names.get(runtime.client)
+    endpoints = sorted(list_feed_services(runtime), key=lambda item: item.name != preferred_name)
+    delay_s = _CHANGE_FAILOVER_DELAY_S if method is CHANGE_CAMERAS else _FAILOVER_DELAY_S
+    calls: dict[asyncio.Task[ResponseT], Endpoint] = {}
+    errors: list[UnavailableError] = []
+    try:
+        while endpoints or calls:
+            if endpoints:
+                call = runtime.client.call_method(endpoints[0], method, request, timeout_s=timeout_s)
+                calls[asyncio.create_task(call)] = endpoints.pop(0)
+            done, _ = await asyncio.wait(calls, timeout=delay_s if endpoints else None, return_when="FIRST_COMPLETED")
+            for task in done:
+                endpoint = calls.pop(task)
+                try:
+                    response = task.result()
+                except UnavailableError as error:
+                    errors.append(error)
+                else:
+                    _preferred_names[runtime.client] = endpoint.name
+                    return endpoint, response
+    finally:
+        for task in calls:
+            task.cancel()
+        await asyncio.gather(*calls, return_exceptions=True)
+    cause = errors[0].__cause__ if all(error.__cause__ for error in errors) else None  # set if none answered at all
+    raise UnavailableError("; ".join(map(str, errors))) from cause
+
+
+async def fetch_hour(
+    read_page: Callable[[HourRequest], Awaitable[HourPage]], hour: int, coverage: list[Coverage]
+) -> AsyncIterator[HourPage]:
+    """Yield one service's counts of an hour. The last page gets `coverage`, which that service had reported before."""
+    layout_id: int | None = 0
+    while layout_id is not None:
+        page = await read_page(HourRequest(hour, layout_id))
+        layout_id = page.next_layout_id
+        page.coverage = coverage if layout_id is None else []
+        if page.cameras or page.coverage:
+            yield page
 
 
 class FeedReader:
     """Reads the feed of `device_id`, by default the runtime's own. Its calls follow a timer and nothing else."""
 
     def __init__(self, runtime: Runtime, device_id: str | None = None) -> None:
-        get_feed_endpoint(runtime.configuration)
+        list_feed_services(runtime)
         self._runtime = runtime
         self._device_id = device_id or runtime.name
         self._cursor = 0

@@ -10,11 +10,12 @@ export const setSession = (session) => sessionStorage.setItem("session", JSON.st
 
 /** Send a GET request, or a POST request with `message`. An error's message is a sentence for the operator. */
 export async function sendRequest(path, message) {
-  const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(message) };
+  const headers = { "Content-Type": "application/json", "Dpsplit-Token": getSession()?.token ?? "" };
+  const options = { method: "POST", headers, body: JSON.stringify(message) };
   const response = await fetch(path, { ...(message && options), signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((error) => {
     throw new Error(error.name === "TimeoutError" ? "The servers do not answer in time." : "The page's server does not answer.");
   });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
   return response;
 }
 
@@ -28,8 +29,8 @@ function showFailures() {
   banner.hidden = failures.size === 0;
 }
 
-/** Pass each result of `load` to `show`, until `signal` aborts. The returned function loads again at once. */
-export function startPolling(signal, intervalMs, load, show) {
+/** Pass each result of `load` to `show`, or call `onFailure`, until `signal` aborts. The returned function loads again at once. */
+export function startPolling(signal, intervalMs, load, show, onFailure = () => {}) {
   let timer;
   let latestRequest;
   async function refresh() {
@@ -42,10 +43,11 @@ export function startPolling(signal, intervalMs, load, show) {
     if (outcome.reason) failures.set(refresh, outcome.reason.message);
     else failures.delete(refresh);
     showFailures();
-    if (!outcome.reason) show(outcome.value);
+    if (outcome.reason) onFailure(outcome.reason);
+    else show(outcome.value);
   }
   document.addEventListener("visibilitychange", refresh, { signal });
-  signal.addEventListener("abort", () => failures.delete(refresh));
+  signal.addEventListener("abort", () => failures.delete(refresh) && showFailures());
   refresh();
   return refresh;
 }

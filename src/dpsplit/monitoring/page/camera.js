@@ -2,8 +2,7 @@
 
 import { callMethod, changeCameras, getSession, startPolling } from "./api.js";
 import { showCharts } from "./charts.js";
-import { MOVING_CAMERA_NOTICE } from "./constants.js";
-import { createElement, setText, showTemplate, updateChildren, updateNotices, updateTable } from "./dom.js";
+import { createElement, setText, showError, showTemplate, updateChildren, updateNotices, updateTable } from "./dom.js";
 import { showEditor } from "./editor.js";
 import * as format from "./format.js";
 import { showLiveView } from "./live.js";
@@ -13,12 +12,12 @@ function listFacts(camera) {
     "Last release": format.formatTime(camera.last_release_at_s),
     "Releases per second": camera.releases_per_s.toFixed(1),
     Edge: camera.edge,
-    Type: camera.camera_type,
     "Privacy profile": camera.profile,
     "Model version": camera.model_version,
     Software: camera.software_version,
     "Certificate ends": format.formatDate(camera.certificate_expires_at_s),
     "Budget spent": format.formatSpend(camera),
+    "Hours left at the cap": format.formatCount(camera.remaining_hours),
     "Budget ends": format.formatDate(camera.runs_out_at_s),
   });
 }
@@ -28,7 +27,6 @@ function showStatus(parts, camera) {
   parts.state.className = `badge ${format.STATES[camera.state].tone}`;
   parts.acknowledge.hidden = !camera.alerts.length || !getSession();
   const notices = camera.alerts.map((alert) => [`${alert.description} Since ${format.formatTime(alert.since_s)}.`, "bad"]);
-  if (camera.camera_type === "moving") notices.push([MOVING_CAMERA_NOTICE, "warning"]);
   updateNotices(parts.alerts, notices);
   if (camera.aspect_ratio) parts.canvas.parentElement.style.setProperty("--aspect-ratio", camera.aspect_ratio);
   const createFact = ([label]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd"));
@@ -50,9 +48,7 @@ export function showCamera(signal, deviceId = "") {
   /** Return whether the change was applied. */
   async function submitChange(change) {
     const [{ reason }] = await Promise.allSettled([changeCameras(change)]);
-    setText(parts.error, reason ? `The change failed: ${reason.message}` : "");
-    parts.error.hidden = !reason;
-    if (reason) parts.error.scrollIntoView({ block: "nearest" });
+    showError(parts.error, reason && `The change failed: ${reason.message}`);
     refreshStatus();
     refreshCharts();
     return !reason;

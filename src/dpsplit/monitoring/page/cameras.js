@@ -15,17 +15,16 @@ export const CAMERA_COLUMNS = [
 const DETAIL_COLUMNS = [
   { label: "Releases/s", className: "secondary number", getText: (camera) => camera.releases_per_s.toFixed(1) },
   { label: "Edge", className: "secondary", getText: (camera) => camera.edge },
-  { label: "Type", className: "secondary", getText: (camera) => camera.camera_type },
   { label: "Profile", className: "secondary", getText: (camera) => camera.profile },
   { label: "Model", className: "secondary number", getText: (camera) => camera.model_version },
   { label: "Spent", className: "secondary number", getText: format.formatSpend },
   { label: "Budget ends", className: "secondary", getText: (camera) => format.formatDate(camera.runs_out_at_s) },
 ];
 
-export function showCameras(signal, initialFilter = "all", encodedSearch = "") {
+export function showCameras(signal, initialFilter = "all", encodedSearch = "", pageNumber = "1") {
   const parts = showTemplate("cameras-view");
   let filter = initialFilter;
-  let offset = 0;
+  let offset = PAGE_SIZE * (Math.max(1, Math.min(10 ** 6, parseInt(pageNumber) || 1)) - 1);
   parts.search.value = new URLSearchParams(`search=${encodedSearch}`).get("search");
 
   function loadPage() {
@@ -55,7 +54,7 @@ export function showCameras(signal, initialFilter = "all", encodedSearch = "") {
 
   function selectPage(newFilter, newOffset) {
     [filter, offset] = [newFilter, Math.max(0, newOffset)];
-    history.replaceState(null, "", `#/cameras/${filter}/${encodeURIComponent(parts.search.value)}`);
+    history.replaceState(null, "", `#/cameras/${filter}/${encodeURIComponent(parts.search.value)}/${1 + offset / PAGE_SIZE}`);
     refresh();
   }
 

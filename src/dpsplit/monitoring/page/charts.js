@@ -1,8 +1,8 @@
 // A camera's counts: one bar chart per line or zone, and their export.
 
 import { callMethod, sendRequest, startPolling } from "./api.js";
-import { createElement, createSvgElement, setText, updateChildren } from "./dom.js";
-import { createTimeFormatter, formatCount, getClassColor } from "./format.js";
+import { createElement, createSvgElement, setText, showError, updateChildren } from "./dom.js";
+import { createTimeFormatter, formatCount, formatWords, getClassColor } from "./format.js";
 
 const formatClock = createTimeFormatter({ hour: "2-digit", minute: "2-digit" });
 const formatDay = createTimeFormatter({ month: "short", day: "numeric" });
@@ -13,7 +13,7 @@ const PERIODS = [
   { label: "30 days", intervalMinutes: 1440, intervalCount: 30, formatTick: formatDay },
 ];
 const PLOT = { left: 46, top: 16, bottom: 156 };
-const CHART_NOTE = "Grey marks time without a feed: it is missing, not zero. Paler grey is partly missing.";
+const CHART_NOTE = "Grey marks time without a feed: it is missing, not zero. Paler grey is partly missing. An amber mark above a bar flags time in which the camera could not count reliably.";
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 
@@ -34,7 +34,7 @@ function describeClass(series, start, end) {
   const [{ kind, class_name: className, values, observed_s: observedS, max_values: maxValues }] = series;
   if (series.every((item) => getRange(item.values).every((value) => value === null))) return `${className}: no feed`;
   if (kind === "zone") {
-    const mean = sumValues(getRange(values.map((value, index) => value * observedS[index]))) / sumValues(getRange(observedS));
+    const mean = sumValues(getRange(values.map((value, index) => value * observedS[index]))) / sumValues(getRange(observedS.map((seconds, index) => (values[index] === null ? 0 : seconds))));
     return `${className} ${mean.toFixed(1)} (peak ${Math.max(...getRange(maxValues))})`;
   }
   const [forward, backward] = series.map((item) => formatCount(sumValues(getRange(item.values))));
@@ -68,6 +68,8 @@ function drawChart(svg, caption, series, boundaries, period) {
     const elapsedS = Math.max(1, Math.min(60 * boundaries[index + 1], Date.now() / 1000) - 60 * minute);
     const observedFraction = Math.min(1, Math.max(...series.map((item) => item.observed_s[index])) / elapsedS);
     if (observedFraction < 1) elements.push(createSvgElement("rect", { ...column, class: "missing", opacity: 0.2 * (1 - observedFraction) }));
+    const flags = [...new Set(series.flatMap((item) => item.flags[index]?.split(" ") ?? []))].filter(Boolean).map(formatWords);
+    if (flags.length) elements.push(createSvgElement("rect", { ...column, y: PLOT.top - 8, height: 5, class: "flagged" }));
     for (const [sign, stack] of stacks) {
       let total = 0;
       for (const { values, class_name: className } of stack.filter((item) => item.values[index])) {
@@ -81,7 +83,7 @@ function drawChart(svg, caption, series, boundaries, period) {
     target.onpointerenter = () => {
       const classes = [...Map.groupBy(series, (item) => item.class_name).values()].map((group) => describeClass(group, index, index + 1));
       const time = `${formatDay(60 * minute)} ${formatClock(60 * minute)}`;
-      setText(caption, `${time}, ${Math.round(100 * observedFraction)}% observed: ${classes.join(", ")}`);
+      setText(caption, `${time}, ${Math.round(100 * observedFraction)}% observed${flags.length ? ` (${flags.join(", ")})` : ""}: ${classes.join(", ")}`);
     };
     elements.push(target);
   });
@@ -132,11 +134,13 @@ export function showCharts(signal, deviceId, parts) {
 
   async function exportCounts() {
     try {
-      const href = URL.createObjectURL(await (await sendRequest("api/export_counts", buildRequest())).blob());
+      const path = `api/export_counts?${new URLSearchParams({ class_name: parts.className.value })}`;
+      const href = URL.createObjectURL(await (await sendRequest(path, buildRequest())).blob());
       createElement("a", { href, download: `${deviceId}-counts.csv` }).click();
       URL.revokeObjectURL(href);
+      showError(parts.exportError, null);
     } catch (error) {
-      setText(parts.chartNote, `The export failed: ${error.message}`);
+      showError(parts.exportError, `The export failed: ${error.message}`);
     }
   }
 

@@ -38,6 +38,13 @@ export function updateChildren(parent, items, getKey, createChild, updateChild) 
   });
 }
 
+/** Show `text` in an error's element, or hide the element if there is none. */
+export function showError(element, text) {
+  setText(element, text ?? "");
+  element.hidden = !text;
+  if (text) element.scrollIntoView({ block: "nearest" });
+}
+
 /** `notices` are [text, tone] pairs. */
 export function updateNotices(parent, notices) {
   const createNotice = ([text, tone]) => createElement("div", { className: `notice ${tone}` }, text);

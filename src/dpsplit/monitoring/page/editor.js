@@ -2,7 +2,7 @@
 
 import { callMethod, getSession, startPolling } from "./api.js";
 import { MAX_SHAPE_COUNTS, MAX_ZONE_POINT_COUNT } from "./constants.js";
-import { createElement, createSvgElement, setText, updateChildren } from "./dom.js";
+import { createElement, createSvgElement, setText, showError, updateChildren } from "./dom.js";
 
 const KINDS = {
   lines: { label: "Line", points: [[0.5, 0.8], [0.5, 0.2]] },
@@ -134,7 +134,10 @@ export function showEditor(signal, deviceId, parts, submitChange) {
   parts.overlay.onpointerup = parts.overlay.onpointercancel = () => (draggedPoint = null);
   parts.addLine.onclick = () => addShape("lines");
   parts.addZone.onclick = () => addShape("zones");
-  parts.discard.onclick = () => resetDraft(stored);
+  parts.discard.onclick = () => {
+    showError(parts.error, null);
+    resetDraft(stored);
+  };
   parts.save.onclick = async () => {
     const layout = structuredClone(draft);
     if (await submitChange({ layouts: { [deviceId]: layout }, expected_layouts: { [deviceId]: stored } })) stored = layout;

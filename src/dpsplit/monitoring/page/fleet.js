@@ -70,7 +70,7 @@ function listTiles(status, alerted) {
     {
       label: "Cameras with alerts",
       value: formatCount(alerted?.match_count),
-      note: alertCounts.map(([kind, count]) => `${formatCount(count)} ${kind}`).join(", "),
+      note: alertCounts.map(([kind, count]) => `${formatCount(count)} ${formatWords(kind)}`).join(", "),
       tone: alerted?.match_count ? "bad" : "",
       href: "#/cameras/alerts",
     },
@@ -124,10 +124,20 @@ export function showFleet(signal) {
   startPolling(signal, 2000, async () => (await sendRequest("status.json")).json(), (result) => {
     showStatus(parts, (status = result));
     showTiles();
+  }, () => {
+    status = undefined;
+    updateNotices(parts.problems, []);
+    updateTable(parts.districts, DISTRICT_COLUMNS, [], (district) => district.edge, "Their state is unknown.");
+    setText(parts.round, "");
+    showTiles();
   });
   startPolling(signal, 2000, () => callMethod("list_cameras", { has_alert: true, limit: SHOWN_ROW_COUNT }), (result) => {
     updateTable(parts.alerts, CAMERA_COLUMNS, (alerted = result).cameras, (camera) => camera.device_id, "No camera has an alert.");
     setText(parts.more, alerted.match_count ? `All ${formatCount(alerted.match_count)}` : "");
+    showTiles();
+  }, () => {
+    alerted = undefined;
+    updateTable(parts.alerts, CAMERA_COLUMNS, [], (camera) => camera.device_id, "Their state is unknown.");
     showTiles();
   });
   startPolling(signal, 2000, () => callMethod("list_incidents", { limit: SHOWN_ROW_COUNT }), (incidents) => {

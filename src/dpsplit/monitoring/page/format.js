@@ -7,6 +7,8 @@ export const STATES = {
   idle: { label: "Idle", tone: "warning" },
   silent: { label: "Silent", tone: "bad" },
   exhausted: { label: "Exhausted", tone: "warning" },
+  closed: { label: "Closed", tone: "warning" },
+  outdated: { label: "Outdated", tone: "bad" },
   never_seen: { label: "Never seen", tone: "" },
   revoked: { label: "Revoked", tone: "" },
 };
@@ -15,8 +17,8 @@ export const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slic
 export const formatWords = (identifier) => identifier.replaceAll("_", " ");
 export const formatCount = (value) => (value == null ? null : Math.round(value).toLocaleString());
 export const formatPercent = (fraction) => `${(100 * fraction).toFixed(fraction < 0.1 ? 2 : 1)}%`;
-export const formatSpend = (camera) => (camera.feature_rho ? formatPercent(camera.feature_rho_spent / camera.feature_rho) : null);
-export const formatAlerts = (camera) => camera.alerts.map((alert) => capitalizeText(alert.kind)).join(", ") || null;
+export const formatSpend = (camera) => (camera.feature_epsilon ? formatPercent(camera.feature_epsilon_spent / camera.feature_epsilon) : null);
+export const formatAlerts = (camera) => camera.alerts.map((alert) => capitalizeText(formatWords(alert.kind))).join(", ") || null;
 export const getCameraLink = (camera) => `#/camera/${camera.device_id}`;
 
 export function createTimeFormatter(options) {
@@ -47,7 +49,7 @@ export function getClassColor(className) {
 export const INCIDENT_COLUMNS = [
   {
     label: "Event",
-    getText: (incident) => capitalizeText(incident.kind),
+    getText: (incident) => capitalizeText(formatWords(incident.kind)),
     getTone: (incident) => (incident.end_s == null ? "bad" : ""),
   },
   { label: "Start", getText: (incident) => formatTime(incident.start_s) },

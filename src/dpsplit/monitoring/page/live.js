@@ -1,6 +1,6 @@
 // Plays one camera's tracks over the releases that the servers receive.
 
-import { callMethod, startPolling } from "./api.js";
+import { callMethod, getSession, startPolling } from "./api.js";
 import { FRAME_HEIGHT, FRAME_WIDTH } from "./constants.js";
 import { createElement, setText, updateChildren } from "./dom.js";
 import { getClassColor } from "./format.js";
@@ -64,6 +64,7 @@ function drawFrame(canvas, image, isAveraged, backdrop, positions, tracks) {
 }
 
 export function showLiveView(signal, deviceId, parts) {
+  if (!getSession()) return setText(parts.liveState, "Live tracks need an operator's sign-in");
   const image = new ReleaseImage();
   const classNames = new Set();
   let [queue, tracks, positions] = [[], [], []];

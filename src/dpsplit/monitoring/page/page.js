@@ -3,7 +3,7 @@
 import { callMethod, getSession, setSession, startPolling } from "./api.js";
 import { showCamera } from "./camera.js";
 import { showCameras } from "./cameras.js";
-import { setText, showTemplate, updateTable } from "./dom.js";
+import { setText, showError, showTemplate, updateTable } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { DESCRIPTION_COLUMN, INCIDENT_COLUMNS, SERVER_COLUMN } from "./format.js";
 
@@ -23,12 +23,28 @@ function showOutages(signal) {
   });
 }
 
+const showAccountError = (text) => showError(document.getElementById("account-error"), text);
+
+/** A link works once. This browser draws the token that replaces it. */
+async function signIn(linkToken) {
+  history.replaceState(null, "", "#/");
+  const token = Array.from(crypto.getRandomValues(new Uint8Array(24)), (value) => value.toString(16).padStart(2, "0")).join("");
+  const [{ value, reason }] = await Promise.allSettled([callMethod("sign_in", { link_token: linkToken, token })]);
+  if (value) setSession(value);
+  showAccountError(reason ? `The sign-in failed: ${reason.message}` : "");
+  showView();
+}
+
+function endRefusedSession({ status }) {
+  if (status !== 403) return;
+  setSession(null);
+  showView();
+  showAccountError("The sign-in has ended. Run “dpsplit sign-in” for a new link.");
+}
+
 function showView() {
   const [, name = "", ...parameters] = location.hash.split("/");
-  if (name === "sign-in") {
-    setSession({ operator: parameters[0], token: parameters[1] });
-    history.replaceState(null, "", "#/");
-  }
+  if (name === "sign-in") return signIn(parameters.at(-1) ?? "");
   const session = getSession();
   const view = VIEWS.get(name) ?? VIEWS.get("");
   setText(document.getElementById("operator"), session?.operator ?? "Read-only");
@@ -38,13 +54,17 @@ function showView() {
   viewController?.abort();
   viewController = new AbortController();
   view.show(viewController.signal, ...parameters);
+  if (session) startPolling(viewController.signal, 5000, () => callMethod("check_token", session.token), () => {}, endRefusedSession);
 }
 
 document.getElementById("sign-out").onclick = async () => {
   const [{ reason }] = await Promise.allSettled([callMethod("revoke_token", getSession().token)]);
   setSession(null);
   showView();
-  if (reason) alert(`This browser is signed out, but the sign-in link stays valid until it expires. ${reason.message}`);
+  if (reason) showAccountError(`This browser is signed out, but its token stays valid until it expires. ${reason.message}`);
 };
-addEventListener("hashchange", showView);
+addEventListener("hashchange", () => {
+  showAccountError("");
+  showView();
+});
 showView();

@@ -9,11 +9,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.edge.feed import CrossingsFound
+from dpsplit.edge.reporting.edge_feed import CrossingsFound
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.count_messages import CrossingEvent, StreamCounts, split_line_series
 from dpsplit.protocol.datagrams import Status
-from dpsplit.protocol.feed_messages import Crossing, ReportPart
+from dpsplit.protocol.feed_messages import ReportPart
 from dpsplit.simulation.checker.device_history import DeviceHistory
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.feed_observer import DeviceObservations
@@ -78,24 +79,24 @@ def check_counts(
 def summarize_server_events(runs: Iterable[EventLog], summary: Summary) -> None:
     """Check the events of all runs of one server."""
     found: collections.Counter[str] = collections.Counter()
-    stored: dict[tuple[object, ...], list[Crossing]] = collections.defaultdict(list)
+    stored: dict[tuple[object, ...], list[tuple[StreamCounts, CrossingEvent]]] = collections.defaultdict(list)
     for events in runs:
         for _, report in events.iterate_events(CrossingsFound):
             for content in report.parts:
                 found.update(crossing.device_id for crossing in decode_message(content, ReportPart).crossings)
         for _, batch in events.iterate_events(CrossingsStored):
-            for item in batch.crossings:
-                stored[item.device_id, item.incarnation, item.line_index, item.direction_index].append(item)
+            for stream in batch.streams:
+                for item in decode_message(bytes(stream.crossings), list[CrossingEvent]):
+                    line_index, _, direction_index = split_line_series(item.series)
+                    stored[stream.device_id, stream.incarnation, line_index, direction_index].append((stream, item))
     _add_crossings(summary, "feed/found", found)
-    for crossings in stored.values():
-        identities = {(crossing.stream_id, crossing.sequence, crossing.track_id) for crossing in crossings}
-        summary.check_item(
-            "F2", len(identities) == len(crossings), f"a crossing of {crossings[0].device_id} was stored twice"
-        )
-        for earlier, later in itertools.pairwise(sorted(crossings, key=lambda crossing: crossing.sequence)):
-            is_distinct = earlier.stream_id == later.stream_id or earlier.sequence < later.first_sequence
+    for (device_id, *_), items in stored.items():
+        identities = {(stream.stream_id, item.sequence, item.track_id) for stream, item in items}
+        summary.check_item("F2", len(identities) == len(items), f"a crossing of {device_id} was stored twice")
+        for (first, earlier), (second, later) in itertools.pairwise(sorted(items, key=lambda pair: pair[1].sequence)):
+            is_distinct = first.stream_id == second.stream_id or earlier.sequence < later.first_sequence
             summary.check_item(
-                "F2", is_distinct, f"two edges supplied a crossing from release {earlier.sequence} of {later.device_id}"
+                "F2", is_distinct, f"two edges supplied a crossing from release {earlier.sequence} of {device_id}"
             )
 
 

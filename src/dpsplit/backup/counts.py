@@ -1,0 +1,78 @@
+"""Reads counts for a backup, and merges them back. A stopped feed service of this machine is reached by its file."""
+
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Callable, Iterable
+from pathlib import Path
+
+from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.files import inherit_directory_owner
+from dpsplit.configuration.endpoints import LOOPBACK_HOST, Endpoint
+from dpsplit.feed import count_copies, database
+from dpsplit.feed.count_writer import CountWriter
+from dpsplit.protocol.count_messages import MERGE_HOUR, READ_COVERAGE, READ_HOUR, CoverageRequest, HourPage, HourRequest
+from dpsplit.protocol.identity import Role
+from dpsplit.transport.feed_client import call_any_service, fetch_hour
+from dpsplit.transport.runtime import Runtime
+
+_PAGE_TIMEOUT_S = 30
+
+
+async def read_count_pages(runtime: Runtime) -> AsyncIterator[HourPage]:
+    """Yield all counts of one service, or raise UnavailableError."""
+    if not (endpoints := runtime.fleet.get_endpoints(Role.FEED)):
+        return
+    with contextlib.ExitStack() as stack:
+        try:
+            endpoint, response = await call_any_service(runtime, READ_COVERAGE, CoverageRequest())
+            coverage, connection = response.items, None
+        except UnavailableError as error:
+            if not (error.__cause__ and (path := _find_local_path(runtime, endpoints[0]))):
+                raise
+            if not path.exists():
+                return
+            connection = stack.enter_context(database.open_reader(path))
+            coverage = count_copies.read_coverage(connection, 0)[1]
+
+        async def read_page(request: HourRequest) -> HourPage:
+            if connection:
+                return count_copies.read_hour(connection, request)
+            return await runtime.client.call_method(endpoint, READ_HOUR, request, timeout_s=_PAGE_TIMEOUT_S)
+
+        for hour, items in itertools.groupby(sorted(coverage, key=lambda item: item.hour), lambda item: item.hour):
+            async for page in fetch_hour(read_page, hour, list(items)):
+                yield page
+
+
+async def merge_count_pages(runtime: Runtime, read_pages: Callable[[], Iterable[HourPage]]) -> str:
+    """Merge the pages into the first service that takes them, and return its name. Its peers copy them from it."""
+    problems = []
+    for endpoint in runtime.fleet.get_endpoints(Role.FEED):
+        try:
+            try:
+                for page in read_pages():
+                    await runtime.client.call_method(endpoint, MERGE_HOUR, page, timeout_s=_PAGE_TIMEOUT_S)
+            except UnavailableError:
+                if not (path := _find_local_path(runtime, endpoint)):
+                    raise
+                _merge_into_file(path, read_pages())
+        except DpsplitError as error:
+            problems.append(str(error))
+        else:
+            return endpoint.name
+    raise UnavailableError("; ".join(problems) or "the configuration has no [[feed_services]] table")
+
+
+def _merge_into_file(path: Path, pages: Iterable[HourPage]) -> None:
+    with database.open_writer(path) as connection:
+        writer = CountWriter(connection)
+        for page in pages:
+            with database.run_transaction(connection):
+                count_copies.merge_hour(connection, writer, page)
+    for created_path in (path.parent.parent, path.parent, path):
+        inherit_directory_owner(created_path)
+
+
+def _find_local_path(runtime: Runtime, endpoint: Endpoint) -> Path | None:
+    directory = runtime.configuration.get_data_directory(Role.FEED, endpoint.name)
+    return directory / database.FILE_NAME if endpoint.host == LOOPBACK_HOST else None

@@ -1,0 +1,47 @@
+"""SQLite files with a format version, whose errors tell a bad file from a disk that may recover."""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+
+from dpsplit.common.errors import InvalidInputError, UnavailableError
+
+# The checkpoint makes durable what a killed process had written but not synchronised.
+_WRITER_SETTINGS = f"""
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA journal_size_limit = {64 * 2**20};
+    PRAGMA wal_checkpoint(FULL);
+"""
+
+
+@contextlib.contextmanager
+def translate_errors(subject: object) -> Iterator[None]:
+    """A full or failing disk is UnavailableError, so that the process is restarted. A damaged file is invalid input."""
+    try:
+        yield
+    except sqlite3.OperationalError as error:
+        raise UnavailableError(f"{subject}: {error}; check the free space and the health of its disk") from error
+    except sqlite3.DatabaseError as error:
+        raise InvalidInputError(f"{subject}: {error}; move the damaged file's directory away") from error
+
+
+def connect_file(path: Path) -> sqlite3.Connection:
+    """Open an existing file. The connection serves one thread at a time, and begins no transaction by itself."""
+    uri = f"{path.resolve().as_uri()}?mode=rw"
+    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+
+
+def read_format_version(connection: sqlite3.Connection, path: Path, application_id: int, max_version: int) -> int:
+    """Return the file's format version, which is 0 if it is empty."""
+    query = "SELECT *, (SELECT count(*) FROM sqlite_master) FROM pragma_application_id, pragma_user_version"
+    found_id, version, table_count = connection.execute(query).fetchone()
+    if table_count and (found_id != application_id or version > max_version):
+        found = f"format version {version}" if found_id == application_id else "another kind of file"
+        raise InvalidInputError(f"{path}: expected a database of format version {max_version} or lower, got {found}")
+    return version
+
+
+def prepare_writes(connection: sqlite3.Connection) -> None:
+    connection.executescript(_WRITER_SETTINGS)

@@ -1,0 +1,267 @@
+"""The feed's work in an edge's control process.
+
+Counts go to the edge's disk, from which each feed service reads at its own pace. Liveness and watched frames are sent
+to every service at once, so no backlog of counts delays them.
+"""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import logging
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import NoReturn
+
+import msgspec
+
+from dpsplit.common.errors import DpsplitError
+from dpsplit.common.events import Event
+from dpsplit.common.tasks import run_concurrently, run_for_each
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput
+from dpsplit.edge.feed_mqtt import DetectionPublisher
+from dpsplit.edge.reporting.liveness_queue import LivenessQueue
+from dpsplit.edge.reporting.report_builder import ReportBuilder
+from dpsplit.edge.reporting.report_log import ReportLog
+from dpsplit.protocol import count_messages
+from dpsplit.protocol.camera_layout import CameraLayout
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.count_messages import (
+    COUNT_REPORT_INTERVAL_S,
+    NumberedReport,
+    ReadReportsRequest,
+    ReadReportsResponse,
+    ShapeNames,
+)
+from dpsplit.protocol.feed_messages import (
+    LIVENESS_INTERVAL_S,
+    REPORT_INTERVAL_S,
+    REPORT_LIVENESS,
+    LayoutUpdate,
+    LivenessReport,
+    LivenessResponse,
+    ReportPart,
+    StreamLiveness,
+    StreamSummary,
+)
+from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.layout_table import LayoutTable
+from dpsplit.protocol.messages import CameraDescription
+from dpsplit.transport.rpc_server import Handlers
+from dpsplit.transport.runtime import Runtime
+
+_MIN_CLOCK_CORRECTION_S = 0.25
+_REPORT_PHASE_S = REPORT_INTERVAL_S + 0.05  # the summaries of a second have arrived by then
+_MAX_UNWRITTEN_REPORT_COUNT = 900  # held in memory while the disk fails
+_STREAM_TIMEOUT_S = 3600  # outlasts a paused worker
+_EMPTY_LAYOUT = encode_message(CameraLayout())
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class CrossingsFound(Event):
+    parts: list[bytes]  # encoded ReportPart values, before they are reported
+
+
+@dataclass(slots=True)
+class _Stream:
+    camera: CameraDescription
+    summarized_at_s: float = 0.0
+    state: tuple[object, ...] = ()  # as last sent
+    frame_count: int = 0  # since then
+    duration_s: float = 0.0
+
+
+class EdgeFeed:
+    """`problem` says why counts do not reach the disk."""
+
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime, self._run_id = runtime, secrets.randbits(52)
+        self._log, self._log_thread = ReportLog(runtime.data_directory), ThreadPoolExecutor(1)
+        self.handlers: Handlers = {count_messages.READ_REPORTS: self._read_reports}
+        self.problem: str | None = None
+        self._queues: dict[Endpoint, LivenessQueue] = {}
+        self._streams: dict[int, _Stream] = {}
+        self._layouts = LayoutTable()
+        self._layouts.apply_buckets(self._log.layout_buckets)
+        self._unwritten_buckets: dict[int, bytes] = {}
+        self._unsent_layout_ids: set[str] = set()
+        self._layout_ids = {_EMPTY_LAYOUT: 0}
+        self._shape_names: dict[int, ShapeNames] = {}
+        self._builder = ReportBuilder(self._shape_names)
+        # One service at a time supplies the layouts and the time, so that a lagging one cannot undo another's.
+        self._source: Endpoint | None = None
+        self._clock_offset_s, self._is_synchronized = runtime.get_wall_time_s() - time.monotonic(), False
+
+    async def run_forever(self, exchange: Callable[[bytes], Awaitable[list[bytes]]]) -> None:
+        """`exchange` passes a command to every live worker's WorkerFeed, and returns the answers."""
+        settings = self._runtime.configuration.feed
+        publisher = DetectionPublisher(self._runtime, settings) if settings else None
+        interval_s = min(REPORT_INTERVAL_S, settings.interval_s) if settings else REPORT_INTERVAL_S
+
+        async def collect_outputs() -> NoReturn:
+            start_s = time.monotonic()
+            while True:
+                command = self._build_command(needs_snapshot=bool(publisher and publisher.needs_snapshot))
+                outputs = [decode_message(answer, FeedOutput) for answer in await exchange(encode_message(command))]
+                for output in outputs:
+                    self._add_output(output)
+                if publisher and command.needs_snapshot:
+                    publisher.add_snapshot(outputs)
+                await asyncio.sleep(interval_s - (time.monotonic() - start_s + 0.005) % interval_s + 0.005)
+
+        with contextlib.closing(self._log), self._log_thread:
+            await run_concurrently(
+                collect_outputs(),
+                self._write_reports(),
+                self._forget_streams(),
+                run_for_each(self._runtime.fleet.get_endpoints(Role.FEED), self._serve_liveness),
+                *([publisher.publish_forever()] if publisher else []),
+            )
+
+    def _build_command(self, *, needs_snapshot: bool) -> FeedCommand:
+        layouts = []
+        while self._unsent_layout_ids:
+            device_id = self._unsent_layout_ids.pop()
+            content = self._layouts.layouts.get(device_id, _EMPTY_LAYOUT)
+            if content not in self._layout_ids:
+                self._layout_ids[content] = layout_id = len(self._layout_ids)
+                self._shape_names[layout_id] = count_messages.get_shape_names(decode_message(content, CameraLayout))
+            layouts.append(LayoutUpdate(device_id, self._layout_ids[content], content))
+        watched_ids = sorted({name for queue in self._queues.values() for name in queue.watched_device_ids})
+        return FeedCommand(self._clock_offset_s, 0, layouts, watched_ids, needs_snapshot)
+
+    def _add_output(self, output: FeedOutput) -> None:
+        """A recording does not say when it was made, so nothing of it is counted."""
+        self._unsent_layout_ids.update(output.new_device_ids)
+        if output.crossing_parts:
+            self._runtime.emit_event(CrossingsFound(output.crossing_parts))
+        parts = [decode_message(content, ReportPart) for content in output.summary_parts + output.crossing_parts]
+        for part in parts:
+            for summary in part.summaries:
+                self._add_liveness(summary)
+                if not self._is_recorded(summary.stream_id):
+                    self._builder.add_summary(summary, part.class_names)
+            for crossing in part.crossings:
+                if not self._is_recorded(crossing.stream_id):
+                    self._builder.add_crossing(crossing, part.class_names)
+        for queue in self._queues.values():
+            queue.add_frame_parts(output.frame_parts)
+
+    def _is_recorded(self, stream_id: int) -> bool:
+        return stream_id in self._streams and self._streams[stream_id].camera.is_recorded
+
+    def _add_liveness(self, summary: StreamSummary) -> None:
+        """Send a stream's state when it changes, and at regular intervals."""
+        if summary.camera:
+            self._streams[summary.stream_id] = _Stream(summary.camera)
+        if not (stream := self._streams.get(summary.stream_id)):
+            return
+        stream.summarized_at_s, camera = time.monotonic(), stream.camera
+        stream.frame_count += summary.frame_count
+        stream.duration_s += summary.duration_s
+        state = summary.view_state, summary.idle_reason, summary.is_closed, summary.model_version
+        if state == stream.state and stream.duration_s < LIVENESS_INTERVAL_S - 0.5:
+            return
+        liveness = StreamLiveness(
+            device_id=summary.device_id,
+            stream_id=summary.stream_id,
+            time_s=summary.time_s,
+            last_release_time_s=summary.last_release_time_s,
+            releases_per_s=stream.frame_count / stream.duration_s if stream.duration_s >= 1 else None,
+            model_version=summary.model_version,
+            view_state=summary.view_state if stream.frame_count else None,
+            idle_reason=summary.idle_reason,
+            is_closed=summary.is_closed,
+            aspect_ratio=camera.frame_width * camera.pixel_aspect_ratio / camera.frame_height,
+            fps=camera.fps,
+        )
+        stream.state, stream.frame_count, stream.duration_s = state, 0, 0.0
+        for queue in self._queues.values():
+            queue.add_stream(liveness)
+
+    async def _write_reports(self) -> NoReturn:
+        """A report that memory cannot hold leaves a gap in the numbers, by which a service marks its time missing."""
+        reports: collections.deque[NumberedReport] = collections.deque(maxlen=_MAX_UNWRITTEN_REPORT_COUNT)
+        numbers = itertools.count(1)
+        while True:
+            await asyncio.sleep((_REPORT_PHASE_S - time.monotonic() - self._clock_offset_s) % COUNT_REPORT_INTERVAL_S)
+            report, tail = self._builder.take_report(), self._builder.build_tail()
+            if report.streams or tail.streams:
+                reports.append(NumberedReport(self._run_id, next(numbers), count_messages.compress_report(report)))
+            content = count_messages.compress_report(tail) if tail.streams else b""
+            buckets, self._unwritten_buckets = self._unwritten_buckets, {}
+            try:
+                await asyncio.wrap_future(self._log_thread.submit(self._log.write_changes, reports, content, buckets))
+            except DpsplitError as error:
+                if self.problem is None:
+                    _logger.error("counts cannot be stored: %s", error)
+                self.problem, self._unwritten_buckets = (
+                    f"counts cannot be stored: {error}",
+                    buckets | self._unwritten_buckets,
+                )
+            else:
+                self.problem = None
+                reports.clear()
+            await asyncio.sleep(COUNT_REPORT_INTERVAL_S / 2)
+
+    async def _read_reports(self, caller: Identity, request: ReadReportsRequest) -> ReadReportsResponse:
+        return await asyncio.wrap_future(self._log_thread.submit(self._log.read_reports, request))
+
+    async def _forget_streams(self) -> NoReturn:
+        """A dead worker's streams end without a last summary."""
+        while True:
+            await asyncio.sleep(_STREAM_TIMEOUT_S / 10)
+            min_time_s = max((item.summarized_at_s for item in self._streams.values()), default=0) - _STREAM_TIMEOUT_S
+            self._streams = {key: item for key, item in self._streams.items() if item.summarized_at_s > min_time_s}
+
+    async def _serve_liveness(self, endpoint: Endpoint) -> None:
+        try:
+            await self._send_liveness(endpoint, self._queues.setdefault(endpoint, LivenessQueue()))
+        finally:
+            del self._queues[endpoint]
+            self._release_source(endpoint)
+
+    async def _send_liveness(self, endpoint: Endpoint, queue: LivenessQueue) -> NoReturn:
+        has_failed = False
+        while True:
+            sent_at_s = time.monotonic()
+            report = LivenessReport(
+                run_id=self._run_id,
+                wall_time_s=self._runtime.get_wall_time_s(),
+                feed_time_s=sent_at_s + self._clock_offset_s if self._is_synchronized else None,
+                layout_digests=self._layouts.get_digests() if self._source in (None, endpoint) else None,
+                streams=queue.take_streams(),
+                frame_parts=list(map(msgspec.Raw, queue.take_frame_parts())),
+            )
+            try:
+                response = await self._runtime.client.call_method(endpoint, REPORT_LIVENESS, report)
+                self._apply_response(endpoint, response, sent_at_s)
+                queue.watched_device_ids, has_failed = response.watched_device_ids, False
+            except DpsplitError as error:
+                if not has_failed:
+                    _logger.warning("counts wait on this edge's disk until %s answers: %s", endpoint.name, error)
+                queue.watched_device_ids, has_failed = [], True
+                queue.restore_streams(report.streams)
+                self._release_source(endpoint)
+            await asyncio.sleep(sent_at_s + REPORT_INTERVAL_S - time.monotonic())
+
+    def _release_source(self, endpoint: Endpoint) -> None:
+        if self._source == endpoint:
+            self._source = None
+
+    def _apply_response(self, endpoint: Endpoint, response: LivenessResponse, sent_at_s: float) -> None:
+        if self._source not in (None, endpoint):
+            return
+        min_offset_s, max_offset_s = response.time_s - time.monotonic(), response.time_s - sent_at_s
+        if not min_offset_s - _MIN_CLOCK_CORRECTION_S < self._clock_offset_s < max_offset_s + _MIN_CLOCK_CORRECTION_S:
+            self._clock_offset_s = min_offset_s
+        self._is_synchronized, self._source = True, None if response.layout_buckets is None else endpoint
+        if response.layout_buckets:
+            self._unsent_layout_ids |= self._layouts.apply_buckets(response.layout_buckets)
+            self._unwritten_buckets |= response.layout_buckets

@@ -1,0 +1,118 @@
+"""An edge's file of its last 24 hours of reports, and of the layouts with which it counts after a restart."""
+
+import contextlib
+import secrets
+import sqlite3
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+
+from dpsplit.common import sqlite_files
+from dpsplit.common.errors import UnavailableError
+from dpsplit.common.files import create_private_directory
+from dpsplit.protocol.count_messages import (
+    REPORT_RETENTION_S,
+    NumberedReport,
+    ReadReportsRequest,
+    ReadReportsResponse,
+)
+
+FILE_NAME = "reports.sqlite"
+FORMAT_VERSION = 1
+_APPLICATION_ID = int.from_bytes(b"dprl")
+_TARGET_RESPONSE_BYTES = 2**18
+_DELETION_STEP_ROW_COUNT = 60
+_SCHEMA = f"""
+    BEGIN;
+    PRAGMA application_id = {_APPLICATION_ID};
+    PRAGMA user_version = {FORMAT_VERSION};
+    -- `uptime_s` is the running time of all of this edge's processes, so that no wall clock can expire a report.
+    CREATE TABLE reports (
+        position INTEGER PRIMARY KEY AUTOINCREMENT, run_id INTEGER, number INTEGER, uptime_s REAL, content BLOB
+    );
+    CREATE INDEX reports_by_run ON reports (run_id, number);
+    CREATE TABLE layout_buckets (bucket_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
+    CREATE TABLE state (published_position INTEGER NOT NULL, tail BLOB NOT NULL);
+    INSERT INTO state VALUES (0, x'');
+    COMMIT;
+"""
+
+
+class ReportLog:
+    """Its methods block, and serve one thread at a time."""
+
+    def __init__(self, directory: Path, get_monotonic_time_s: Callable[[], float] = time.monotonic) -> None:
+        create_private_directory(directory)
+        self._path, self._get_monotonic_time_s = directory / FILE_NAME, get_monotonic_time_s
+        self._path.touch(0o600)
+        with sqlite_files.translate_errors(self._path):
+            self._connection = connection = sqlite_files.connect_file(self._path)
+            is_empty = not sqlite_files.read_format_version(connection, self._path, _APPLICATION_ID, FORMAT_VERSION)
+            sqlite_files.prepare_writes(connection)
+            if is_empty:
+                connection.executescript(_SCHEMA)
+            query = "SELECT uptime_s FROM reports ORDER BY position DESC LIMIT 1"
+            (uptime_s,) = connection.execute(query).fetchone() or (0,)
+            self._published_position, tail = connection.execute("SELECT * FROM state").fetchone()
+            self.layout_buckets: dict[int, bytes] = dict(connection.execute("SELECT * FROM layout_buckets"))
+        self._uptime_offset_s = uptime_s - get_monotonic_time_s()
+        self._tail = b""
+        if tail:  # of the previous process; it has no totals, so it is harmless in a run of its own
+            with contextlib.suppress(UnavailableError):
+                self.write_changes([NumberedReport(secrets.randbits(52), 1, tail)], b"", {})
+
+    def write_changes(
+        self, reports: Sequence[NumberedReport], tail: bytes, layout_buckets: Mapping[int, bytes]
+    ) -> None:
+        """Append durably, and delete expired reports. On a full disk, the oldest make room for the next call."""
+        uptime_s = self._get_monotonic_time_s() + self._uptime_offset_s
+        with sqlite_files.translate_errors(self._path):
+            try:
+                with self._run_transaction():
+                    self._delete_oldest_reports(uptime_s - REPORT_RETENTION_S)
+                    rows = [(report.run_id, report.number, uptime_s, report.content) for report in reports]
+                    self._connection.executemany("INSERT INTO reports VALUES (NULL, ?, ?, ?, ?)", rows)
+                    self._connection.executemany("REPLACE INTO layout_buckets VALUES (?, ?)", layout_buckets.items())
+                    self._connection.execute("UPDATE state SET tail = ?", [tail])
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode == sqlite3.SQLITE_FULL:
+                    self._delete_oldest_reports(uptime_s)
+                raise
+        self._tail = tail
+
+    def read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
+        """The first service that reads a report, and can publish, gets the right to publish its crossings."""
+        execute, reports, size_bytes = self._connection.execute, [], 0
+        with sqlite_files.translate_errors(self._path):
+            query = "SELECT position FROM reports WHERE run_id = ? AND number <= ? ORDER BY number DESC LIMIT 1"
+            (position,) = execute(query, [request.run_id, request.number]).fetchone() or (0,)
+            query = "SELECT position, run_id, number, content FROM reports WHERE position > ? ORDER BY position"
+            with contextlib.closing(execute(query, [position])) as rows:
+                while size_bytes < _TARGET_RESPONSE_BYTES and (row := rows.fetchone()):
+                    position, run_id, number, content = row
+                    should_publish = request.can_publish and position > self._published_position
+                    reports.append(NumberedReport(run_id, number, content, should_publish))
+                    size_bytes += len(content)
+            if reports and reports[-1].should_publish:
+                self._published_position = position
+                with contextlib.suppress(sqlite3.OperationalError):  # a full disk must not keep counts from leaving
+                    execute("UPDATE state SET published_position = ?", [position])
+            (last_position,) = execute("SELECT max(position) FROM reports").fetchone()
+        remaining_count = last_position - position if reports else 0
+        return ReadReportsResponse(reports, remaining_count, b"" if remaining_count or not reports else self._tail)
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def _delete_oldest_reports(self, max_uptime_s: float) -> None:
+        self._connection.execute(
+            "DELETE FROM reports WHERE position IN (SELECT position FROM reports ORDER BY position LIMIT ?) "
+            "AND uptime_s < ?",
+            [_DELETION_STEP_ROW_COUNT, max_uptime_s],
+        )
+
+    @contextlib.contextmanager
+    def _run_transaction(self) -> Iterator[None]:
+        with self._connection:
+            self._connection.execute("BEGIN")
+            yield

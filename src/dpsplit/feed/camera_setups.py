@@ -1,0 +1,122 @@
+"""What operators set for each camera, and the log of their changes. The store holds both, for every feed service."""
+
+import asyncio
+import secrets
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct, structs
+
+from dpsplit.accountant.client import check_reason
+from dpsplit.common.errors import ConflictError
+from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.camera_layout import CameraLayout
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.control_room_messages import AlertKind, ChangeRequest
+from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Entry, Store, Transaction
+from dpsplit.store.records import decode_record, read_record
+
+CAMERA_PREFIX = "feed/cameras/"
+_ACTION_PREFIX = "feed/actions/"
+_CHANGE_KEY = "feed/change"  # rewritten with every change of a camera, so that a service polls one key
+_TRANSACTION_CAMERA_COUNT = 16  # the largest layouts then fit one entry of the log
+
+
+class CameraSetup(Struct):
+    layout: CameraLayout = CameraLayout()
+    acknowledged_at_s: dict[AlertKind, float] = {}  # an alert that began by then is hidden
+    format_version: Literal[1] = 1
+
+
+def build_action_key(action: OperatorAction, index: int = 0) -> str:
+    return f"{_ACTION_PREFIX}{action.time_s:018.6f}-{action.action_id}-{index:06d}"
+
+
+def build_action_put(operator: str, name: str, reason: str, changes: dict[str, Any], now_s: float) -> dict[str, bytes]:
+    action = OperatorAction(
+        action_id=secrets.token_hex(8), time_s=now_s, operator=operator, action=name, reason=reason, changes=changes
+    )
+    return {build_action_key(action): encode_message(action)}
+
+
+async def list_actions(store: Store) -> list[OperatorAction]:
+    entries = await store.scan_prefix(_ACTION_PREFIX)
+    return [decode_record(key, entry.value, OperatorAction) for key, entry in entries.items()]
+
+
+async def change_cameras(
+    store: Store, operator: str, request: ChangeRequest, alerts: Mapping[str, Sequence[AlertKind]], now_s: float
+) -> list[str]:
+    """Set the layouts of `request`, acknowledge `alerts`, log both, and return the devices that changed."""
+    check_reason(request.reason)
+
+    async def change_group(device_ids: list[str]) -> set[str]:
+        keys = [CAMERA_PREFIX + device_id for device_id in device_ids]
+        records = await asyncio.gather(*(read_record(store, key, CameraSetup) for key in keys))
+        puts, layout_changes, alert_changes = {}, {}, {}
+        for device_id, key, (setup, _) in zip(device_ids, keys, records, strict=True):
+            setup = setup or CameraSetup()
+            if (layout := request.layouts.get(device_id, setup.layout)) != setup.layout:
+                if request.expected_layouts.get(device_id, setup.layout) != setup.layout:
+                    raise ConflictError(
+                        f"another operator has changed the lines and zones of {device_id}; load them again"
+                    )
+                layout_changes[device_id] = {
+                    "lines": "; ".join(line.name for line in layout.lines) or "none",
+                    "zones": "; ".join(zone.name for zone in layout.zones) or "none",
+                    "layout": msgspec.json.encode(layout).decode(),
+                }
+            if kinds := alerts.get(device_id, ()):
+                alert_changes[device_id] = {"alerts": ", ".join(kinds)}
+            if kinds or device_id in layout_changes:
+                times_s = setup.acknowledged_at_s | dict.fromkeys(kinds, now_s)
+                puts[key] = encode_message(structs.replace(setup, layout=layout, acknowledged_at_s=times_s))
+        for name, changes in (("set_lines_and_zones", layout_changes), ("acknowledge_alerts", alert_changes)):
+            if changes:
+                puts |= build_action_put(operator, name, request.reason, changes, now_s)
+        revisions = {key: revision for key, (_, revision) in zip(keys, records, strict=True)}
+        if puts and await store.commit_transaction(Transaction(revisions, puts | _build_change_put())) is None:
+            return await change_group(device_ids)
+        return layout_changes.keys() | alert_changes.keys()
+
+    device_ids, changed_ids = sorted(request.layouts.keys() | alerts.keys()), set()
+    for start in range(0, len(device_ids), _TRANSACTION_CAMERA_COUNT):
+        changed_ids |= await change_group(device_ids[start : start + _TRANSACTION_CAMERA_COUNT])
+    return sorted(changed_ids)
+
+
+async def add_absent_entries(store: Store, entries: Mapping[str, bytes]) -> None:
+    """Write those of `entries` whose keys the store lacks."""
+    while entries and (keys := sorted(entries.keys() - (await store.scan_prefix("feed/")).keys())):
+        for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT - 1):
+            puts = {key: entries[key] for key in keys[start : start + MAX_TRANSACTION_KEY_COUNT - 1]}
+            await store.commit_transaction(Transaction(dict.fromkeys(puts, 0), puts | _build_change_put()))
+
+
+def _build_change_put() -> dict[str, bytes]:
+    return {_CHANGE_KEY: secrets.token_bytes(16)}
+
+
+class SetupReader:
+    """Follows the store. `setups` is None until the first read."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._change: Entry | None = None
+        self._contents: dict[str, bytes] = {}
+        self.setups: dict[str, CameraSetup] | None = None
+
+    async def read_changes(self) -> dict[str, CameraSetup]:
+        """Update `setups`, and return those that changed. A camera that a restore removed gets an empty one."""
+        change = await self._store.get_entry(_CHANGE_KEY)
+        if self.setups is not None and change == self._change:
+            return {}
+        entries = await self._store.scan_prefix(CAMERA_PREFIX)
+        contents = {key: entry.value for key, entry in entries.items()}
+        changes = {key.removeprefix(CAMERA_PREFIX): CameraSetup() for key in self._contents.keys() - contents.keys()}
+        for key, content in contents.items():
+            if self._contents.get(key) != content:
+                changes[key.removeprefix(CAMERA_PREFIX)] = decode_record(key, content, CameraSetup)
+        self._change, self._contents, self.setups = change, contents, (self.setups or {}) | changes
+        return changes

@@ -1,0 +1,214 @@
+"""Reads every edge's reports, and copies from other feed services the counts that no edge can supply.
+
+A service cannot tell that its disk is old or new, so every start is the same: it answers for counts only after it
+has all that the edges and its peers hold, or has failed to reach them.
+"""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import logging
+import math
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import NoReturn
+
+from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.feed import count_copies
+from dpsplit.feed.count_writer import StoredReport
+from dpsplit.feed.state_thread import StateThread
+from dpsplit.protocol.count_messages import (
+    READ_COVERAGE,
+    READ_HOUR,
+    READ_REPORTS,
+    Coverage,
+    CoverageRequest,
+    HourPage,
+    NumberedReport,
+    ReadReportsRequest,
+)
+from dpsplit.protocol.identity import Role
+from dpsplit.store.batching import Batcher
+from dpsplit.transport.feed_client import fetch_hour
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
+from dpsplit.transport.runtime import Runtime
+
+_POLL_INTERVAL_S = 0.25
+_GROUP_COMMIT_INTERVAL_S = 0.05
+_TARGET_COMMIT_BYTES = 2**19
+_MAX_QUERY_DELAY_S = 0.5
+_MAX_START_WAIT_S = DEFAULT_TIMEOUT_S + 0.5
+_PEER_INTERVAL_S = 1
+_PAGE_TIMEOUT_S = 10
+_OPEN_MINUTE_DURATION_S = 75
+_COPY_PAUSE_FACTOR = 3  # while only a peer reaches an edge, its hour is copied again and again
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _EdgeProgress:
+    settled_at_s: float = -math.inf  # all that the edge held at this monotonic time is stored, or it was unreachable
+    is_reachable: bool = True
+    remaining_count: int = 0
+
+
+class CatchUp:
+    def __init__(
+        self,
+        runtime: Runtime,
+        thread: StateThread,
+        *,
+        can_publish: Callable[[], bool],
+        on_stored: Callable[[str, StoredReport], None],
+    ) -> None:
+        self._runtime, self._thread, self._can_publish, self._on_stored = runtime, thread, can_publish, on_stored
+        self._edges: dict[str, _EdgeProgress] = {}
+        self._has_server_list, self._has_started = False, False
+        self._settled_peers: dict[str, bool] = {}  # whether each has been copied from, or was unreachable
+        self._progress = asyncio.Event()
+        self._batcher = Batcher(self._store_reports, _count_batch_items, max_running_count=1, max_wait_s=math.inf)
+
+    def expect_servers(self, endpoints: Iterable[Endpoint]) -> None:
+        """Declare servers for which `follow_server` runs, so that the start waits for them."""
+        for endpoint in endpoints:
+            if endpoint.role is Role.EDGE:
+                self._edges.setdefault(endpoint.name, _EdgeProgress())
+            elif self._is_peer(endpoint):
+                self._settled_peers.setdefault(endpoint.name, False)
+        self._has_server_list = True
+        self._signal_progress()
+
+    async def follow_server(self, endpoint: Endpoint) -> None:
+        if endpoint.role is Role.EDGE:
+            await self._follow_edge(endpoint)
+        elif self._is_peer(endpoint):
+            await self._follow_peer(endpoint)
+
+    def count_remaining_reports(self) -> int:
+        return sum(edge.remaining_count for edge in self._edges.values())
+
+    async def wait_for_start(self) -> None:
+        """Raise UnavailableError unless the service has caught up since its start, or does so within some seconds."""
+        if not await wait_with_timeout(self._wait_until(lambda: self._has_started), _MAX_START_WAIT_S):
+            count = self.count_remaining_reports()
+            detail = f"{count:,} reports remain on the edges" if count else "it asks the edges and its peers"
+            raise UnavailableError(f"the feed service is catching up after its start: {detail}")
+
+    async def wait_until_current(self) -> None:
+        """Return once every report that any service may have answered from is stored, so that no count decreases.
+
+        After the start, the wait is short, and the time of an edge that is further behind appears as missing.
+        """
+        start_s = time.monotonic()
+        await self.wait_for_start()
+        await wait_with_timeout(self._wait_for_edges(start_s), _MAX_QUERY_DELAY_S)
+
+    async def _follow_edge(self, endpoint: Endpoint) -> NoReturn:
+        progress, tail = self._edges.setdefault(endpoint.name, _EdgeProgress()), b""
+        position = await self._thread.run_function(lambda: self._thread.state.read_last_report(endpoint.name))
+        while True:
+            start_s, request = time.monotonic(), ReadReportsRequest(*position, self._can_publish())
+            try:
+                response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request)
+            except DpsplitError:
+                progress.is_reachable, progress.remaining_count = False, 0
+                if tail and await self._submit_reports(endpoint.name, tail):
+                    tail = b""
+            else:
+                progress.is_reachable, progress.remaining_count = True, response.remaining_count
+                if response.reports:
+                    if not await self._submit_reports(endpoint.name, response.reports):
+                        await asyncio.sleep(_POLL_INTERVAL_S)
+                        continue
+                    position, tail = (response.reports[-1].run_id, response.reports[-1].number), response.tail
+            if not progress.remaining_count:
+                progress.settled_at_s = start_s
+                self._signal_progress()
+                await asyncio.sleep(_POLL_INTERVAL_S - (time.monotonic() + 0.002) % _POLL_INTERVAL_S + 0.002)
+
+    async def _follow_peer(self, peer: Endpoint) -> NoReturn:
+        """Copy each hour of which the peer has reports that remain absent here after the edges have been read."""
+        request, offered, state = CoverageRequest(), dict[tuple[int, str, int], Coverage](), self._thread.state
+        # A camera that changed edges in a minute has counts here and in the copy, until a copy has that whole minute.
+        repeat_until_s: dict[int, float] = {}
+        while True:
+            pause_s: float = _PEER_INTERVAL_S
+            with contextlib.suppress(DpsplitError):  # the watch of servers reports a peer's outage
+                response = await self._runtime.client.call_method(peer, READ_COVERAGE, request)
+                if response.instance_id != request.instance_id:
+                    offered = {}
+                request = CoverageRequest(response.instance_id, response.change_number)
+                offered |= {(item.hour, item.edge, item.run_id): item for item in response.items}
+                await self._wait_for_edges(time.monotonic())
+                items = [item for item in offered.values() if item.hour >= state.get_min_hour()]
+                find_lacking = functools.partial(count_copies.find_lacking_coverage, state.connection, items)
+                items, start_s = await self._thread.run_function(find_lacking), time.monotonic()
+                offered = {(item.hour, item.edge, item.run_id): item for item in items}
+                hours: dict[int, list[Coverage]] = {hour: [] for hour in repeat_until_s}
+                for item in items:
+                    hours.setdefault(item.hour, []).append(item)
+                    if 3600 * (item.hour + 1) > state.get_trusted_time_s() - _OPEN_MINUTE_DURATION_S:
+                        repeat_until_s[item.hour] = start_s + _OPEN_MINUTE_DURATION_S
+                await self._copy_hours(peer, hours)
+                repeat_until_s = {hour: time_s for hour, time_s in repeat_until_s.items() if time_s > start_s}
+                pause_s += min(_COPY_PAUSE_FACTOR * (time.monotonic() - start_s), _OPEN_MINUTE_DURATION_S)
+            self._settled_peers[peer.name] = True
+            self._signal_progress()
+            await asyncio.sleep(pause_s)
+
+    async def _copy_hours(self, peer: Endpoint, hours: dict[int, list[Coverage]]) -> None:
+        if hours and not self._has_started:
+            _logger.info("copying %d hours of counts from %s", len(hours), peer.name)
+        read_page = functools.partial(self._runtime.client.call_method, peer, READ_HOUR, timeout_s=_PAGE_TIMEOUT_S)
+        for hour in sorted(hours, reverse=True):
+            async for page in fetch_hour(read_page, hour, hours[hour]):
+                await self.merge_hour(page)
+
+    async def merge_hour(self, page: HourPage) -> None:
+        state = self._thread.state
+        await self._thread.run_transaction(lambda _: count_copies.merge_hour(state.connection, state.counts, page))
+
+    def _is_peer(self, endpoint: Endpoint) -> bool:
+        return endpoint.role is Role.FEED and endpoint.name != self._runtime.name
+
+    def _are_edges_settled(self, time_s: float) -> bool:
+        edges = self._edges.values()
+        return self._has_server_list and all(edge.settled_at_s >= time_s or not edge.is_reachable for edge in edges)
+
+    async def _wait_for_edges(self, time_s: float) -> None:
+        await self._wait_until(lambda: self._are_edges_settled(time_s))
+
+    async def _wait_until(self, is_done: Callable[[], bool]) -> None:
+        while not is_done():
+            await self._progress.wait()
+
+    def _signal_progress(self) -> None:
+        if not self._has_started:
+            self._has_started = self._are_edges_settled(0) and all(self._settled_peers.values())
+        self._progress.set()
+        self._progress = asyncio.Event()
+
+    async def _submit_reports(self, edge_name: str, reports: list[NumberedReport] | bytes) -> bool:
+        """Return whether they are durable. A failure is logged, and shown as this server's health."""
+        await asyncio.sleep(-time.monotonic() % _GROUP_COMMIT_INTERVAL_S)
+        try:
+            stored_reports = await self._batcher.submit_item((edge_name, reports))
+        except UnavailableError:
+            return False
+        for stored in stored_reports:
+            self._on_stored(edge_name, stored)
+        return True
+
+    async def _store_reports(self, items: list[tuple[str, list[NumberedReport] | bytes]]) -> list[list[StoredReport]]:
+        return await self._thread.run_transaction(lambda _: self._thread.state.store_reports(items))
+
+
+def _count_batch_items(items: Iterable[tuple[str, list[NumberedReport] | bytes]]) -> int:
+    """Bound a commit's duration, so that cameras' states and queries pass between the commits of a backlog."""
+    sizes = (len(item) if isinstance(item, bytes) else sum(len(part.content) for part in item) for _, item in items)
+    return max(1, sum(total <= _TARGET_COMMIT_BYTES for total in itertools.accumulate(sizes)))

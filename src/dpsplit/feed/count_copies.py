@@ -1,0 +1,79 @@
+"""Hours of counts as pages, in which they pass to another feed service or through a backup."""
+
+import json
+import sqlite3
+from collections.abc import Iterable
+
+from dpsplit.common.errors import InvalidInputError
+from dpsplit.feed import count_records
+from dpsplit.feed.count_tables import RecordReader
+from dpsplit.feed.count_writer import CountWriter
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.count_messages import CameraHour, Coverage, HourPage, HourRequest, ShapeNames
+
+_PAGE_LAYOUT_COUNT = 500
+_TARGET_PAGE_BYTES = 2**22
+
+
+def read_coverage(connection: sqlite3.Connection, after_change_number: int) -> tuple[int, list[Coverage]]:
+    """Return the latest change's number, and the coverage that has changed since `after_change_number`."""
+    query = """
+        SELECT max(change_number), json_group_array(json_array(hour, edge, run_id, max(stored_count, copied_count)))
+        FROM coverage WHERE change_number > ?
+    """
+    change_number, text = connection.execute(query, [after_change_number]).fetchone()
+    return change_number or after_change_number, [Coverage(*row) for row in json.loads(text)]
+
+
+def find_lacking_coverage(connection: sqlite3.Connection, items: Iterable[Coverage]) -> list[Coverage]:
+    """Return the items of which this database has fewer reports."""
+    query = "SELECT 1 FROM coverage WHERE hour = ? AND edge = ? AND run_id = ? AND max(stored_count, copied_count) >= ?"
+    return [
+        item
+        for item in items
+        if not connection.execute(query, [item.hour, item.edge, item.run_id, item.report_count]).fetchone()
+    ]
+
+
+def read_class_sets(connection: sqlite3.Connection) -> dict[int, tuple[str, ...]]:
+    """Return the class names by identifier, oldest first."""
+    rows = connection.execute("SELECT class_set_id, class_names FROM class_sets ORDER BY rowid")
+    return {class_set_id: decode_message(content, tuple[str, ...]) for class_set_id, content in rows}
+
+
+def read_hour(connection: sqlite3.Connection, request: HourRequest) -> HourPage:
+    query = "SELECT layout_id, device_id, names FROM layouts WHERE layout_id >= ? ORDER BY layout_id LIMIT ?"
+    layouts = {row[0]: row[1:] for row in connection.execute(query, [request.first_layout_id, _PAGE_LAYOUT_COUNT])}
+    next_layout_id = max(layouts) + 1 if len(layouts) == _PAGE_LAYOUT_COUNT else None
+    page, size_bytes = HourPage(request.hour, read_class_sets(connection), [], next_layout_id), 0
+    records = RecordReader(connection, 60 * request.hour, 60 * request.hour + 60).read_records(list(layouts))
+    for layout_id, layout_records in count_records.split_layouts(count_records.sum_records(records)):
+        if size_bytes > _TARGET_PAGE_BYTES:
+            page.next_layout_id = layout_id
+            break
+        (device_id, names), content = layouts[layout_id], count_records.compress_records(layout_records)
+        page.cameras.append(CameraHour(layout_id, device_id, decode_message(names, ShapeNames), content))
+        size_bytes += len(content)
+    return page
+
+
+def merge_hour(connection: sqlite3.Connection, writer: CountWriter, page: HourPage) -> None:
+    """Add a page to `copied_counts`. This never lowers a count, and repeating it changes nothing."""
+    records = count_records.decompress_records([(camera.layout_id, camera.records) for camera in page.cameras])
+    count_records.check_records(records["series"], records["total"], records["peak"])
+    if (records["minute"] // 60 != page.hour).any() or not set(records["class_set_id"].tolist()) <= set(
+        page.class_sets
+    ):
+        raise InvalidInputError(f"a page of hour {page.hour} has records of another hour, or of unknown classes")
+    for class_set_id, class_names in page.class_sets.items():
+        writer.add_class_set(class_set_id, class_names)
+    for camera in page.cameras:
+        writer.add_layout(camera.layout_id, camera.device_id, camera.names)
+        key, content = [page.hour, camera.layout_id], camera.records
+        row = connection.execute("SELECT records FROM copied_counts WHERE hour = ? AND layout_id = ?", key).fetchone()
+        if row and row[0] != content:
+            versions = (count_records.decompress_records([(camera.layout_id, item)]) for item in (row[0], content))
+            content = count_records.compress_records(count_records.select_largest_records(*versions))
+        connection.execute("REPLACE INTO copied_counts VALUES (?, ?, ?)", [*key, content])
+    for item in page.coverage:
+        writer.add_coverage(page.hour, item.edge, item.run_id, copied_count=item.report_count)

@@ -1,0 +1,146 @@
+"""Reads the four tables of counts as one, and moves counts from table to table as they age.
+
+A commit appends its records to `pending_counts`, unsorted. After a minute they are summed into one row of
+`recent_counts` for each layout, and after their hour these become one compressed row of `archived_counts`. So no
+crossing costs a row of its own. `copied_counts` holds the hours that came from another service or from a backup.
+"""
+
+import json
+import sqlite3
+from collections.abc import Sequence
+
+import numpy as np
+
+from dpsplit.feed import count_records
+from dpsplit.feed.count_records import SHARD_COUNT, Records
+from dpsplit.feed.database import DELETION_STEP_ROW_COUNT
+
+_ARCHIVE_DELAY_MINUTES = 3
+_ARCHIVE_STEP_LAYOUT_COUNT = 100
+_IN_ARRAY = "IN (SELECT value FROM json_each(?))"
+
+
+class RecordReader:
+    """Reads the hours that overlap a range of minutes."""
+
+    def __init__(self, connection: sqlite3.Connection, start_minute: int, end_minute: int) -> None:
+        self._execute = connection.execute
+        self._start_hour, self._end_hour = start_hour, end_hour = start_minute // 60, (end_minute + 59) // 60
+        self._keys = {
+            "archived_counts": _list_keys(connection, "archived_counts", "hour", start_hour, end_hour),
+            "copied_counts": _list_keys(connection, "copied_counts", "hour", start_hour, end_hour),
+            "recent_counts": _list_keys(connection, "recent_counts", "minute", 60 * start_hour, 60 * end_hour),
+        }
+        self._pending_records: dict[int, Records] = {}
+
+    def count_hours(self) -> int:
+        return 1 + len({*self._keys["archived_counts"], *self._keys["copied_counts"]})
+
+    def read_records(self, layout_ids: Sequence[int]) -> Records:
+        """Return records that the caller must still sum."""
+        contents = [content for _, content in self._select_rows("recent_counts", "minute", layout_ids)]
+        contents.append(
+            count_records.decompress_records(self._select_rows("archived_counts", "hour", layout_ids)).tobytes()
+        )
+        for shard in {layout_id % SHARD_COUNT for layout_id in layout_ids}:
+            pending = self._read_pending_records(shard)
+            contents.append(pending.compress(_is_member(pending["layout_id"], layout_ids)).tobytes())
+        records = count_records.join_records(contents)
+        if not (copied_rows := self._select_rows("copied_counts", "hour", layout_ids)):
+            return records
+        copied = count_records.decompress_records(copied_rows)
+        shared_hours = np.intersect1d(records["minute"] // 60, copied["minute"] // 60)
+        is_shared, is_copy_shared = (np.isin(item["minute"] // 60, shared_hours) for item in (records, copied))
+        merged = count_records.select_largest_records(
+            count_records.sum_records(records.compress(is_shared)), copied.compress(is_copy_shared)
+        )
+        parts = records.compress(~is_shared), copied.compress(~is_copy_shared), merged
+        return count_records.join_records(part.tobytes() for part in parts)
+
+    def _select_rows(self, table: str, column: str, layout_ids: Sequence[int]) -> list[tuple[int, bytes]]:
+        query = f"SELECT layout_id, records FROM {table} WHERE {column} {_IN_ARRAY} AND layout_id {_IN_ARRAY}"
+        return self._execute(query, [json.dumps(self._keys[table]), json.dumps(layout_ids)]).fetchall()
+
+    def _read_pending_records(self, shard: int) -> Records:
+        if shard not in self._pending_records:
+            query = "SELECT records FROM pending_counts WHERE shard = ? AND max_minute >= ? AND min_minute < ?"
+            rows = self._execute(query, [shard, 60 * self._start_hour, 60 * self._end_hour]).fetchall()
+            records = count_records.join_records(content for (content,) in rows)
+            hours = records["minute"] // 60
+            self._pending_records[shard] = records.compress((hours >= self._start_hour) & (hours < self._end_hour))
+        return self._pending_records[shard]
+
+
+def _is_member(values: np.ndarray, members: Sequence[int]) -> np.ndarray:
+    """`np.isin` without its sort: a table of low bits rejects nearly all other values."""
+    table = np.zeros(2**20, np.bool_)
+    table[np.array(members) % len(table)] = True
+    is_member = table[values & len(table) - 1]
+    is_member[is_member] = np.isin(values[is_member], members)
+    return is_member
+
+
+def _list_keys(connection: sqlite3.Connection, table: str, column: str, start: int, end: int) -> list[int]:
+    """Return the distinct values of an index's first column in a range, with one seek for each."""
+    query = f"""
+        WITH RECURSIVE keys (value) AS (
+            SELECT min({column}) FROM {table} WHERE {column} >= ?1 UNION ALL
+            SELECT (SELECT min({column}) FROM {table} WHERE {column} > value) FROM keys WHERE value < ?2
+        ) SELECT json_group_array(value) FROM keys WHERE value < ?2
+    """
+    return json.loads(connection.execute(query, [start, end]).fetchone()[0])
+
+
+def count_pending_bytes(connection: sqlite3.Connection, shard: int) -> int:
+    return connection.execute("SELECT total(length(records)) FROM pending_counts WHERE shard = ?", [shard]).fetchone()[
+        0
+    ]
+
+
+def sum_pending_counts(connection: sqlite3.Connection, shard: int) -> None:
+    """Move one shard's pending records into `recent_counts`, under the last minute that each hour has among them."""
+    rows = connection.execute("SELECT records FROM pending_counts WHERE shard = ?", [shard]).fetchall()
+    records = count_records.sum_records(count_records.join_records(content for (content,) in rows))
+    hours = records["minute"] // 60
+    for hour in np.unique(hours):
+        selected = records.compress(hours == hour)
+        starts = count_records.find_starts(selected, ["layout_id"])
+        offsets = np.append(starts, len(selected)) * selected.itemsize
+        # One statement, since `executemany` must acquire the interpreter lock again after each row.
+        connection.execute(
+            "INSERT INTO recent_counts SELECT ?, json_extract(value, '$[0]'), "
+            "substr(?, json_extract(value, '$[1]'), json_extract(value, '$[2]')) FROM json_each(?)",
+            [
+                int(selected["minute"].max()),
+                selected.tobytes(),
+                json.dumps(np.stack([selected["layout_id"][starts], offsets[:-1] + 1, np.diff(offsets)], 1).tolist()),
+            ],
+        )
+    connection.execute("DELETE FROM pending_counts WHERE shard = ?", [shard])
+
+
+def archive_counts(connection: sqlite3.Connection, minute: int) -> bool:
+    """Compress the oldest finished hour of some layouts, and return whether there was one."""
+    execute = connection.execute
+    (oldest_minute,) = execute("SELECT min(minute) FROM recent_counts").fetchone()
+    if oldest_minute is None or (hour := oldest_minute // 60) >= (minute - _ARCHIVE_DELAY_MINUTES) // 60:
+        return False
+    query = "SELECT DISTINCT layout_id FROM recent_counts WHERE minute = ? ORDER BY layout_id LIMIT ?"
+    layout_ids = [layout_id for (layout_id,) in execute(query, [oldest_minute, _ARCHIVE_STEP_LAYOUT_COUNT])]
+    selection = f"FROM recent_counts WHERE minute {_IN_ARRAY} AND layout_id {_IN_ARRAY}"
+    parameters = [json.dumps(list(range(60 * hour, 60 * hour + 60))), json.dumps(layout_ids)]
+    records = count_records.join_records(content for (content,) in execute(f"SELECT records {selection}", parameters))
+    for layout_id, layout_records in count_records.split_layouts(count_records.sum_records(records)):
+        content = count_records.compress_records(layout_records)
+        execute("INSERT INTO archived_counts VALUES (?, ?, ?)", [hour, layout_id, content])
+    execute(f"DELETE {selection}", parameters)
+    return True
+
+
+def delete_expired_counts(connection: sqlite3.Connection, min_hour: int) -> None:
+    """Delete some of the rows of the hours before `min_hour`."""
+    for table in ("archived_counts", "copied_counts", "coverage"):
+        connection.execute(
+            f"DELETE FROM {table} WHERE rowid IN (SELECT rowid FROM {table} WHERE hour < ? LIMIT ?)",
+            [min_hour, DELETION_STEP_ROW_COUNT],
+        )

@@ -1,0 +1,201 @@
+"""F2: a count that a query has returned outlives the loss or rollback of a disk."""
+
+import asyncio
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from dpsplit.protocol import control_room_messages as messages
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty
+from dpsplit.transport.feed_client import call_feed_service
+from tests.support.control_room import ControlRoom, poll_until
+from tests.support.feed import LAYOUT, WALK, ScriptedWorker
+
+SERVICE_NAMES = ("feed", "second")
+SECOND_RELEASE_COMMIT = "8aa761b"
+# Release 0.2 stores three hours, of which the last is not archived, and prints its own answer to a query.
+OLD_PROGRAM = """
+import sys, time, msgspec
+from pathlib import Path
+from dpsplit.feed import database
+from dpsplit.feed.count_queries import query_counts
+from dpsplit.protocol.camera_layout import CameraLayout, Line
+from dpsplit.protocol.control_room_messages import ChangeRequest, CountsRequest
+from dpsplit.protocol.feed_messages import Occupancy
+from dpsplit.protocol.identity import Identity, Role
+from tests.feed import test_state
+from tests.support.feed import LAYOUT
+
+test_state.START_MINUTE = start = int(time.time() // 3600 - 5) * 60
+database.create_database(path := Path(sys.argv[1]))
+with database.open_writer(path) as connection:
+    service = test_state.Service(connection)
+    service.set_layout(CameraLayout((Line("earlier", ((0, 0), (1, 1))),)))
+    for index in range(6):
+        service.report_interval(index, version=1 + index % 2, occupancies=[Occupancy(0, 1, 70, 4)] * (index > 0))
+        service.advance_time(1795 * (index < 5))
+        service.set_layout(LAYOUT)
+    service.report_interval(view_state="moved")
+    with service.state.run_transaction() as now_s:
+        request = ChangeRequest({"other": CameraLayout(zones=LAYOUT.zones)}, reason="survey")
+        service.state.change_cameras(Identity(Role.OPERATOR, "ana", b""), request, (), now_s)
+    assert all(connection.execute(f"SELECT 1 FROM {name}_counts").fetchone() for name in ("recent", "archived"))
+    request = CountsRequest(list(range(start, start + 240, 10)))
+    print(msgspec.json.encode([request, query_counts(connection, request).series]).decode())
+"""
+
+
+async def count_walk(room, worker):
+    """Add one crossing, and return the number that a query then returns."""
+    expected_count = await room.count_crossings() + 1
+    worker.add_frames(WALK)
+    return await poll_until(room.count_crossings, lambda count: count == expected_count)
+
+
+async def copy_disk(room, name):
+    await room.kill_server(name=name)
+    shutil.copytree(room.directory / "data" / "feed" / name, copy := room.directory / "copy")
+    await room.start_server(name=name)
+    return copy
+
+
+async def replace_disk(room, name, copy=None):
+    await room.kill_server(name=name)
+    shutil.rmtree(directory := room.directory / "data" / "feed" / name)
+    if copy:
+        copy.rename(directory)
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+async def test_the_only_service_recovers_from_a_restarted_edge_before_it_answers(room, is_rolled_back):
+    async with room.run_scripted_edge() as worker:
+        await count_walk(room, worker)
+        copy = await copy_disk(room, "feed")
+        assert await count_walk(room, worker) == 2
+    await replace_disk(room, "feed", copy if is_rolled_back else None)
+    async with room.run_scripted_edge(worker=ScriptedWorker(sequence=5000)) as worker:  # with the lines on its disk
+        worker.add_frames(WALK)
+        await room.start_server()
+        assert await room.count_crossings() >= 2
+        await poll_until(room.count_crossings, lambda count: count == 3)
+        assert await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest()) == {"camera": LAYOUT}
+
+
+async def test_the_time_of_an_unreachable_edge_is_missing_until_it_returns(room):
+    async with room.run_scripted_edge() as worker:
+        await count_walk(room, worker)
+    await replace_disk(room, "feed")
+    await room.start_server()
+    rows = (await room.run_command("counts", "--since", "1h", "--json"))["rows"]
+    assert all(row["count"] is None and not row["observed_s"] for row in rows)
+    async with room.run_scripted_edge():
+        await poll_until(room.count_crossings, lambda count: count == 1)
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+async def test_two_services_answer_throughout_and_recover_from_each_other(tmp_path, is_rolled_back):
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await room.enroll_devices("camera")
+        async with room.run_scripted_edge() as worker:
+            await count_walk(room, worker)
+            copy = await copy_disk(room, "feed")
+            await count_walk(room, worker)
+            await replace_disk(room, "feed", copy if is_rolled_back else None)
+            assert await room.count_crossings() == 2 and await count_walk(room, worker) == 3
+        await room.start_server()  # while the edge is down, so only the peer has the counts
+        first, request = room.configuration.feed_services[0], messages.CountsRequest([0, 2**30], "camera")
+        response = await room.monitor.client.call_method(first, messages.QUERY_COUNTS, request, timeout_s=30)
+        assert sum(series.values[0] or 0 for series in response.series if series.kind == "line") == 3
+        await room.kill_server(name="second")
+        async with room.run_scripted_edge(worker=ScriptedWorker(sequence=5000)) as worker:
+            assert await count_walk(room, worker) == 4  # the edge's reports and the peer's copy do not add up
+
+
+async def test_clients_leave_a_hung_service_with_their_sign_in_and_its_hang_is_listed(tmp_path):
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await room.enroll_devices("camera")
+        link = await call_feed_service(room.operator, messages.ISSUE_TOKEN, Empty())
+        session = await room.call_method(messages.SIGN_IN, messages.SignInRequest(link.token, "x" * 32))
+        os.kill(process_id := room.launcher.processes[Role.FEED, "feed"].process_id, signal.SIGSTOP)
+        try:
+            async with room.run_scripted_edge() as worker:
+                assert await count_walk(room, worker) == 1
+            change = messages.ChangeRequest({"camera": messages.CameraLayout()}, token=session.token)
+            assert await room.call_method(messages.CHANGE_CAMERAS, change) == ["camera"]
+            await asyncio.sleep(5)
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+        await room.kill_server(name="second")
+        assert (await room.run_command("lines", "export", "--json"))["cameras"] == {}
+        await poll_until(
+            lambda: room.call_method(messages.LIST_INCIDENTS, messages.IncidentsRequest()),
+            lambda items: any((item.name, item.kind) == ("feed", "outage") and item.end_s for item in items),
+        )
+
+
+@pytest.mark.parametrize("is_service_running", [False, True])
+async def test_one_backup_restores_counts_and_lines_after_every_disk_is_lost(tmp_path, is_service_running):
+    roles = (Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.FEED)
+    async with ControlRoom(tmp_path).run_servers(roles) as room:
+        await room.enroll_devices("camera")
+        async with room.run_scripted_edge() as worker:
+            await count_walk(room, worker)
+        link = await call_feed_service(room.operator, messages.ISSUE_TOKEN, Empty())
+        if not is_service_running:
+            await room.kill_server()
+        await room.run_command("backup", "all.backup")
+        for role, name in list(room.launcher.processes):
+            await room.kill_server(role, name)
+        for role in ("store", "feed", "edge"):
+            shutil.rmtree(tmp_path / "data" / role)
+        if is_service_running:
+            await room.start_server()
+        await room.run_command("restore", "all.backup")
+        await room.launcher.start_servers(room.configuration, lambda role, _: role in roles[: 4 - is_service_running])
+        await room.run_command("feed", "restore", "all.backup")
+        assert await room.count_crossings() == 1
+        assert await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest()) == {"camera": LAYOUT}
+        with pytest.raises(Exception, match="has expired"):
+            await room.call_method(messages.SIGN_IN, messages.SignInRequest(link.token, "x" * 32))
+
+
+def write_old_database(directory, path):
+    """Return a query, and the series with which release 0.2 answers it."""
+    command = ["git", "archive", SECOND_RELEASE_COMMIT, "src", "tests"]
+    subprocess.run(
+        ["tar", "-xC", directory], input=subprocess.check_output(command, cwd=Path(__file__).parents[2]), check=True
+    )
+    environment = os.environ | {"PYTHONPATH": str(directory / "src")}
+    output = subprocess.check_output([sys.executable, "-c", OLD_PROGRAM, path], cwd=directory, env=environment)
+    return msgspec.json.decode(output, type=tuple[messages.CountsRequest, list[messages.CountSeries]])
+
+
+async def test_a_database_of_the_previous_release_opens_whole_and_reaches_a_second_service(tmp_path):
+    room = ControlRoom(tmp_path / "fleet", service_names=SERVICE_NAMES)
+    request, expected_series = write_old_database(tmp_path, room.directory / "data" / "feed" / "feed" / "feed.sqlite")
+    assert sum(sum(filter(None, item.values)) for item in expected_series if item.kind == "line") == 15
+
+    async def has_counts(endpoint):
+        series = (await room.monitor.client.call_method(endpoint, messages.QUERY_COUNTS, request, timeout_s=30)).series
+        return all(item in series for item in expected_series if any(item.observed_s))
+
+    async with room.run_servers():
+        await room.enroll_devices("camera", "other", layout=None)
+        assert await has_counts(room.configuration.feed_services[0])
+        layouts = await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest())
+        assert layouts == {"camera": LAYOUT, "other": messages.CameraLayout(zones=LAYOUT.zones)}
+        assert "moved" in [alert.kind for alert in (await room.fetch_camera()).alerts]
+        await poll_until(lambda: has_counts(room.configuration.feed_services[1]))
+        await room.kill_server()
+        (action,) = await room.call_method(messages.LIST_FEED_ACTIONS, Empty())
+        assert (action.operator, action.reason) == ("ana", "survey") and action.time_s < time.time()
+        async with room.run_scripted_edge() as worker:
+            assert await count_walk(room, worker) == 16
