@@ -15,7 +15,13 @@ from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.pki.certificate_requests import install_bundle
 from dpsplit.protocol import fleet_statement, messages
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.fleet_statement import GET_STATEMENT, PUSH_STATEMENT, SignedFleetStatement, StatementResponse
+from dpsplit.protocol.fleet_statement import (
+    GET_STATEMENT,
+    PUSH_STATEMENT,
+    ServerAddress,
+    SignedFleetStatement,
+    StatementResponse,
+)
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import Transaction
@@ -127,6 +133,37 @@ async def test_operator_does_not_sign_a_statement_that_the_store_forged(fleet):
     assert "is ignored" in await fleet.run_command("rounds", "pause")
     statement = (await read_statement(fleet, "edge-0")).statement
     assert (statement.number, statement.revoked_credential_keys, statement.is_offloading_stopped) == (2, (), True)
+
+
+async def test_accountant_cannot_block_its_revocation_or_have_a_device_revoked(fleet):
+    await fleet.enroll_device()
+    async with open_store(fleet.deployment, Role.ACCOUNTANT) as store:
+        account = encode_message(replace(await fleet.read_account(), is_revoked=True))
+        await store.commit_transaction(Transaction({}, {"accounts/camera": account}))
+        await fleet.enroll_device()
+        await store.report_rollback("made up")
+    await fleet.run_command("revoke", "accountant-0", "--role", "accountant")
+    state = await read_statement(fleet, "edge-0")
+    assert state.is_revoked(fleet.deployment.build_runtime(Role.ACCOUNTANT).credentials.identity)
+    assert not state.revoked_device_keys
+
+
+@pytest.mark.parametrize(
+    ("role", "fields", "is_adopted"),
+    [
+        (Role.EDGE, {"is_offloading_stopped": True}, True),
+        (Role.EDGE, {"retired_servers": (ServerAddress(Role.ACCOUNTANT, "other", "127.0.0.1", 1),)}, False),
+        (Role.OPERATOR, {"is_offloading_stopped": True}, False),
+        (Role.DEVICE, {"is_offloading_stopped": True}, False),
+    ],
+)
+async def test_only_servers_of_an_earlier_release_take_unsigned_records(deployment, role, fields, is_adopted):
+    accountant, runtime = deployment.build_runtime(Role.ACCOUNTANT), deployment.build_runtime(role)
+    runtime.credentials.trust = replace(runtime.credentials.trust, number=0)
+    accountant.fleet.assume_statement(SignedFleetStatement(encode_message(fleet_statement.FleetStatement(**fields))))
+    async with serve_methods(accountant, {}):
+        await poll_servers(runtime, [accountant.endpoint])
+    assert (runtime.fleet.signed is not None) == is_adopted
 
 
 async def test_revoked_accountant_does_not_stop_its_devices(tmp_path):

@@ -18,7 +18,7 @@ from dpsplit.accountant import ledger, records
 from dpsplit.accountant.change_log import Confirmation, append_change, list_change_logs, read_last_confirmation
 from dpsplit.accountant.ledger import Account, BudgetPlan
 from dpsplit.common.errors import ConflictError, InvalidInputError, UnavailableError
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.account_messages import OperatorAction
@@ -41,6 +41,7 @@ from dpsplit.transport.statement_relay import poll_servers, push_statement
 MAX_REASON_LENGTH = 500
 _RETRY_TIMEOUT_S = 10
 _CONFLICT_TIMEOUT_S = 60
+_STATEMENT_POLL_TIMEOUT_S = 2.0  # for which a compromised server can delay its own revocation
 _CONCURRENT_BATCH_COUNT = 32
 _MIN_SCAN_DEVICE_COUNT = 500
 _MAX_SHOWN_ERROR_COUNT = 5
@@ -133,7 +134,7 @@ class OperatorClient:
 
         No single one is believed: the store may have been restored, and any server may be compromised.
         """
-        await poll_servers(self.runtime, list_servers(self.runtime))
+        await wait_with_timeout(poll_servers(self.runtime, list_servers(self.runtime)), _STATEMENT_POLL_TIMEOUT_S)
         return await retry_unavailable(
             lambda: read_stored_statement(self.runtime, self.store, accepts_unverified=accepts_unverified)
         )
@@ -257,7 +258,8 @@ class OperatorClient:
         for device_id, entry in entries.items():
             if account := _decode_entry(device_id, entry):
                 new_account = transition(device_id, account)
-                if new_account.is_revoked or new_account.key_digest != account.key_digest:
+                # An accountant can write `is_revoked`, so only the command `revoke` signs it.
+                if action.action == "revoke" or new_account.key_digest != account.key_digest:
                     key_digests.add(account.key_digest)
         if not key_digests <= self.runtime.fleet.revoked_device_keys:
             await self.change_statement(action, revoked_device_keys=key_digests)

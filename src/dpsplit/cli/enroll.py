@@ -243,8 +243,9 @@ def revoke_devices(
         changed_names = run_with_client(runtime, lambda client: client.revoke_devices(subjects, reason=reason))
     else:
         authority = open_authority(configuration_path, authority_directory)
+        # A compromised accountant could otherwise stay trusted, by reporting a rollback again and again.
         changed_names = run_with_client(
-            runtime, lambda client: revoke_credentials(client, authority, role, subjects, reason)
+            runtime, lambda client: revoke_credentials(client, authority, role, subjects, reason), allows_rollback=True
         )
     print_changes("revoked", changed_names, len(subjects), as_json=as_json)
     if role in (Role.ACCOUNTANT, Role.COORDINATOR, Role.STORE):

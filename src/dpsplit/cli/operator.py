@@ -66,13 +66,15 @@ def build_operator_runtime(
     return Runtime(load_configuration(configuration_path), Role.OPERATOR, operator_name)
 
 
-def run_with_client(runtime: "Runtime", operation: Callable[["OperatorClient"], Awaitable[ResultT]]) -> ResultT:
+def run_with_client(
+    runtime: "Runtime", operation: Callable[["OperatorClient"], Awaitable[ResultT]], *, allows_rollback: bool = False
+) -> ResultT:
     import uvloop
 
     from dpsplit.accountant.client import open_operator_client
 
     async def run_operation() -> ResultT:
-        async with open_operator_client(runtime) as client:
+        async with open_operator_client(runtime, allows_rollback=allows_rollback) as client:
             return await operation(client)
 
     return uvloop.run(run_operation())

@@ -31,7 +31,7 @@ def _add_switch_command(app: typer.Typer, name: str, description: str, message: 
             set_switch = client.set_offloading_stopped if is_offloading else client.set_training_paused
             await set_switch(is_set, reason=reason)
 
-        run_with_client(runtime, commit_switch)
+        run_with_client(runtime, commit_switch, allows_rollback=is_set)
         if as_json:
             print_json({"is_offloading_stopped" if is_offloading else "is_training_paused": is_set})
         else:

@@ -123,7 +123,10 @@ class Driver:
             _logger.warning("detection continues without a data directory: %s", error)
         self._runtime.emit_event(Ready())
         await run_concurrently(
-            self._run_incarnations(), follow_statement_on_device(self._runtime, self._link.close_channel)
+            self._run_incarnations(),
+            follow_statement_on_device(
+                self._runtime, get_edge=lambda: self._link.edge, on_revocation=self._link.close_channel
+            ),
         )
 
     async def _run_incarnations(self) -> None:

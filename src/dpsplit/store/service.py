@@ -121,7 +121,7 @@ class StoreService:
                 entries |= page.entries
             try:
                 if signed := decode_statement({key: entry.value for key, entry in entries.items()}):
-                    await fleet.adopt_statement(signed, is_from_store=True)
+                    await fleet.adopt_statement(signed, admits_unsigned=True)
             except DpsplitError as error:
                 _logger.error("the stored fleet statement is ignored: %s", error)
             self._statement_revision = revision

@@ -26,6 +26,7 @@ from dpsplit.transport.runtime import Runtime
 
 # A restore raises the store's `restore_version`. Numbers then jump past any statement that the restore has lost.
 _NUMBERS_PER_RESTORE_VERSION = 1_000_000
+_MAX_RESTORE_VERSION = 2**40  # so that no server can make an operator use up the numbers
 
 _logger = logging.getLogger(__name__)
 
@@ -65,7 +66,7 @@ async def read_stored_statement(runtime: Runtime, store: Store, *, accepts_unver
     header, signed = entries.get(statement_records.HEADER_KEY), None
     try:
         if signed := statement_records.decode_statement({key: entry.value for key, entry in entries.items()}):
-            await runtime.fleet.adopt_statement(signed, is_from_store=True)
+            await runtime.fleet.adopt_statement(signed, admits_unsigned=True)
     except DpsplitError as error:
         if runtime.fleet.statement.number:
             _logger.warning("the store's fleet statement is ignored: %s", error)
@@ -108,7 +109,7 @@ def sign_successor(
         is_offloading_stopped=_choose_value(change.is_offloading_stopped, previous.is_offloading_stopped),
         is_training_paused=_choose_value(change.is_training_paused, previous.is_training_paused),
     )
-    min_number = restore_version * _NUMBERS_PER_RESTORE_VERSION
+    min_number = min(restore_version, _MAX_RESTORE_VERSION) * _NUMBERS_PER_RESTORE_VERSION
     is_stored = stored.signed == fleet.signed and previous.number > min_number
     if statement == previous and is_stored and not change.is_forced:
         return None

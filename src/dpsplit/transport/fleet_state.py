@@ -33,7 +33,7 @@ class FleetState:
         self._endpoints: dict[Role, list[Endpoint]] = {}
         self.signed: SignedFleetStatement | None = None
         self.statement = FleetStatement()
-        self.revoked_credential_keys = credentials.trust.revoked_key_digests
+        self.revoked_credential_keys = self._trusted_revocations = credentials.trust.revoked_key_digests
         self.revoked_device_keys: frozenset[bytes] = frozenset()  # empty on a device
         self.current = asyncio.Event()  # set once the store, or a server that is current, has replied
         self.source_error = "no answer yet"  # why the latest poll of the role nearer to the store failed, or ""
@@ -73,27 +73,21 @@ class FleetState:
             self._endpoints[role] = merge_endpoints(self._configuration, self.statement, role)
         return self._endpoints[role]
 
-    def verify_statement(self, signed: SignedFleetStatement, *, is_from_store: bool = False) -> FleetStatement:
-        """Return the statement, or raise a DpsplitError unless an operator who is not revoked has signed it.
+    async def adopt_statement(self, signed: SignedFleetStatement, *, admits_unsigned: bool = False) -> None:
+        """Apply and save `signed` if its number is higher. Raise a DpsplitError if it is higher but not genuine.
 
-        The unsigned revocations of an earlier release count as number 0. Only the store's own records, or credentials
-        of that release, admit them, and the first signed statement replaces them.
+        The unsigned records of an earlier release count as number 0, and the first signed statement replaces them.
         """
+        if signed.decode_body().number < self.min_new_number:
+            return
         statement = self._decode_statement(signed)
-        if statement.number or not (is_from_store or self._credentials.trust.number == 0):
+        if statement.number or not admits_unsigned or statement.servers or statement.retired_servers:
             signer = verify_signer(signed, self._credentials.authority_pem)
-            if signer.key_digest in self._credentials.trust.revoked_key_digests or (
-                self.statement.number and self.is_revoked(signer)
-            ):
+            if self.is_revoked(signer) if self.statement.number else signer.key_digest in self._trusted_revocations:
                 raise PermissionDeniedError(f"the revoked operator {signer.name} has signed the fleet statement")
-        return statement
-
-    async def adopt_statement(self, signed: SignedFleetStatement, *, is_from_store: bool = False) -> None:
-        """Apply and save `signed` if its number is higher. Raise a DpsplitError if it is higher but not genuine."""
-        if signed.decode_body().number >= self.min_new_number:
-            self._apply_statement(signed, self.verify_statement(signed, is_from_store=is_from_store))
-            if self.statement.number:
-                await asyncio.to_thread(self._save_statement)
+        self._apply_statement(signed, statement)
+        if statement.number:
+            await asyncio.to_thread(self._save_statement)
 
     def assume_statement(self, signed: SignedFleetStatement) -> None:
         """Apply `signed` without verifying or saving it, so that an operator can sign its content again."""
@@ -110,8 +104,7 @@ class FleetState:
 
     def _apply_statement(self, signed: SignedFleetStatement, statement: FleetStatement) -> None:
         self.signed, self.statement = signed, statement
-        trusted_revocations = self._credentials.trust.revoked_key_digests
-        self.revoked_credential_keys = trusted_revocations.union(statement.revoked_credential_keys)
+        self.revoked_credential_keys = self._trusted_revocations.union(statement.revoked_credential_keys)
         self.revoked_device_keys = signed.decode_device_keys()
         for role, endpoints in self._endpoints.items():
             endpoints[:] = merge_endpoints(self._configuration, statement, role)

@@ -19,6 +19,7 @@ from dpsplit.protocol.fleet_statement import (
     StatementResponse,
 )
 from dpsplit.protocol.identity import Identity, Role
+from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 _SERVER_POLL_INTERVAL_S = 1.0
@@ -28,10 +29,14 @@ _TRANSFER_TIMEOUT_S = 10.0
 _PUSH_TIMEOUT_S = 2.0
 _POLLED_EDGE_COUNT = 2  # per interval
 _EDGE_POLLING_ROLES = (Role.EDGE, Role.COORDINATOR, Role.FEED)
+# The role that a server polls. The store reads its own records, and accountants push what a restore has lost.
+_SOURCE_ROLES = {Role.ACCOUNTANT: Role.STORE} | dict.fromkeys(
+    (*_EDGE_POLLING_ROLES, Role.AGGREGATION_HELPER), Role.ACCOUNTANT
+)
 # A device polls at all only because the servers that it uses may withhold the number of a new statement.
 _DEVICE_POLL_INTERVAL_S = 120.0
 _DEVICE_START_DELAY_S = 4.0
-_DEVICE_MIN_INTERVAL_S = 2.0
+_DEVICE_JITTER_S = 1.0
 _DEVICE_TIMEOUT_S = 3.0
 
 _logger = logging.getLogger(__name__)
@@ -68,8 +73,11 @@ async def fetch_statement(runtime: Runtime, endpoint: Endpoint, *, timeout_s: fl
     if response.number >= fleet.min_new_number:
         request = StatementRequest(fleet.min_new_number)
         server, response = await call_method(endpoint, GET_STATEMENT, request, timeout_s=_TRANSFER_TIMEOUT_S)
-        if response.signed:
-            await fleet.adopt_statement(response.signed)
+        # Only a server that an earlier release enrolled takes that release's unsigned records, from its source role.
+        is_source = endpoint.role is _SOURCE_ROLES.get(runtime.role)
+        if response.signed and (response.number or runtime.role in _SOURCE_ROLES):
+            admits_unsigned = is_source and not runtime.credentials.trust.number
+            await fleet.adopt_statement(response.signed, admits_unsigned=admits_unsigned)
     if not response.is_current or response.number > fleet.statement.number or (server and fleet.is_revoked(server)):
         raise UnavailableError(f"{endpoint.role} {endpoint.name} is revoked, or has no current fleet statement")
     return response.number
@@ -108,9 +116,9 @@ async def push_statement(runtime: Runtime, endpoints: Iterable[Endpoint]) -> lis
 async def synchronize_server(runtime: Runtime, *, edge_count: int | None = None) -> None:
     """Exchange statements with the role that is nearer to the store, and with `edge_count` edges, by default all."""
     fleet = runtime.fleet
-    if runtime.role is Role.STORE:  # it reads its own records, and accountants push what a restore has lost
+    if runtime.role not in _SOURCE_ROLES:
         return
-    sources = list(fleet.get_endpoints(Role.STORE if runtime.role is Role.ACCOUNTANT else Role.ACCOUNTANT))
+    sources = list(fleet.get_endpoints(_SOURCE_ROLES[runtime.role]))
     edges = []
     if runtime.role in _EDGE_POLLING_ROLES:
         edges = [
@@ -140,34 +148,39 @@ async def follow_statement_on_server(runtime: Runtime) -> None:
             task_group.create_task(synchronize_server(runtime, edge_count=_POLLED_EDGE_COUNT if is_current else None))
 
 
-async def follow_statement_on_device(runtime: Runtime, on_revocation: Callable[[], None]) -> None:
+async def follow_statement_on_device(
+    runtime: Runtime, *, get_edge: Callable[[], Endpoint | None], on_revocation: Callable[[], None]
+) -> None:
     """Fetch the statement when a server reports a higher number, and at long intervals, until cancelled."""
     fleet, delay_s = runtime.fleet, _DEVICE_START_DELAY_S
+    pauses_s = generate_backoff_delays(first_delay_s=_DEVICE_START_DELAY_S, max_delay_s=_DEVICE_POLL_INTERVAL_S)
     while True:
         is_outdated = await wait_with_timeout(fleet.outdated.wait(), delay_s * random.uniform(0.5, 1.5))
-        fleet.outdated.clear()
         # A device that has just received a grant or a session knows the number, and adds no call to a fleet's start.
         if is_outdated or fleet.reported_number is None or delay_s == _DEVICE_POLL_INTERVAL_S:
-            revoked_keys = fleet.revoked_credential_keys
-            await _fetch_from_any_server(runtime)
+            await asyncio.sleep(random.uniform(0, _DEVICE_JITTER_S))
+            min_number, revoked_keys = fleet.reported_number or 0, fleet.revoked_credential_keys
+            await _fetch_from_any_server(runtime, get_edge() if is_outdated else None, min_number)
             if fleet.revoked_credential_keys != revoked_keys:
                 on_revocation()
-            await asyncio.sleep(_DEVICE_MIN_INTERVAL_S)
+            if fleet.statement.number < min_number:  # the report may be false, and may be repeated
+                await asyncio.sleep(next(pauses_s))
+            if fleet.statement.number >= (fleet.reported_number or 0):
+                fleet.outdated.clear()
         is_connected = fleet.reported_number is not None
         delay_s = _DEVICE_POLL_INTERVAL_S if is_connected else min(2 * delay_s, _DEVICE_POLL_INTERVAL_S)
 
 
-async def _fetch_from_any_server(runtime: Runtime) -> None:
-    """Edges come first, because their number grows with the fleet."""
+async def _fetch_from_any_server(runtime: Runtime, first_edge: Endpoint | None, min_number: int) -> None:
+    """Edges come before accountants, because their number grows with the fleet."""
     fleet = runtime.fleet
     edges, accountants = (_shuffle_endpoints(fleet.get_endpoints(role)) for role in (Role.EDGE, Role.ACCOUNTANT))
     reply_count = 0
-    for endpoint in edges + accountants:
+    for endpoint in dict.fromkeys(filter(None, [first_edge, *edges, *accountants])):
         with contextlib.suppress(DpsplitError):
             await fetch_statement(runtime, endpoint, timeout_s=_DEVICE_TIMEOUT_S)
             reply_count += 1
-            # The limit keeps a false report from sending a device to every server.
-            if fleet.statement.number >= (fleet.reported_number or 0) or reply_count > _POLLED_EDGE_COUNT:
+            if fleet.statement.number >= min_number or reply_count > _POLLED_EDGE_COUNT:
                 return
 
 
