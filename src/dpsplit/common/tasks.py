@@ -1,12 +1,16 @@
 """Running a role's loops side by side."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable
+import contextlib
+import itertools
+import logging
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Iterator
 from typing import Any, TypeVar
 
 ItemT = TypeVar("ItemT", bound=Hashable)
 
 _ITEM_CHECK_INTERVAL_S = 0.5
+_PROGRESS_INTERVAL_S = 5
 
 
 async def run_concurrently(*coroutines: Coroutine[Any, Any, object]) -> None:
@@ -31,6 +35,23 @@ async def run_for_each(items: Collection[ItemT], function: Callable[[ItemT], Cor
                 await asyncio.sleep(_ITEM_CHECK_INTERVAL_S)
     except ExceptionGroup as group:
         raise group.exceptions[0] from group.exceptions[0].__cause__
+
+
+@contextlib.contextmanager
+def log_progress(logger: logging.Logger, describe_wait: Callable[[], str]) -> Iterator[None]:
+    """While the block lasts, periodically log the elapsed time and `describe_wait()`, unless that is empty."""
+
+    async def log_periodically() -> None:
+        for elapsed_s in itertools.count(_PROGRESS_INTERVAL_S, _PROGRESS_INTERVAL_S):
+            await asyncio.sleep(_PROGRESS_INTERVAL_S)
+            if description := describe_wait():
+                logger.warning("%s (%d s)", description, elapsed_s)
+
+    task = asyncio.create_task(log_periodically())
+    try:
+        yield
+    finally:
+        task.cancel()
 
 
 async def wait_with_timeout(awaitable: Awaitable[object], timeout_s: float) -> bool:

@@ -31,7 +31,7 @@ class Endpoint(Settings):
 
 class EdgeEndpoint(Endpoint):
     role: ClassVar[Role] = Role.EDGE
-    worker_count: int | None = Field(default=None, ge=1, le=256)  # default: one per available core
+    worker_count: int | None = Field(default=None, ge=1, le=256)  # default: the available cores minus one
     datagram_port: Port | None = None  # devices reach worker i at this UDP port plus i; default: chosen by the kernel
     listen_datagram_port: Port | None = None  # worker i binds this port plus i; default: `datagram_port`
 

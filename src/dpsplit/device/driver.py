@@ -125,7 +125,7 @@ class Driver:
         await run_concurrently(
             self._run_incarnations(),
             follow_statement_on_device(
-                self._runtime, get_edge=lambda: self._link.edge, on_revocation=self._link.close_channels
+                self._runtime, get_edge=lambda: self._link.edge, on_revocation=self._link.close_revoked_sessions
             ),
         )
 

@@ -20,7 +20,7 @@ from dpsplit.device.edge_session import HEARTBEAT_RETRY_S
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import datagrams, messages
 from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.network import Channel
 from dpsplit.transport.rpc_client import ReplicaClient, generate_backoff_delays
@@ -30,6 +30,7 @@ _FAILOVER_JITTER_S = 0.4
 _CONNECT_TIMEOUT_S = 2.5
 _PROBE_COUNT = 6
 _PROBE_MESSAGE = datagrams.REQUEST_STRUCT.pack(*datagrams.RequestHeader(datagrams.Kind.HEARTBEAT, 0))
+_HEARTBEAT_REPLY_BYTES = datagrams.REPLY_STRUCT.size + datagrams.HEARTBEAT_REPLY_STRUCT.size
 # Attempts overlap, so that silent edges delay a working one by at most three of these intervals.
 _ATTEMPT_INTERVAL_S = 1.5
 _FULL_EDGE_DELAY_S = 0.75
@@ -56,6 +57,7 @@ def rank_edges(edges: Sequence[Endpoint], *, device_id: str, home_edge: Endpoint
 class _Session(NamedTuple):
     number: int
     edge: Endpoint
+    identity: Identity | None
     channel: Channel
 
 
@@ -74,7 +76,7 @@ class EdgeLink:
     ) -> None:
         self._runtime = runtime
         self._accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
-        self._home_edge = home_edge
+        self._configured_home_edge = home_edge
         self._camera = camera
         self._budget = budget
         self._handle_input = handle_input
@@ -95,6 +97,12 @@ class EdgeLink:
     @property
     def edge(self) -> Endpoint | None:
         return self._primary.edge if self._primary else None
+
+    @property
+    def _home_edge(self) -> Endpoint:
+        """The fleet statement may have moved or removed it."""
+        edges, configured = self._runtime.fleet.get_endpoints(Role.EDGE), self._configured_home_edge
+        return next((edge for edge in edges if edge.name == configured.name), configured)
 
     async def maintain_session(self, minimum_version: int) -> None:
         """Hold sessions, with edges that have `minimum_version`, until cancelled. The budget must have a grant."""
@@ -146,6 +154,11 @@ class EdgeLink:
         """Move to another edge, if one answers. Without a `fault`, only to one that has spare capacity."""
         self._fault = fault or self._fault
         self._should_leave.set()
+
+    def close_revoked_sessions(self) -> None:
+        for session in filter(None, (self._standby, self._primary)):
+            if session.identity and self._runtime.fleet.is_revoked(session.identity):
+                self._close_channel(session)
 
     def close_channels(self) -> None:
         for session in filter(None, (self._standby, self._primary)):
@@ -204,7 +217,7 @@ class EdgeLink:
         oldest_s = time.monotonic() - _FAILURE_MEMORY_S
         ranked_edges = rank_edges(edges, device_id=self._runtime.name, home_edge=self._home_edge)
         return sorted(
-            (edge for edge in ranked_edges if edge != self.edge),
+            (edge for edge in ranked_edges if self.edge is None or edge.name != self.edge.name),
             key=lambda edge: (max(self._failure_times_s.get(edge.name, 0), oldest_s), edge.name not in listed_names),
         )
 
@@ -223,7 +236,7 @@ class EdgeLink:
             if await wait_with_timeout(self._should_leave.wait(), interval_s):
                 if not await self._leave_current_edge():
                     await asyncio.sleep(_MOVE_INTERVAL_S * random.uniform(0.7, 1.3))
-            elif time.monotonic() >= self._return_at_s:
+            elif time.monotonic() >= self._return_at_s and self._home_edge in self._list_candidates():
                 await self._open_first_session([self._home_edge], is_optional=True)
 
     async def _leave_current_edge(self) -> bool:
@@ -293,13 +306,16 @@ class EdgeLink:
             protocol_version=datagrams.PROTOCOL_VERSION,
             is_standby=is_standby,
         )
-        ticket = await self._runtime.client.call_method(
+        identity, ticket = await self._runtime.client.call_identified_method(
             edge, messages.OPEN_SESSION, request, timeout_s=_CONNECT_TIMEOUT_S
         )
         loop, session_number, has_answered = asyncio.get_running_loop(), next(self._session_numbers), asyncio.Event()
 
         def receive_message(plaintext: bytes) -> None:
             has_answered.set()
+            if len(plaintext) == _HEARTBEAT_REPLY_BYTES and plaintext[0] == datagrams.Kind.HEARTBEAT:
+                (number,) = datagrams.HEARTBEAT_REPLY_STRUCT.unpack_from(plaintext, datagrams.REPLY_STRUCT.size)
+                self._runtime.fleet.report_number(number)
             self._handle_input(transitions.DatagramReceived(session_number, plaintext))
 
         def report_broken_channel() -> None:
@@ -317,4 +333,4 @@ class EdgeLink:
             else:
                 raise UnavailableError(f"UDP port {ticket.datagram_port} of {edge.host} does not answer")
             stack.pop_all()
-        return _Session(session_number, edge, channel)
+        return _Session(session_number, edge, identity, channel)

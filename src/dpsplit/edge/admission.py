@@ -85,6 +85,7 @@ def record_releases(
         if sequence > session.last_sequence:
             arrivals[position], session.last_release_s = NEWEST, now_s
             session.last_sequence, session.last_spend = sequence, header.cumulative_spend
+            session.remaining_ms = max(session.remaining_ms - 1, header.remaining_ms)
     return arrivals
 
 

@@ -17,11 +17,13 @@ from dpsplit.edge.secure_socket import Requests, SecureSocket
 from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.worker_feed import WorkerFeed
+from dpsplit.edge.worker_messages import SetAnnouncement
 from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.datagrams import (
     DEADLINE_MS,
     FEED_DEADLINE_S,
+    HEARTBEAT_REPLY_STRUCT,
     IDLE_REASON_PATTERN,
     MAX_EDGE_LATENCY_MS,
     Kind,
@@ -76,8 +78,7 @@ class DetectionService:
         self._trust = trust
         self._feed = feed
         self.load = LoadEstimator()
-        self.latest_version = 0
-        self.is_stopped = False
+        self.announcement = SetAnnouncement(latest_version=0, is_stopped=False)
         self.missing_digest_prefixes: set[int] = set()
         self.flooding_session_ids: set[int] = set()
         self.promoted_session_ids: list[int] = []
@@ -106,14 +107,17 @@ class DetectionService:
             self._feed.start_stream(int(session_ids[index]), int(headers["session_epoch"][index]))
             self.promoted_session_ids.append(int(session_ids[index]))
         is_release, is_valid = headers["kind"][indexes] == _RELEASE_KIND, statuses[indexes] == Status.OK.value
-        is_admitted = is_release & is_valid & (not self.is_stopped)
+        is_admitted = is_release & is_valid & (not self.announcement.is_stopped)
         if not is_admitted.all():
             for index in indexes[is_valid & ~is_release & (body_sizes[indexes] > 0)].tolist():
                 self._read_control_message(requests, index)
-            if self.is_stopped:
+            if self.announcement.is_stopped:
                 statuses[:] = Status.STOPPED
             self._record_refusals(requests, indexes[~is_valid | (is_release & ~is_admitted)], statuses)
-            self._send_replies(requests, indexes[~is_admitted], statuses)
+            others, body = indexes[~is_admitted], HEARTBEAT_REPLY_STRUCT.pack(self.announcement.statement_number)
+            bodies = np.frombuffer(bytearray(body * len(others)), np.uint8).reshape(len(others), -1)
+            has_body = (headers["kind"][others] == Kind.HEARTBEAT.value) & (statuses[others] == Status.OK.value)
+            self._send_replies(requests, others, statuses, bodies, has_body * len(body))
         if is_admitted.any():
             self._run_releases(requests, indexes[is_admitted], statuses, model_indexes)
         return len(indexes)
@@ -230,7 +234,7 @@ class DetectionService:
             indexes,
             statuses,
             self._table.records,
-            self.latest_version,
+            self.announcement.latest_version,
             time.monotonic(),
             self.status_counts,
             self.latency_counts,

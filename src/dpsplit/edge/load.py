@@ -2,10 +2,13 @@
 
 import collections
 
+import numpy as np
+from numpy.typing import NDArray
+
 # A longer interval spreads a batch's fixed cost over more frames. At a low rate, waiting saves nothing.
-_MIN_BATCH_INTERVAL_S, _MAX_BATCH_INTERVAL_S, _FULL_INTERVAL_FRAME_RATE = 0.002, 0.01, 1500
+_MIN_BATCH_INTERVAL_S, _MAX_BATCH_INTERVAL_S, _FULL_INTERVAL_FRAME_RATE = 0.002, 0.02, 3000
 # A longer batch is served in chunks, by arrival, so that its oldest releases do not wait for all of it.
-_MAX_CHUNK_DURATION_S = 0.01
+_MAX_CHUNK_DURATION_S = 0.025
 # A batch may hold this much work, so the backlog of a short stall is served. While an overload lasts, batches are
 # shorter, so that the admitted releases do not wait until their deadline.
 MAX_BATCH_DURATION_S = 0.1
@@ -23,7 +26,7 @@ MIN_STALL_DURATION_S, _MIN_STALL_COUNT, _STALL_WINDOW_S = 0.04, 8, 3.0
 # A worker is missing deadlines once it has missed this fraction in several consecutive rate windows.
 _MAX_MISSED_FRACTION, _MIN_MISSED_COUNT, _MISSED_WINDOW_COUNT = 0.02, 5, 3
 # A chunk's fixed cost equals that of about this many frames. The capacity is that with chunks of `_FULL_CHUNK_SIZE`.
-_CHUNK_OVERHEAD_FRAME_COUNT, _FULL_CHUNK_SIZE = 6, 120
+_CHUNK_OVERHEAD_FRAME_COUNT, _FULL_CHUNK_SIZE = 10, 240
 _MIN_MEASURED_BATCH_SIZE = 16
 _INITIAL_FRAME_DURATION_S, _INITIAL_FRAME_COUNT = 1e-4, 512
 _FRAME_OVERHEAD_S = 3e-5  # sockets, encryption and cold caches
@@ -36,15 +39,11 @@ def compute_target_utilization(fleet_utilization: float) -> float:
     return min(max(fleet_utilization + 2 * _UTILIZATION_MARGIN, _MIN_TARGET_UTILIZATION), MAX_TARGET_UTILIZATION)
 
 
-def compute_batch_interval_s(frame_rate: float) -> float:
-    """Return the least time between the starts of two batches."""
-    return max(_MIN_BATCH_INTERVAL_S, _MAX_BATCH_INTERVAL_S * min(1, frame_rate / _FULL_INTERVAL_FRAME_RATE))
-
-
 class LoadEstimator:
     def __init__(self) -> None:
         self.frame_duration_s = self._initial_frame_duration_s = _INITIAL_FRAME_DURATION_S
         self.target_utilization = _MIN_TARGET_UTILIZATION
+        self.batch_interval_s = _MIN_BATCH_INTERVAL_S  # the least time between the starts of two batches
         self.frame_rate = 0.0  # of the valid releases in the previous rate window
         self.missed_count = 0  # in the current rate window
         self._release_count = self._missed_window_count = 0
@@ -86,10 +85,20 @@ class LoadEstimator:
         if now_s < self._stalling_until_s or (len(times_s) == times_s.maxlen and now_s - times_s[0] < _STALL_WINDOW_S):
             self._stalling_until_s = times_s[-2] + _STALL_WINDOW_S
 
-    def end_rate_window(self, duration_s: float) -> None:
+    def end_rate_window(self, duration_s: float, remaining_times_ms: NDArray[np.int64]) -> None:
+        """Take each active session's time from a release's arrival to its deadline.
+
+        A reply takes up to one interval and one batch, which is at most half the time that 99% of the sessions have.
+        """
         is_missing = self.missed_count >= max(_MIN_MISSED_COUNT, _MAX_MISSED_FRACTION * self._release_count)
         self._missed_window_count = self._missed_window_count + 1 if is_missing else 0
         self.frame_rate, self._release_count, self.missed_count = self._release_count / duration_s, 0, 0
+        max_latency_s = float(np.percentile(remaining_times_ms, 1)) / 2000 if len(remaining_times_ms) else 0
+        interval_s = min(
+            max_latency_s / (1 + self.frame_rate * self.frame_duration_s),
+            _MAX_BATCH_INTERVAL_S * min(1, self.frame_rate / _FULL_INTERVAL_FRAME_RATE),
+        )
+        self.batch_interval_s = max(interval_s, _MIN_BATCH_INTERVAL_S)
 
     def compute_max_chunk_size(self) -> int:
         return int(_MAX_CHUNK_DURATION_S / self.frame_duration_s)

@@ -167,4 +167,4 @@ class _Edge:
         fleet = self._runtime.fleet
         is_revoked = fleet.is_revoked(self._runtime.credentials.identity)
         self._pool.close_revoked_sessions(lambda key_digest: is_revoked or key_digest in fleet.revoked_device_keys)
-        self._pool.set_offloading_stopped(fleet.statement.is_offloading_stopped)
+        self._pool.apply_statement(fleet.statement)

@@ -40,6 +40,8 @@ _RECORD_DTYPE = np.dtype(
         ("sequence_bits", np.int64),
         ("last_spend", np.uint64),
         ("last_release_s", np.float64),
+        # A decaying maximum, which follows the link's round trip and ignores a release that left its device late.
+        ("remaining_ms", np.int64),
         ("fps", np.float64),
         ("start_s", np.float64),
         ("move_request_s", np.float64),

@@ -12,7 +12,7 @@ from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.errors import DpsplitError
 from dpsplit.edge import admission, worker_messages
 from dpsplit.edge.detection import DetectionService
-from dpsplit.edge.load import MIN_STALL_DURATION_S, compute_batch_interval_s, compute_target_utilization
+from dpsplit.edge.load import MIN_STALL_DURATION_S, compute_target_utilization
 from dpsplit.edge.secure_socket import SecureSocket
 from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
@@ -69,10 +69,11 @@ class Worker:
             if now_s - end_s - (cpu_time_s - end_cpu_time_s) > _POLL_TIMEOUT_S + MIN_STALL_DURATION_S:
                 load.record_stall(now_s)
             end_s, end_cpu_time_s = now_s, cpu_time_s
-            time.sleep(max(0.0, start_s + compute_batch_interval_s(load.frame_rate) - now_s))
+            time.sleep(max(0.0, start_s + load.batch_interval_s - now_s))
 
     def _end_rate_window(self, now_s: float) -> None:
-        self.service.load.end_rate_window(now_s - self._window_start_s)
+        active_ids, _ = self._table.split_by_activity(now_s)
+        self.service.load.end_rate_window(now_s - self._window_start_s, self._table.records["remaining_ms"][active_ids])
         self._table.records["request_count"], self._window_start_s = 0, now_s
         self._close_sessions(self._table.list_expired_ids(now_s).tolist())
         if now_s - self._last_command_s > _COMMAND_TIMEOUT_S:
@@ -108,7 +109,7 @@ class Worker:
             case worker_messages.LoadModel():
                 self._models.add_model(command)
             case worker_messages.SetAnnouncement():
-                self.service.latest_version, self.service.is_stopped = command.latest_version, command.is_stopped
+                self.service.announcement = command
             case worker_messages.RequestMoves():
                 self._request_moves(command.max_frame_rate)
             case worker_messages.SetFleetUtilization():

@@ -42,6 +42,7 @@ class LoadModel(Struct, tag=True, frozen=True):
 class SetAnnouncement(Struct, tag=True):
     latest_version: int
     is_stopped: bool
+    statement_number: int = 0
 
 
 class RequestMoves(Struct, tag=True):

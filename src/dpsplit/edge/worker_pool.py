@@ -10,7 +10,7 @@ import msgspec
 
 from dpsplit.common.errors import DpsplitError, FencedError, InvalidInputError, NoSpareCapacityError, UnavailableError
 from dpsplit.common.parallel import count_cores
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import log_progress, run_concurrently
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.detector.model import Model, check_model_format
 from dpsplit.edge import worker_messages
@@ -21,6 +21,8 @@ from dpsplit.edge.worker_messages import LoadModel
 from dpsplit.edge.worker_state import MAX_STALL_S, WorkerState
 from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.datagrams import get_digest_prefix
+from dpsplit.protocol.edge_messages import COMPILATION_NOTICE
+from dpsplit.protocol.fleet_statement import FleetStatement
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import OpenSessionRequest, SessionTicket
 from dpsplit.transport.runtime import Runtime
@@ -141,8 +143,8 @@ class WorkerPool:
             self._models.add_model(command)
         self._update_announcement(latest_version=max(self._announcement.latest_version, version))
 
-    def set_offloading_stopped(self, is_stopped: bool) -> None:
-        self._update_announcement(is_stopped=is_stopped)
+    def apply_statement(self, statement: FleetStatement) -> None:
+        self._update_announcement(is_stopped=statement.is_offloading_stopped, statement_number=statement.device_number)
 
     async def exchange_feed(self, content: bytes) -> list[bytes]:
         return await self._broadcast_command(worker_messages.ExchangeFeed(content), self.list_serving_workers())
@@ -206,7 +208,8 @@ class WorkerPool:
             port=first_port + index if first_port else 0,
             trust_json=msgspec.json.encode(self._runtime.credentials.trust),
         )
-        bound_port = await client.run_command(start, max_stall_s=_START_TIMEOUT_S)
+        with log_progress(_logger, lambda: f"worker {index} is starting; {COMPILATION_NOTICE}"):
+            bound_port = await client.run_command(start, max_stall_s=_START_TIMEOUT_S)
         async with self._model_lock:
             for command in self._models.commands.values():
                 await client.run_command(command, max_stall_s=REPLACEMENT_STALL_S)

@@ -16,11 +16,12 @@ import psutil
 from dpsplit.common.child_process import start_child
 from dpsplit.common.errors import DpsplitError, build_error
 from dpsplit.common.events import Ready
-from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.common.tasks import log_progress, wait_with_timeout
 from dpsplit.configuration.deployment import Configuration, load_configuration
 from dpsplit.launcher import fork_server
 from dpsplit.launcher.fork_server import Notification, StartRequest
 from dpsplit.launcher.roles import SERVER_ROLES, START_STAGES, ServerProgram
+from dpsplit.protocol.edge_messages import COMPILATION_NOTICE
 from dpsplit.protocol.identity import Role
 
 LOG_DIRECTORY_NAME = "logs"
@@ -210,11 +211,17 @@ class Launcher:
             self.on_notification(process, kind, values)
 
 
-async def wait_until_all_ready(processes: Iterable[Process], timeout_s: float = START_TIMEOUT_S) -> None:
+async def wait_until_all_ready(processes: Sequence[Process], timeout_s: float = START_TIMEOUT_S) -> None:
     """Raise the error of the first process that fails to become ready."""
+
+    def describe_wait() -> str:
+        names = [process.name for process in processes if process.role is Role.EDGE and not process.is_ready]
+        return f"waiting for {', '.join(names)}; {COMPILATION_NOTICE}" if names else ""
+
     tasks = [asyncio.create_task(process.wait_until_ready(timeout_s)) for process in processes]
     try:
-        await asyncio.gather(*tasks)
+        with log_progress(_logger, describe_wait):
+            await asyncio.gather(*tasks)
     finally:
         for task in tasks:
             task.cancel()

@@ -31,7 +31,8 @@ IDLE_REASON_PATTERN = rb"[a-z_]{1,32}"
 
 class Kind(enum.IntEnum):
     RELEASE = 1  # the body is a payload, and the reply's body is the edge's detections
-    HEARTBEAT = 2  # the body is empty, or a signed grant that the edge has not acknowledged
+    # The body is empty, or a signed grant that the edge has not acknowledged. The reply's is HEARTBEAT_REPLY_STRUCT.
+    HEARTBEAT = 2
     IDLE_REASON = 3  # the body names why the device releases nothing, and matches IDLE_REASON_PATTERN
 
 
@@ -112,6 +113,7 @@ def _build_struct(dtype: np.dtype[np.void]) -> struct.Struct:
 ENVELOPE_STRUCT = _build_struct(ENVELOPE_DTYPE)
 REQUEST_STRUCT = _build_struct(REQUEST_DTYPE)
 REPLY_STRUCT = _build_struct(REPLY_DTYPE)
+HEARTBEAT_REPLY_STRUCT = struct.Struct("<Q")  # the `device_number` of the edge's fleet statement
 
 
 def get_digest_prefix(digest: bytes) -> int:

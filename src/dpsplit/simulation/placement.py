@@ -15,7 +15,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import SIMULATED_ROLES, Action, Scenario
 
 _MAX_WORKER_COUNT = 64
-_FRAMES_PER_WORKER_S = 1000
+_FRAMES_PER_WORKER_S = 4000
 
 
 def _parse_range(text: str, option: str, limit: int) -> range:
@@ -135,7 +135,7 @@ def _choose_worker_counts(scenario: Scenario, placement: Placement) -> list[int]
     local_edge_count = max(1, sum(placement.is_local(Role.EDGE, index) for index in range(edge_count)))
     core_count = min(count_cores() // local_edge_count, _MAX_WORKER_COUNT)
     if placement.host_index not in placement.hosts_by_role.get(Role.DEVICE, [placement.host_index]):
-        return [max(1, core_count)] * edge_count
+        return [max(1, core_count - 1)] * edge_count  # the control process needs a core too
     sizes = scenario.compute_district_sizes()
     peak_rates = ((size + sizes[0] / max(1, edge_count - 1)) * scenario.fleet.fps for size in sizes)
     return [max(1, min(math.ceil(rate / _FRAMES_PER_WORKER_S), core_count // 2)) for rate in peak_rates]

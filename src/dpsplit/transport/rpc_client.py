@@ -75,15 +75,14 @@ class _Connector(aiohttp.TCPConnector):
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         connection = await super().connect(*arguments, **options)
         call = _current_call.get()
-        if self._fleet.revoked_credential_keys or call.allows_revoked_peer:
-            tls = connection.transport.get_extra_info("ssl_object") if connection.transport else None
-            if tls is None:
-                connection.close()
-                raise ConnectionResetError("the server closed the connection")
-            call.server = server = _read_server_identity(tls.getpeercert(True))
-            if self._fleet.is_revoked(server) and not call.allows_revoked_peer:
-                connection.close()
-                raise ConnectionAbortedError(f"the certificate of {server.role} {server.name} is revoked")
+        tls = connection.transport.get_extra_info("ssl_object") if connection.transport else None
+        if tls is None:
+            connection.close()
+            raise ConnectionResetError("the server closed the connection")
+        call.server = server = _read_server_identity(tls.getpeercert(True))
+        if self._fleet.is_revoked(server) and not call.allows_revoked_peer:
+            connection.close()
+            raise ConnectionAbortedError(f"the certificate of {server.role} {server.name} is revoked")
         return connection
 
 
@@ -111,7 +110,7 @@ class RpcClient:
     async def call_identified_method(
         self, endpoint: Endpoint, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float
     ) -> tuple[Identity | None, ResponseT]:
-        """Like `call_method`. For a method that `allows_revoked_peer`, also return the identity of the server."""
+        """Like `call_method`, and also return the identity of the server."""
         body, call = encode_message(request), _Call(method.allows_revoked_peer)
         send = functools.partial(self._post_request, endpoint, method, body, call)
         try:
