@@ -31,6 +31,9 @@ class ConstantDetector:
         self.view = CameraView(fps=15, warp_secret=None, masks=((0, 0, 1, 1),))
         self.model, self.candidates = load_packaged_model(), np.array(candidates, np.float32)
 
+    def load_model(self, model):
+        self.model = model
+
     def observe_frame(self, pixels, *, timestamp_s):
         return Observation(self.candidates)
 
@@ -92,6 +95,18 @@ def test_live_frame_skips_an_expired_tick_and_a_recorded_frame_does_not():
         camera.issue_order()
         camera.submit_frame()
         assert [answer.tick_number for answer in camera.list_answers()] == [expected_tick_number]
+
+
+def test_order_that_waits_for_its_frame_keeps_the_model_that_its_header_names():
+    camera, old_model = Camera(), load_packaged_model()
+    new_model = old_model.replace_trainable_vector(old_model.get_trainable_vector() + 0.01)
+    camera.issue_order()
+    camera.machine.queue_model(new_model)
+    camera.issue_order()
+    for _ in range(2):
+        camera.submit_frame()
+        camera.deliver_outcome()
+    assert [result.model_digest for result in camera.results] == [old_model.digest, new_model.digest]
 
 
 def test_bound_holds_in_source_time_when_a_growing_delay_puts_180_ticks_on_ten_seconds():

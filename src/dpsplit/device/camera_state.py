@@ -8,6 +8,7 @@ import enum
 import math
 from collections.abc import Callable
 
+from dpsplit.detector.model import Model
 from dpsplit.device import link_messages, transitions
 from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Frame, Reason
@@ -43,6 +44,7 @@ class CameraStateMachine:
         self._orders: collections.deque[transitions.EncodeFrame] = collections.deque()
         self._early_outcomes: dict[int, transitions.DeliverResult] = {}  # of the ticks in `_orders`
         self._frames: collections.deque[Frame] = collections.deque()
+        self._models: collections.deque[tuple[int, Model]] = collections.deque()  # each follows that tick
         self._skip_reason = Reason.STARTING
         self._outcome_at_s = self._captured_at_s = 0.0  # of the latest frame
         self._is_ticking = self._is_single_tick = self._has_empty_tick = False
@@ -84,6 +86,11 @@ class CameraStateMachine:
             case link_messages.DiscardTrainingFrames():
                 self._processor.discard_training_frames()
 
+    def queue_model(self, model: Model) -> None:
+        """Load `model` after the orders that wait for a frame: their headers name the previous one."""
+        self._models.append((self._orders[-1].tick_number if self._orders else 0, model))
+        self._load_due_models()
+
     def handle_silence(self, *, has_link_ended: bool) -> None:
         """Give every frame a local result, until the link's next message."""
         self.is_link_silent = True
@@ -91,6 +98,10 @@ class CameraStateMachine:
             self._skip_reason = Reason.OFFLOADING_STOPPED
         self._processor.expire_pending_frames()
         self._match_frames()
+
+    def _load_due_models(self) -> None:
+        while self._models and not (self._orders and self._orders[0].tick_number <= self._models[0][0]):
+            self._processor.detector.load_model(self._models.popleft()[1])
 
     def _accept_outcome(self, outcome: transitions.DeliverResult) -> None:
         now_s = self._get_time_s()
@@ -105,6 +116,7 @@ class CameraStateMachine:
     def _match_frames(self) -> None:
         frames, orders, is_live = self._frames, self._orders, self._source_kind is not SourceKind.FILE
         while frames:
+            self._load_due_models()
             now_s = self._get_time_s()
             is_overtaken = is_live and len(frames) > 1 and now_s > frames[0].captured_at_s + MAX_QUEUE_DELAY_S
             if is_live and orders and now_s > orders[0].captured_at_s + RELEASE_OFFSET_S / 3:

@@ -55,6 +55,7 @@ class Device:
             graphs,
             camera,
             send_message=self._send_to_link,
+            load_model=self._camera.queue_model,
             run_update=run_update or compute_update_in_child,
         )
         self._link = Link(self._send_to_camera)

@@ -43,6 +43,7 @@ class ModelWork:
         camera: Camera,
         *,
         send_message: Callable[[object], None],
+        load_model: Callable[[Model], None],
         run_update: UpdateRunner = compute_update_in_child,
     ) -> None:
         self._processor = processor
@@ -50,6 +51,7 @@ class ModelWork:
             graphs=graphs, label_directory=camera.label_directory, letterbox=camera.view.letterbox
         )
         self._send_message = send_message
+        self._load_model = load_model
         self._run_update = run_update
         self.tasks: set[asyncio.Task[None]] = set()
 
@@ -58,7 +60,7 @@ class ModelWork:
             case link_messages.CheckModel():
                 self._start_task(self._check_model(message.model))
             case link_messages.LoadCheckedModel():
-                self._processor.detector.load_model(self._checked_model)
+                self._load_model(self._checked_model)
             case link_messages.ComputeUpdate():
                 self._start_task(self._compute_update(message))
 

@@ -19,7 +19,6 @@ from dpsplit.transport.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
 
 FINAL_STATE_FILE_NAME = "final.msgpack"
-FINAL_MODEL_FILE_NAME = "final.safetensors"
 _RECOVERY_TIMEOUT_S = 180
 _RETRY_INTERVAL_S = 0.5
 # Older weights may be thinned out while the read is in progress.
@@ -53,7 +52,7 @@ async def record_final_state(history_directory: Path, runtime: Runtime) -> None:
     timeout_at_s = time.monotonic() + _RECOVERY_TIMEOUT_S
     while True:
         try:
-            write_final_state(history_directory, await _read_final_state(runtime, device_ids, history_directory))
+            write_final_state(history_directory, await _read_final_state(runtime, device_ids))
             return
         except UnavailableError:
             if time.monotonic() > timeout_at_s:
@@ -73,7 +72,7 @@ def load_final_state(history_directory: Path) -> FinalState:
         raise InvalidInputError(f"{path}: {error}") from error
 
 
-async def _read_final_state(runtime: Runtime, device_ids: list[str], history_directory: Path) -> FinalState:
+async def _read_final_state(runtime: Runtime, device_ids: list[str]) -> FinalState:
     read_at_s, registry = time.monotonic(), RegistryClient(runtime)
     async with open_operator_client(runtime) as client:
         try:
@@ -88,9 +87,7 @@ async def _read_final_state(runtime: Runtime, device_ids: list[str], history_dir
             if statement.manifest_digest:
                 manifest = await registry.get_manifest(statement)
             if index >= len(entries) - _VERIFIED_CONTENT_COUNT:
-                content = await registry.get_content(statement)
-                if index == len(entries) - 1:
-                    write_file_atomically(history_directory / FINAL_MODEL_FILE_NAME, content)
+                await registry.get_content(statement)
         except UnavailableError:
             raise
         except DpsplitError as error:

@@ -10,7 +10,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.simulation.checker import decoys, feed, noise, rounds, store, versions
 from dpsplit.simulation.checker.host import SUMMARY_FILE_PATTERN, get_host_key, summarize_history
 from dpsplit.simulation.checker.summary import Summary, decode_summary
-from dpsplit.simulation.final_read import FINAL_MODEL_FILE_NAME, FinalState, load_final_state
+from dpsplit.simulation.final_read import FinalState, load_final_state
 from dpsplit.simulation.history import RunRecord, read_run_record
 
 # Between hosts, a network can lose datagrams that no kernel counts.
@@ -22,7 +22,6 @@ class CheckedRun:
     run_record: RunRecord
     final_state: FinalState
     summary: Summary
-    final_model_path: Path
     round_noise: list[dict[str, Any]]
     feed_metrics: dict[str, Any]
 
@@ -58,7 +57,7 @@ def check_history(history_directory: Path) -> CheckedRun:
     store.check_shared_keys(summary)
     _check_ignored_releases(summary)
     feed_metrics = feed.check_fleet_feed(summary)
-    return CheckedRun(run_record, state, summary, history_directory / FINAL_MODEL_FILE_NAME, round_noise, feed_metrics)
+    return CheckedRun(run_record, state, summary, round_noise, feed_metrics)
 
 
 def _check_ignored_releases(summary: Summary) -> None:
