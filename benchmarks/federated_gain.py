@@ -1,209 +1,202 @@
-"""How much of the feed's gap to a model trained on an unseen condition the default rounds close, without labels.
+"""What rounds without labels teach the device's detector on real footage.
 
-Runs, all from the packaged `balanced` model, with half of the cameras fixed and 30% dropout:
+The ten cameras of `real_cameras.py` form two groups, and each group in turn is the fleet. A device is one of its
+cameras at a random time in the first 60% of the video. Scores are the mAP50 of the device's own boxes in the last 35%.
+The planner, the teacher, the clipping, the noise and the optimiser are the production ones. Only the data is scaled:
+--gradient-count devices supply a round's mean, and its noise is that of --device-count devices.
 
-  teacher          Rounds without a network (federated_replay.py). It gives `feed_gap_closed_fraction`.
-  cluster          The same through `dpsplit simulate`, with the spend read from the ledger. Needs 32 idle cores.
-  labels           True labels and no noise.
-  pure_noise       No device's update: what the noise and the public data do alone.
-  ATTACK_TYPE      `teacher`, with 2% of the devices hostile to one network. They give `max_hostile_loss`.
-
-The reference continues from `teacher` with central training on true labels, and needs the `train` extra. Each model is
-scored as `dpsplit evaluate` scores `edge`, on scenes that nothing has trained on. With --real-data, the devices of a
-further run all watch the first 40 s of the PETS video, and the rest is scored: that gives `real_footage_change`.
-
-A short central training can end below the rounds, so the gap ends no lower than the packaged model's daylight score.
+  planned       The default training budget, spent over --round-count rounds. It gives the two headline figures.
+  default       The first --round-count rounds of the default schedule, which has no end.
+  server_only   The control: no device and no noise. The server trains on its labelled synthetic clips.
 """
 
 import argparse
-import dataclasses
+import itertools
 import json
-import subprocess
+import math
 import sys
 import tempfile
-import time
 from pathlib import Path
+from typing import NamedTuple
 
-from dpsplit.camera.face_sizes import parse_face_sizes
 from dpsplit.common.parallel import map_in_processes
-from dpsplit.detector.frames import Letterbox
+from dpsplit.coordinator.model_builder import ModelBuilder
+from dpsplit.coordinator.planning import plan_round
+from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.frames import INPUT_SCALE, Letterbox
+from dpsplit.detector.fusion import compute_local_boxes
+from dpsplit.detector.gradients import GradientFunction, build_examples
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import load_model, load_packaged_model
-from dpsplit.detector.spec import CAMERA_TYPES
-from dpsplit.evaluation.accuracy import Detectors, evaluate_footage
-from dpsplit.evaluation.footage import Footage, FootageFrame, build_footage_view, list_synthetic_footage
-from dpsplit.evaluation.pipeline import SplitDetector
+from dpsplit.detector.metrics import compute_class_ap50
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.network import Network
+from dpsplit.detector.teacher import build_self_labelled_examples
+from dpsplit.detector.training_sample import FramePair
+from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
-from dpsplit.privacy.accounting import COST_PER_RHO
-from dpsplit.privacy.profiles import get_profile
-from dpsplit.scenes.clips import SceneSettings, derive_unseen_seed, render_clip
-from dpsplit.simulation.final_read import FINAL_MODEL_FILE_NAME, load_final_state
+from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
+from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
+from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS, UpdateMechanism
+from dpsplit.scenes.training_samples import render_training_sample
 
 import numpy as np
-import tomli_w
 
-from federated_replay import DROPOUT_FRACTION, Capture, Replay
 from real_cameras import CAMERAS, load_labels, read_frame_rate, read_frames
 
-EDGE_COUNT = 2
-DROPOUT_START_FRACTION = 0.35  # of the interval: after the round has opened, and before its first upload
-DEVICES_PER_CLIP = 4
-TRAINING_FRAME_STRIDES = {"fixed": 60, "moving": 10}
-REAL_TRAINING_FRAME_COUNT, REAL_FRAME_STRIDE, REAL_REPEAT_COUNT = 400, 75, 4
-REPLAY_RUNS = {
-    "teacher": {},
-    "labels": {"has_labels": True, "has_noise": False},
-    "pure_noise": {"gradient_count": 0},
-} | {
-    f"{attack}_{camera_type}": {"attack": attack, "attacked_type": camera_type}
-    for attack in ("reverse", "blind", "drift")
-    for camera_type in CAMERA_TYPES
-}
+GROUPS = (("pets", "freeway", "car_park", "overhead", "aisle"), ("hall", "motorway", "warehouse", "shopfront", "bridge"))
+RUN_NAMES = ("planned", "default", "server_only")
+TRAINING_FRACTION, LATER_FRACTION = 0.6, 0.65
+CAPTURE_S, PAIR_COUNT = 30, 4  # as in a round of ten minutes
+MIN_CLASS_LABEL_COUNT = 10
 
 
-def build_scenario_table(options):
-    interval_s = options.interval_s
-    dropout = {"action": "partition", "role": "device", "fraction": DROPOUT_FRACTION}
-    faults = []
-    for index in range(options.round_count):
-        delay_s = DROPOUT_START_FRACTION * interval_s if index else 1  # The first round waits for no commit.
-        times = {"at_s": index * interval_s + delay_s, "duration_s": interval_s - delay_s}
-        faults += [dropout | times | {"district": district} for district in range(EDGE_COUNT)]
+class CameraData(NamedTuple):
+    """Neither part depends on the weights that rounds train."""
+
+    device_examples: list[list[dict]]
+    scored_frames: list[tuple[dict, np.ndarray, np.ndarray]]  # the network's inputs, labels and ignore regions
+
+
+def prepare_camera(name, data_directory, capture_count):
+    camera, graphs, model = CAMERAS[name], load_graphs(), load_packaged_model()
+    path, labels, frames = data_directory / camera.file_name, load_labels(data_directory, name), []
+    for frame in read_frames(path, camera.frame_step):
+        letterbox = Letterbox(frame.width, frame.height)
+        frames.append(letterbox.resize_image(frame.to_ndarray(format="rgb24"), INPUT_SCALE))
+    fps = read_frame_rate(path) / camera.frame_step
+    detector, scored_frames = CameraDetector(graphs, model, build_footage_view(0, letterbox, fps)), []
+    for index, pixels in enumerate(frames):
+        inputs = detector.network.observe_frame(detector.build_input(pixels), index / fps)
+        if index >= LATER_FRACTION * len(frames) and index in labels:
+            boxes = (np.column_stack([rows[:, 0], letterbox.map_boxes_to_input(rows[:, 1:])]) for rows in labels[index])
+            scored_frames.append((inputs, *boxes))
+    generator, end_index = np.random.default_rng(list(name.encode())), round(TRAINING_FRACTION * len(frames))
+    stride, teacher, examples = int(min(CAPTURE_S * fps, 0.8 * end_index) / PAIR_COUNT), Network(graphs, model), []
+    for start in generator.integers(1, end_index - (PAIR_COUNT - 1) * stride, capture_count):
+        pairs = [FramePair(frames[index - 1], frames[index]) for index in start + stride * np.arange(PAIR_COUNT)]
+        examples.append(build_self_labelled_examples(teacher, pairs))
+    return CameraData(examples, scored_frames)
+
+
+def score_camera(model, camera):
+    """Return the AP50 of each class that has enough labels."""
+    network, (inputs, labels, ignore_regions) = Network(load_graphs(), model), zip(*camera.scored_frames, strict=True)
+    detections = [compute_local_boxes(network.detect_objects(arrays)) for arrays in inputs]
     return {
-        "seed": options.seed,
-        "duration_s": options.round_count * interval_s + 1,
-        "cluster": {"edge_count": EDGE_COUNT, "round_interval_s": interval_s},
-        "fleet": {
-            "device_count": options.device_count,
-            "devices_per_process": 5,
-            "fps": 1,
-            "conditions": [options.condition],
-            "clip_count": options.device_count // DEVICES_PER_CLIP,
-            "has_labels": False,
-        },
-        "faults": faults,
+        name: compute_class_ap50(detections, labels, ignore_regions, index)
+        for index, name in enumerate(model.class_names)
+        if (np.concatenate(labels)[:, 0] == index).sum() >= MIN_CLASS_LABEL_COUNT
     }
 
 
-def run_cluster(options, directory):
-    scenario_path, output_directory = directory / "scenario.toml", directory / "cluster"
-    scenario_path.write_text(tomli_w.dumps(build_scenario_table(options)))
-    command = [sys.executable, "-m", "dpsplit", "simulate", scenario_path, "--output-dir", output_directory]
-    subprocess.run(command, stdout=sys.stderr, check=True)
-    state = load_final_state(output_directory / "history")
-    return (
-        load_model(output_directory / "history" / FINAL_MODEL_FILE_NAME),
-        max(account.training_spend for account in state.accounts.values()) / COST_PER_RHO,
-        [outcome.step_fraction for outcome in state.outcomes],
-    )
-
-
-def render_captures(options, frame_count):
-    def render_capture(index):
-        camera_type = CAMERA_TYPES[index % 2]
-        seed, stride = derive_unseen_seed("fleet", options.seed, index), TRAINING_FRAME_STRIDES[camera_type]
-        clip = render_clip(
-            SceneSettings(seed, (frame_count - 1) * stride + 1, options.condition, camera_type == "moving")
+def run_rounds(run_name, device_examples, options):
+    """Return the last version, the rho that each device spent, and the fraction of each step that was applied."""
+    rounds = {"max_invited_count": options.device_count}
+    if run_name != "default":
+        rounds["planned_round_count"] = options.round_count
+    with tempfile.TemporaryDirectory() as directory:
+        configuration = parse_table(build_local_table() | {"rounds": rounds}, Path(directory))
+    builder, generator, model = ModelBuilder(configuration), np.random.default_rng(options.seed), load_packaged_model()
+    has_devices, budget, step_fractions = run_name != "server_only", DEFAULT_TRAINING_BUDGET, []
+    for round_index in range(options.round_count):
+        plan = plan_round(
+            dict.fromkeys(map(str, range(options.device_count)), budget),
+            settings=configuration.rounds,
+            finished_round_count=round_index,
+            max_update_cost=configuration.privacy.build_profile().max_update_cost,
         )
-        return Capture(build_footage_view(camera_type), clip.frames[::stride], clip.labels[::stride])
-
-    return list(map_in_processes(render_capture, range(min(options.device_count, 6 * options.gradient_count))))
-
-
-def score_feed(model, footage):
-    report = evaluate_footage(Detectors(SplitDetector(load_graphs(), model), get_profile("balanced")), footage)
-    names = {"all": "edge", "fixed": "edge_fixed_camera", "moving": "edge_moving_camera"}
-    return {key: round(report[name]["map50"], 4) for key, name in names.items() if report[name]["map50"] is not None}
-
-
-def measure_real_footage(replay, base, data_directory):
-    path = data_directory / CAMERAS["pets"].file_name
-    letterbox = Letterbox(*next(read_frames(path, 1)).to_image().size)
-    view = build_footage_view("fixed", parse_face_sizes(CAMERAS["pets"].face_sizes), letterbox, read_frame_rate(path))
-    frames = np.stack([letterbox.resize_image(frame.to_image(), view.input_scale) for frame in read_frames(path, 1)])
-    span = (replay.configuration.rounds.training_frame_count - 1) * REAL_FRAME_STRIDE + 1
-    captures = [
-        Capture(view, frames[start : start + span : REAL_FRAME_STRIDE])
-        for start in range(REAL_TRAINING_FRAME_COUNT - span)
-    ]
-    model, *_ = dataclasses.replace(replay, captures=captures).run_rounds(base)
-    labels = load_labels(data_directory, "pets")
-
-    def generate_frames():
-        for index, pixels in enumerate(frames):
-            rows = labels[index].labels
-            boxes = np.column_stack([rows[:, 0], letterbox.map_boxes_to_input(rows[:, 1:])])
-            yield FootageFrame(pixels, boxes if index >= REAL_TRAINING_FRAME_COUNT else None, boxes[:0])
-
-    footage = [Footage(view, generate_frames)] * REAL_REPEAT_COUNT
-    return {"packaged": score_feed(base, footage)["all"], "trained": score_feed(model, footage)["all"]}
-
-
-def measure_gains(options, directory):
-    started_at_s, base = time.monotonic(), load_packaged_model("balanced")
-    configuration, runs, report = parse_table(build_local_table(), directory), {}, {}
-    replay = Replay(
-        configuration=configuration,
-        captures=render_captures(options, configuration.rounds.training_frame_count) if options.runs else [],
-        **{name: getattr(options, name) for name in ("device_count", "gradient_count", "round_count", "seed")},
-    )
-
-    def record_run(name, model, condition=options.condition, **details):
-        footage = list_synthetic_footage(seed=options.seed, clip_count=options.clip_count, condition=condition)
-        runs[name] = score_feed(model, footage) | details
-        print(f"{name}: {runs[name]}", file=sys.stderr)
-
-    models = {}
-    for name in options.runs:
-        models[name], max_device_rho, step_fractions = (
-            run_cluster(options, directory)
-            if name == "cluster"
-            else dataclasses.replace(replay, **REPLAY_RUNS[name]).run_rounds(base)
+        budget -= compute_update_cost(noise_multiplier=plan.noise_multiplier)
+        mechanism = UpdateMechanism(
+            clip_norm=configuration.rounds.clip_norm,
+            noise_multiplier=plan.noise_multiplier,
+            planned_count=options.device_count,
+            value_count=len(model.get_trainable_vector()),
         )
-        record_run(name, models[name], step_fractions=step_fractions)
-        report["max_device_rho"] = max(max_device_rho, report.get("max_device_rho", 0))
-    if options.real_data:
-        runs["real_footage"] = scores = measure_real_footage(replay, base, options.real_data)
-        report["real_footage_change"] = round(scores["trained"] - scores["packaged"], 4)
-    if "teacher" in models:
-        from federated_reference import train_reference_model
-
-        record_run("packaged", base)
-        record_run("packaged_by_day", base, "day")
-        record_run("teacher_by_day", models["teacher"], "day")
-        train_reference_model(
-            models["teacher"], options.condition, options.reference_step_count, directory / "reference"
+        function = GradientFunction(load_graphs(), model)
+        updates = [
+            mechanism.clip_update(function.compute_gradient(device_examples[index], protects_priority_class=has_devices)[1])
+            for index in generator.choice(len(device_examples), options.gradient_count)
+        ]
+        steps = options.device_count * np.mean(updates, 0)
+        steps += has_devices * generator.normal(0, math.sqrt(2) * FULL_SIGMA_STEPS, len(steps))
+        model, step_fraction = builder.apply_sum(
+            steps, contributor_count=options.device_count, mechanism=mechanism, parent=model, round_index=round_index
         )
-        record_run("reference", load_model(directory / "reference"))
-        for key, suffix in (("all", ""), ("fixed", "_fixed"), ("moving", "_moving")):
-            gain = runs["teacher"][key] - runs["packaged"][key]
-            gap = max(runs["reference"][key], runs["packaged_by_day"][key]) - runs["packaged"][key]
-            report[f"feed_gap_closed_fraction{suffix}"] = round(gain / gap, 3) if gap > 0 else None
-        if hostile_scores := [runs[name]["all"] for name in models if "attack" in REPLAY_RUNS.get(name, {})]:
-            report["max_hostile_loss"] = round(runs["teacher"]["all"] - min(hostile_scores), 4)
-    return report | {"wall_s": round(time.monotonic() - started_at_s), "runs": runs}
+        step_fractions.append(step_fraction)
+    return model, has_devices * (DEFAULT_TRAINING_BUDGET - budget) / COST_PER_RHO, step_fractions
+
+
+def summarize_changes(scores, base_scores):
+    """Return the mean change of the cameras' mAP50, and each class's mean change over the cameras that show it."""
+    changes = {camera: {name: ap50 - base_scores[camera][name] for name, ap50 in entry.items()} for camera, entry in scores.items()}
+    by_camera = {camera: float(np.mean(list(entry.values()))) for camera, entry in changes.items() if entry}
+    by_class = {
+        name: float(np.mean([entry[name] for entry in changes.values() if name in entry]))
+        for name in sorted(set().union(*changes.values()))
+    }
+    return {"map50_gain": float(np.mean(list(by_camera.values()))), "by_class": by_class, "by_camera": by_camera}
+
+
+def measure_gains(cameras, options):
+    def run_job(job):
+        run_name, group = job
+        examples = [capture for name in group for capture in cameras[name].device_examples]
+        if run_name == "server_only":
+            network, seeds = Network(load_graphs(), load_packaged_model()), range(2 * options.capture_count)
+            examples = [build_examples(network, render_training_sample(seed, is_moving=seed % 2 == 1)) for seed in seeds]
+        model, rho, step_fractions = run_rounds(run_name, examples, options)
+        details = {"rho": rho, "mean_step_fraction": float(np.mean(step_fractions))}
+        details["norm"] = float(np.linalg.norm(model.get_trainable_vector()))
+        return {name: score_camera(model, camera) for name, camera in cameras.items()}, details
+
+    base_scores = {name: score_camera(load_packaged_model(), camera) for name, camera in cameras.items()}
+    jobs = list(itertools.product(options.runs, GROUPS))
+    results, runs = dict(zip(jobs, map_in_processes(run_job, jobs), strict=True)), {}
+    for run_name in options.runs:
+        (first_scores, details), (second_scores, _) = (results[run_name, group] for group in GROUPS)
+        runs[run_name] = details | {
+            role: summarize_changes({name: scores[name] for scores, group in pairs for name in group}, base_scores)
+            for role, pairs in (
+                ("participants", zip((first_scores, second_scores), GROUPS, strict=True)),
+                ("others", zip((second_scores, first_scores), GROUPS, strict=True)),
+            )
+        }
+    first_run = runs[options.runs[0]]
+    return {
+        "packaged_map50": float(np.mean([np.mean(list(entry.values())) for entry in base_scores.values() if entry])),
+        "participant_map50_gain": first_run["participants"]["map50_gain"],
+        "other_map50_gain": first_run["others"]["map50_gain"],
+        "worst_class_change": min(min(first_run[role]["by_class"].values()) for role in ("participants", "others")),
+        **{f"{name}_map50_gain": runs[name]["participants"]["map50_gain"] for name in options.runs[1:]},
+        "runs": runs,
+    }
+
+
+def parse_options(arguments=None):
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--json", action="store_true")
+    parser.add_argument("--data-directory", type=Path, required=True, help="the videos of docs/accuracy.md")
+    parser.add_argument("--runs", nargs="+", choices=RUN_NAMES, default=RUN_NAMES, help="the first is the headline")
+    parser.add_argument("--device-count", type=int, default=1500)
+    parser.add_argument("--round-count", type=int, default=32)
+    parser.add_argument("--gradient-count", type=int, default=48, help="per round")
+    parser.add_argument("--capture-count", type=int, default=100, help="per camera")
+    parser.add_argument("--seed", type=int, default=0)
+    return parser.parse_args(arguments)
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--json", action="store_true")
-    parser.add_argument("--seed", type=int, default=0, help="selects the scenes and the dropout, never the noise")
-    parser.add_argument("--runs", nargs="*", choices=["cluster", *REPLAY_RUNS], default=["teacher"])
-    parser.add_argument("--condition", choices=["fog", "night", "rain"], default="fog")
-    parser.add_argument("--device-count", type=int, default=1500)
-    parser.add_argument("--gradient-count", type=int, default=1050, help="per round; each takes 0.1 s of one core")
-    parser.add_argument("--round-count", type=int, default=17, help="17 default rounds charge just under rho 1")
-    parser.add_argument("--interval-s", type=float, default=40, help="of the cluster's rounds")
-    parser.add_argument("--reference-step-count", type=int, default=600, help="of central training")
-    parser.add_argument("--clip-count", type=int, default=256, help="evaluation clips")
-    parser.add_argument("--real-data", type=Path, help="the directory of the PETS video and labels")
-    options = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="federated-gain-") as directory:
-        report = measure_gains(options, Path(directory))
+    options = parse_options()
+    if missing := [entry.file_name for entry in CAMERAS.values() if not (options.data_directory / entry.file_name).exists()]:
+        sys.exit(f"{options.data_directory} lacks {', '.join(missing)}; see docs/accuracy.md")
+    for name in CAMERAS:
+        load_labels(options.data_directory, name)  # A missing label file is computed on all cores.
+    prepared = map_in_processes(lambda name: prepare_camera(name, options.data_directory, options.capture_count), list(CAMERAS))
+    report = measure_gains(dict(zip(CAMERAS, prepared, strict=True)), options)
     if options.json:
         print(json.dumps(report))
     else:
-        print("\n".join(f"{key}: {value}" for key, value in report.items() if key != "runs"))
+        print("\n".join(f"{key}: {value:+.3f}" for key, value in report.items() if key != "runs"))
 
 
 if __name__ == "__main__":

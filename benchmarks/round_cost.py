@@ -50,7 +50,7 @@ def check_sum(contributor_count, upload_count, noise_ratio):
 async def measure_round(*, invited_count, upload_count, edge_count, accountant_count, interval_s, store_kind):
     table = build_local_table(edge_count=edge_count, accountant_count=accountant_count, store_kind=store_kind)
     table["rounds"] = {"interval_s": interval_s, "max_invited_count": invited_count}
-    generator_count = min(max(1, upload_count // 200), 8, count_cores())
+    generator_count = min(max(1, upload_count // 200), count_cores())
     events = asyncio.Queue()
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name) / "deployment"
@@ -68,18 +68,17 @@ async def measure_round(*, invited_count, upload_count, edge_count, accountant_c
             await asyncio.sleep(2)  # until the coordinator has reached every edge
             start_cpu_s = launcher.measure_cpu_seconds()
             write_file_atomically(directory / "origin", str(time.monotonic()).encode())
-            steps = {}
-            async with asyncio.timeout(interval_s + 120):
-                while "version_committed" not in steps:
-                    kind, values = await events.get()
-                    steps[kind] = values
-                    if kind == "round_opened":
-                        for index in range(generator_count):
-                            await launcher.start_process(Role.DEVICE, str(index))
-                    elif kind in ("round_aborted", "failed"):
-                        raise SystemExit(
-                            f"the round failed: {values}; a slow machine needs a larger --large-interval-s"
-                        )
+            steps, finished_count = {}, 0
+            while "version_committed" not in steps:
+                kind, values = await events.get()
+                steps[kind] = values
+                if kind == "round_opened":
+                    for index in range(generator_count):
+                        await launcher.start_process(Role.DEVICE, str(index))
+                elif kind == "uploads_sent" and (finished_count := finished_count + 1) == generator_count:
+                    (directory / "close").touch()
+                elif kind in ("round_aborted", "failed"):
+                    raise SystemExit(f"the round failed: {values}")
             end_cpu_s = launcher.measure_cpu_seconds()
     cpu_s = {role.value: round(end_cpu_s[role] - start_s, 3) for role, start_s in start_cpu_s.items()}
     contributor_count, noise_ratio = (
@@ -92,7 +91,7 @@ async def measure_round(*, invited_count, upload_count, edge_count, accountant_c
         "noise_ratio": round(noise_ratio, 4),
         "cluster_cpu_s": round(sum(cpu_s.values()), 3),
         "cpu_s_by_role": cpu_s,
-        "commit_after_close_s": round(steps["version_committed"]["time_s"] - interval_s, 3),
+        "commit_after_close_s": round(steps["version_committed"]["time_s"] - steps["uploads_sent"]["time_s"], 3),
         "step_times_s": {kind: round(step["time_s"], 3) for kind, step in steps.items() if step.get("time_s", -1) >= 0},
     }
     print(f"dpsplit: {result}", file=sys.stderr)
@@ -120,12 +119,11 @@ def main():
     parser.add_argument("--repeat-count", type=int, default=1, help="alternating runs, 4 minutes each; 0 skips them")
     parser.add_argument("--flower-python", default=sys.executable)
     parser.add_argument("--large-upload-count", type=int, default=40_000, help="0 skips the large round")
-    parser.add_argument("--large-interval-s", type=float, default=120, help="must let all uploads arrive")
     parser.add_argument("--store", choices=("sqlite", "etcd"), default="sqlite")
     options = parser.parse_args()
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [str(BENCHMARK_DIRECTORY), os.environ.get("PYTHONPATH")]))
     raise_open_file_limit()
-    report = {"value_count": len(load_packaged_model("balanced").get_trainable_vector())}
+    report = {"value_count": len(load_packaged_model().get_trainable_vector())}
     runs, cluster_runs, flower_runs = [], [], []
     for _ in range(options.repeat_count):
         with ProcessPoolExecutor(1) as executor:  # a new process has no cached sampler tables
@@ -148,7 +146,7 @@ def main():
     if count := options.large_upload_count:
         counts = {"invited_count": count, "upload_count": count, "edge_count": 24, "accountant_count": 3}
         large_round = asyncio.run(
-            measure_round(**counts, interval_s=options.large_interval_s, store_kind=options.store)
+            measure_round(**counts, interval_s=600, store_kind=options.store)
         )
         report |= {"large_round_commit_s": large_round["commit_after_close_s"], "large_round": large_round}
     if options.json:

@@ -13,6 +13,7 @@ from dpsplit.aggregation.masking import VerifiedRound, build_mechanism
 from dpsplit.aggregation.round_state import CLOSE_EVENTS
 from dpsplit.common.events import Ready
 from dpsplit.configuration.deployment import load_configuration
+from dpsplit.coordinator.districts import OpenRound
 from dpsplit.device.uploads import build_upload
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.launcher.roles import ServerProgram, run_server
@@ -46,7 +47,10 @@ def measure_noise_ratio(parameters, device_ids, values):
 
 
 class RoundProgram(ServerProgram):
-    """Wall time is negative until the file `origin` beside the configuration holds the monotonic time of 0."""
+    """Wall time is negative until the file `origin` beside the configuration holds the monotonic time of 0.
+
+    The round closes once the file `close` is there, so that a slow machine delays the close and loses no upload.
+    """
 
     def __init__(self, configuration_path, invited_count, upload_count, generator_count):
         super().__init__(configuration_path)
@@ -66,6 +70,8 @@ class RoundProgram(ServerProgram):
                 counts = {key: value for key, value in values.items() if isinstance(value, int | str)}
                 notify(event.name, time_s=self._get_wall_time_s(), **counts)
 
+        interval_s, close_path = self._configuration.rounds.interval_s, self._origin_path.with_name("close")
+        OpenRound.remaining_s = property(lambda _: 0.0 if close_path.exists() else interval_s)
         runtime = Runtime(self._configuration, role, name, get_wall_time_s=self._get_wall_time_s, on_event=on_event)
         if role is Role.DEVICE:
             await self._run_generator(int(name), notify)

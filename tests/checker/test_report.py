@@ -27,7 +27,7 @@ def test_report_counts_what_the_devices_did(script):
         frame = device.capture_frame(206)
         script.time_s += 0.2
         device.deliver_result(frame, reason=Reason.DEVICE_OVERLOADED)
-    (script.directory / "final.safetensors").write_bytes(load_packaged_model("balanced").content)
+    (script.directory / "final.safetensors").write_bytes(load_packaged_model().content)
     write_report(script.directory.parent)
     report = json.loads((script.directory.parent / "report.json").read_text())
     assert report["violations"] == []

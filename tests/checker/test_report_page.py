@@ -18,7 +18,7 @@ async def test_page_fits_a_phone_and_rounds_epsilons_up_at_a_stated_frame_rate(s
     script.faults.append(FaultRecord("kill", "accountant", ["accountant-0"], 0.1, 0.2))
     with script.record_history():
         start_device(script).process_frames(range(4))
-    (script.directory / FINAL_MODEL_FILE_NAME).write_bytes(load_packaged_model("balanced").content)
+    (script.directory / FINAL_MODEL_FILE_NAME).write_bytes(load_packaged_model().content)
     output_directory = script.directory.parent
     write_report(output_directory)
     guarantees = json.loads((output_directory / "report.json").read_text())["privacy"]["guarantees"]

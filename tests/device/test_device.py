@@ -18,7 +18,6 @@ from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.device import budget
 from dpsplit.device.edge_link import rank_edges
 from dpsplit.device.frames import Reason
-from dpsplit.device.models import MODEL_FILE_NAME
 from dpsplit.device.transitions import FrameExpected
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile
@@ -27,6 +26,7 @@ from dpsplit.protocol.budget_messages import OPEN_INCARNATION, OpenIncarnationRe
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import Transaction
+from dpsplit.transport.model_file import MODEL_FILE_NAME
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
 

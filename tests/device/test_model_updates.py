@@ -11,21 +11,12 @@ from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.common.files import MAX_MODEL_BYTES
 from dpsplit.detector.model import build_model, load_packaged_model
 from dpsplit.detector.model_delta import apply_delta, encode_delta, estimate_delta_size
-from dpsplit.detector.preconditioner import attach_preconditioner
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import MODEL_PART_BYTES
 from dpsplit.protocol.model_download import ModelDownload
-from dpsplit.transport.registry_client import RegistryClient
+from tests.support.approval import build_trained_model, serve_model
 from tests.support.detection import DetectionCluster
-
-
-def build_next_model(parent, seed):
-    """Change what a round changes."""
-    random, vector = np.random.default_rng(seed), parent.get_trainable_vector()
-    model = attach_preconditioner(parent, random.standard_normal((8, len(vector)), np.float32))
-    return model.replace_trainable_vector(vector + random.normal(0, 0.01, len(vector)))
 
 
 @contextlib.asynccontextmanager
@@ -50,18 +41,16 @@ async def run_device(cluster, responses, alter_message=lambda message: message):
 
 async def test_device_gets_a_delta_from_any_recent_version_and_verifies_it(tmp_path, monkeypatch):
     monkeypatch.setattr("dpsplit.device.models._MAX_DOWNLOAD_SPREAD_S", 0)
-    models, responses = {1: load_packaged_model("balanced")}, []
+    models, responses = {1: load_packaged_model()}, []
     for version in range(2, 7):
-        models[version] = build_next_model(models[version - 1], version)
+        models[version] = build_trained_model(version)
     async with DetectionCluster(tmp_path).run_servers() as cluster:
-        registry = RegistryClient(cluster.deployment.build_runtime(Role.OPERATOR))
         async with run_device(cluster, responses) as running:
             for version in (2, 3):
-                await registry.commit_model(content=models[version].content)
+                await serve_model(cluster.deployment, models[version].content)
                 await running.detect_until(lambda result, version=version: result.model_version == version)
         assert [response.content for response in responses] == [b""] * 3
-        assert len(responses[1].delta) < 1.5 * estimate_delta_size(models[1])  # it adds the preconditioner
-        assert 0.7 < len(responses[-1].delta) / estimate_delta_size(models[1]) < 1
+        assert 0.7 < len(responses[-1].delta) / estimate_delta_size(models[1]) < 1.1
 
         # The restarted device has stored version 3, and a valid delta to other weights does not replace it.
         responses.clear()
@@ -70,16 +59,16 @@ async def test_device_gets_a_delta_from_any_recent_version_and_verifies_it(tmp_p
             cluster, responses, lambda message: msgspec.structs.replace(message, delta=other_delta)
         ) as running:
             assert not responses
-            await registry.commit_model(content=models[4].content)
+            await serve_model(cluster.deployment, models[4].content)
             assert (await running.detect_until(lambda _: len(responses) > 2)).model_version == 3
 
-        await registry.commit_model(content=models[5].content)
+        await serve_model(cluster.deployment, models[5].content)
         async with run_device(cluster, responses) as running:
             assert (running.results[-1].model_version, responses[-1].content) == (5, b"")
 
 
 async def test_download_resumes_over_a_link_that_breaks_repeatedly(tmp_path):
-    model, offsets = load_packaged_model("balanced"), []
+    model, offsets = load_packaged_model(), []
     model = build_model({name: weight * 0.999 for name, weight in model.weights.items()}, model.spec, {"note": "new"})
 
     async def exchange(endpoint, method_name, request, send):
@@ -90,7 +79,7 @@ async def test_download_resumes_over_a_link_that_breaks_repeatedly(tmp_path):
         return await send()
 
     async with DetectionCluster(tmp_path).run_servers() as cluster:
-        await RegistryClient(cluster.deployment.build_runtime(Role.OPERATOR)).commit_model(content=model.content)
+        await serve_model(cluster.deployment, model.content)
         runtime = await cluster.enroll_device()
         runtime.network.exchange = exchange
         async with cluster.run_device(runtime) as running:
@@ -101,11 +90,15 @@ async def test_download_resumes_over_a_link_that_breaks_repeatedly(tmp_path):
 @pytest.mark.parametrize("delta", [b"other", zlib.compress(bytes(7))])
 def test_malformed_delta_is_refused(delta):
     with pytest.raises(InvalidInputError, match="delta is damaged"):
-        apply_delta(load_packaged_model("balanced").content, delta)
+        apply_delta(load_packaged_model().content, delta)
 
 
 def test_delta_expands_no_further_than_the_model_size_limit():
-    base = load_packaged_model("balanced")
-    model = build_model({"moving.weight": np.zeros(MAX_MODEL_BYTES // 4, np.float32)}, base.spec, {})
+    base = load_packaged_model()
+    model = build_model(
+        {"weight": np.zeros(MAX_MODEL_BYTES // 4, np.float32)},
+        msgspec.structs.replace(base.spec, trainable_layers=()),
+        {},
+    )
     with pytest.raises(InvalidInputError, match="delta is damaged"):
         apply_delta(base.content, encode_delta(base.content, model.content))

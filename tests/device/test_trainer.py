@@ -29,7 +29,7 @@ from tests.support.store import serve_store
 
 DEVICE_ID = "camera"
 UPDATE_COST = compute_update_cost(noise_multiplier=2.0)
-MODEL = load_packaged_model("balanced")
+MODEL = load_packaged_model()
 UPDATE = np.arange(len(MODEL.get_trainable_vector())) % 3
 
 
@@ -76,10 +76,9 @@ class TrainerHarness(Network):
                 start_up_s=0, compute_update=compute_update or get_update, discard_training_frames=lambda: None
             ),
             fps=15,
-            is_fixed_camera=True,
             request_frames=self.events["frames_requested"].append,
             get_frame_count=get_frame_count,
-            get_model=lambda: MODEL,
+            fetch_parent=lambda parameters: asyncio.sleep(0, MODEL),
             get_edge=lambda: self.deployment.configuration.edges[self.edge_index],
         )
         trainer.observe_invitation(1)
@@ -111,12 +110,11 @@ async def harness(tmp_path, monkeypatch):
         await deployment.close()
 
 
-async def test_upload_holds_the_update_of_frames_that_were_charged(harness):
+async def test_upload_holds_the_update_of_the_requested_frames(harness):
     async with harness.run_trainer():
         [(_, request)] = await wait_until(lambda: harness.sent_uploads)
     [event] = harness.events["upload_created"]
-    requests = [(item.frame_count, item.frame_cost) for item in harness.events["frames_requested"]]
-    assert requests[:2] == [(4, 4 * UPDATE_COST), (0, 0)]
+    assert [item.frame_count for item in harness.events["frames_requested"][:2]] == [4, 0]
     assert np.array_equal(event["clipped_update"], UPDATE)
     assert event["values"] in request
 
@@ -185,11 +183,11 @@ async def test_device_without_training_frames_is_not_charged(harness, caplog):
     assert harness.events["charge_update"] == harness.events["upload_created"] == []
 
 
-async def test_noise_multiplier_that_would_exceed_the_frame_cap_is_refused(harness, caplog):
-    await harness.announce_round(2, noise_multiplier=1.3)
+async def test_noise_multiplier_that_would_exceed_the_profiles_limit_is_refused(harness, caplog):
+    await harness.announce_round(2, noise_multiplier=1.2)
     async with harness.run_trainer() as trainer:
         trainer.observe_invitation(2)
-        await wait_until(lambda: "more than the cap" in caplog.text)
+        await wait_until(lambda: "more than the profile's limit" in caplog.text)
     assert harness.events["frames_requested"] == harness.events["upload_created"] == []
 
 

@@ -86,6 +86,14 @@ async def test_earlier_rounds_are_refused_and_their_answers_deleted(client, depl
         assert len(await store.scan_prefix("answers/blobs/")) == 2
 
 
+async def test_round_with_the_highest_number_does_not_block_later_rounds(client):
+    async with client.serve_helper():
+        with pytest.raises(PermissionDeniedError, match="above round 0"):
+            await client.call_method(GET_MASK_SUM, client.build_request(round_number=2**63 - 1))
+        await client.call_method(GET_MASK_SUM, client.build_request(round_number=2))
+        assert await client.call_method(GET_ANSWERED_ROUND, Empty()) == 2
+
+
 async def test_199_real_devices_cannot_be_padded_to_200(client):
     request, factory = client.build_request(), client.factory
     *headers, last = request.headers

@@ -1,7 +1,6 @@
 """The operator's model commands, and the edges' copy of the registry."""
 
 import asyncio
-import dataclasses
 import json
 import re
 
@@ -12,36 +11,32 @@ import tomli_w
 from msgspec.structs import replace
 
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
-from dpsplit.coordinator import model_builder
 from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.datasets.dataset import load_dataset
-from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.gradients import compute_loss_and_gradient
+from dpsplit.detector.gradients import GradientFunction, build_examples
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_model, load_packaged_model
+from dpsplit.detector.network import Network
 from dpsplit.detector.teacher import label_frames
-from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_MODEL, MODEL_PART_BYTES, Empty, GetModelRequest
 from dpsplit.protocol.round_messages import COMMIT_MODEL, CommitModelRequest
+from dpsplit.scenes.training_samples import select_training_sample
 from dpsplit.store.interface import Transaction
 from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
+from dpsplit.transport.model_file import MODEL_FILE_NAME
 from dpsplit.transport.registry_client import RegistryClient
 from tests.support.accountant import open_operator
+from tests.support.approval import build_trained_model, serve_model
 from tests.support.command import run_command_async
 from tests.support.datasets import write_synthetic_yolo_dataset
 from tests.support.deployment import Deployment, run_role, wait_until
 from tests.support.store import serve_store
-
-
-def build_other_model():
-    model = load_packaged_model("balanced")
-    return model.replace_trainable_vector(model.get_trainable_vector() * np.float32(0.999))
 
 
 async def run_models_command(directory, *arguments, **options):
@@ -52,7 +47,7 @@ async def test_import_and_rollback_are_new_logged_versions(cluster, tmp_path):
     table = cluster.deployment.configuration.model_dump(mode="json", exclude_none=True)
     (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
     model_path, manifest_path = tmp_path / "model.safetensors", tmp_path / "manifest.csv"
-    model_path.write_bytes(build_other_model().content)
+    model_path.write_bytes(build_trained_model().content)
     device_ids = await cluster.connect_devices(200)
     await cluster.fill_round(1, device_ids)
     await cluster.close_round(1)
@@ -72,6 +67,7 @@ async def test_import_and_rollback_are_new_logged_versions(cluster, tmp_path):
         ("base", 0, None),
         ("rollback", 200, 2),
     ]
+    assert [row["is_serving"] for row in rows] == [False, False, False, True]
     assert load_model(model_path).digest.hex() == rows[3]["digest"] == rows[1]["digest"] != rows[2]["digest"]
     assert [line.split(",")[0] for line in manifest_path.read_text().splitlines()] == ["device_id", *device_ids]
     assert failure == "error: the registry has no version 9; see `dpsplit models list`\n"
@@ -88,7 +84,7 @@ async def test_commit_is_idempotent_and_takes_only_an_operators_valid_model(clus
         )
         return await client.call_method(endpoint, COMMIT_MODEL, CommitModelRequest(1, content=content), timeout_s=60)
 
-    content = build_other_model().content
+    content = build_trained_model().content
     for role in (Role.DEVICE, Role.EDGE, Role.MONITOR):
         with pytest.raises((PermissionDeniedError, UnavailableError)):
             await commit_model(role, content)
@@ -105,7 +101,7 @@ async def test_edge_serves_no_older_version_after_it_fetched_one(cluster):
         await device.call_method(edge, GET_MODEL, GetModelRequest(2), timeout_s=60)
     first, second = (
         await cluster.registry.get_version(),
-        await cluster.registry.commit_model(content=build_other_model().content),
+        await serve_model(cluster.deployment, build_trained_model().content),
     )
     await cluster.stop_role(Role.EDGE)
     cluster.loaded_versions.clear()
@@ -117,13 +113,13 @@ async def test_edge_serves_no_older_version_after_it_fetched_one(cluster):
     response = await device.call_method(edge, GET_MODEL, GetModelRequest(1), timeout_s=60)
     assert (cluster.registry.verify_version(response.version), response.content) == (
         second,
-        build_other_model().content[:MODEL_PART_BYTES],
+        build_trained_model().content[:MODEL_PART_BYTES],
     )
     assert (await device.call_method(edge, GET_MODEL, GetModelRequest(2, second.digest), timeout_s=60)).content == b""
 
 
 async def test_configured_model_is_version_1_and_is_served_without_rounds(tmp_path):
-    model = build_other_model()
+    model = build_trained_model()
     (tmp_path / "own.safetensors").write_bytes(model.content)
     overrides = {"rounds": {"enabled": False}, "aggregation_helper": None, "model": {"path": "own.safetensors"}}
     deployment = Deployment(tmp_path, overrides=overrides)
@@ -139,16 +135,17 @@ async def test_configured_model_is_version_1_and_is_served_without_rounds(tmp_pa
 
 
 def rename_classes(model, class_names):
-    return build_model(model.weights, replace(model.spec, class_names=class_names, priority_class=None), model.metadata)
+    spec = replace(model.spec, class_names=class_names, priority_class=None, log_aspects=(0.0,) * len(class_names))
+    return build_model(model.weights, spec, model.metadata)
 
 
 async def test_model_with_other_classes_is_imported_trained_rolled_back_and_restored(cluster):
-    model = rename_classes(build_other_model(), ("forklift", "pallet"))
+    model = rename_classes(build_trained_model(), ("forklift", "pallet"))
     await cluster.registry.commit_model(content=model.content)
     await cluster.fill_round(1, await cluster.connect_devices(200))
     assert (await cluster.close_round(1)).version == 3
     await cluster.registry.commit_model(source_version=1)
-    await cluster.registry.commit_model(source_version=2)
+    await serve_model(cluster.deployment, source_version=2)
     await cluster.stop_role(Role.COORDINATOR)
     marker = RestoreMarker(min_version=100, min_round_number=100)
     await cluster.store.commit_transaction(Transaction({}, {RESTORE_KEY: encode_message(marker)}))
@@ -158,14 +155,10 @@ async def test_model_with_other_classes_is_imported_trained_rolled_back_and_rest
 
 
 async def test_model_that_cannot_work_is_refused_on_import(cluster):
-    model = load_packaged_model("balanced")
-    network = model.spec.networks["moving"]
-    other_payload = dataclasses.replace(network.payload, shape=(1, *network.payload.shape[1:]))
-    other_spec = replace(model.spec, networks=model.spec.networks | {"moving": replace(network, payload=other_payload)})
+    model = load_packaged_model()
     for invalid_model, cause in [
         (rename_classes(model, tuple(map(str, range(100)))), "100 classes"),
-        (build_model(model.weights, other_spec, {}), "payload"),
-        (build_model(model.weights | {"preconditioner": np.ones(3, np.float16)}, model.spec, {}), "preconditioner"),
+        (build_model(model.weights | {"extra": np.ones(3, np.float16)}, model.spec, {}), "its weight extra"),
     ]:
         with pytest.raises(InvalidInputError, match=cause):
             await cluster.registry.commit_model(content=invalid_model.content)
@@ -177,42 +170,44 @@ async def test_format_1_model_stays_exportable_and_health_says_what_to_do(cluste
     content = safetensors.numpy.save({"fixed.weight": np.ones(1, np.float32)}, metadata)
     await cluster.stop_role(Role.COORDINATOR)
     candidate = Candidate(parent_version=1, content=content, origin="base")
-    await Registry(cluster.store, cluster.factory.coordinator_signer).commit_version(candidate, 0)
+    await Registry(cluster.store, cluster.deployment.build_runtime(Role.COORDINATOR).credentials).commit_version(
+        candidate, 0
+    )
     await cluster.start_role(Role.COORDINATOR)
     *_, (statement, summary) = await cluster.registry.list_versions()
     assert (summary.has_content, await cluster.registry.get_content(statement)) == (True, content)
-    with pytest.raises(InvalidInputError, match="convert-model"):
+    with pytest.raises(InvalidInputError, match="train --data"):
         await cluster.registry.commit_model(source_version=2)
     monitor, coordinator = (
         cluster.deployment.build_runtime(Role.MONITOR),
         cluster.deployment.configuration.coordinators[0],
     )
     assert re.search(
-        "convert-model.*models import", (await monitor.client.call_method(coordinator, GET_HEALTH, Empty())).problem
+        "version 2 cannot run.*train --data.*models import packaged",
+        (await monitor.client.call_method(coordinator, GET_HEALTH, Empty())).problem,
     )
-    await cluster.registry.commit_model(content=build_other_model().content)
+    await cluster.registry.commit_model(content=build_trained_model().content)
     assert not (await monitor.client.call_method(coordinator, GET_HEALTH, Empty())).problem
 
 
 @pytest.mark.parametrize("class_names", [("pedestrian", "cyclist", "vehicle"), ("x", "y", "z")])
-def test_validation_uses_the_operators_images_whatever_their_classes(tmp_path, monkeypatch, class_names):
+def test_validation_uses_the_operators_images_whatever_their_classes(tmp_path, class_names):
     path = write_synthetic_yolo_dataset(tmp_path / "set", clip_count=2, frame_count=4, class_names=class_names)
-    model, clips = load_packaged_model("balanced"), [sequence.load_clip() for sequence in load_dataset(path).sequences]
-    camera, used_labels, losses = CameraDetector(load_graphs(), model, build_footage_view("moving")), {}, []
-
-    def record_sample(graphs, model, sample):
-        loss, gradient = compute_loss_and_gradient(graphs, model, sample)
-        if sample.view.camera_type == "moving":
-            used_labels[sample.frames.tobytes()] = [labels.boxes.tolist() for labels in sample.labels]
-            losses.append(loss)
-        return loss, gradient
-
-    monkeypatch.setattr(model_builder, "compute_loss_and_gradient", record_sample)
+    network = Network(load_graphs(), load_packaged_model())
+    samples = [select_training_sample(sequence.load_clip()) for sequence in load_dataset(path).sequences]
+    if class_names != network.model.class_names:
+        samples = [sample._replace(labels=label_frames(network, sample.pairs)) for sample in samples]
+    examples = [example for sample in samples for example in build_examples(network, sample)]
     builder = ModelBuilder(Deployment(tmp_path, overrides={"rounds": {"validation_data": "set"}}).configuration)
-    assert 0 < builder.compute_losses(model, model)["moving"] == pytest.approx(sum(losses))
-    assert np.isfinite(losses).all()
-    assert len(used_labels) == len(clips)
-    for clip in clips:
-        teacher_labels = [labels.boxes for labels in label_frames(camera, clip.frames)]
-        expected_labels = clip.labels if class_names == model.class_names else teacher_labels
-        assert used_labels[clip.frames.tobytes()] == [boxes.tolist() for boxes in expected_labels]
+    expected_loss, _ = GradientFunction(load_graphs(), network.model).compute_gradient(examples)
+    assert 0 < builder.compute_loss(network.model) == pytest.approx(expected_loss, rel=1e-4)
+
+
+async def test_edge_that_restarts_without_a_coordinator_serves_the_version_on_its_disk(cluster):
+    await serve_model(cluster.deployment, build_trained_model().content)
+    path = cluster.deployment.configuration.get_data_directory(Role.EDGE, "edge-0") / MODEL_FILE_NAME
+    await wait_until(lambda: path.exists() and build_trained_model().content in path.read_bytes())
+    await cluster.stop_role(Role.COORDINATOR)
+    await cluster.stop_role(Role.EDGE)
+    await cluster.start_role(Role.EDGE)
+    await wait_until(lambda: cluster.edges[0].models.latest_version == 2)

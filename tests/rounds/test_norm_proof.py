@@ -1,8 +1,10 @@
 """The norm proof against hostile provers, each of which passes every check but one, and against a curious verifier."""
 
+import hashlib
 import math
 import os
 
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given
@@ -134,3 +136,32 @@ def test_right_guess_of_the_vector_predicts_no_opened_wire_and_no_digest():
     assert rows[0] @ np.cross(rows[1], rows[2]) % PRIME != 0
     first, second = (PROOF.create_edge_share(vector, seed, CONTEXT)[1] for _ in range(2))
     assert first.value_digest != second.value_digest
+
+
+def create_known_proof(monkeypatch):
+    """Return the edge's share, the commitment and the helper's verifier share, with the prover's randomness fixed."""
+    monkeypatch.setattr(norm_proof.os, "urandom", bytes)
+    edge_share, commitment = PROOF.create_edge_share(np.arange(VALUE_COUNT) % 7 - 3, bytes(range(32)), CONTEXT)
+    return edge_share, commitment, PROOF.query_helper_share(bytes(range(32)), commitment, CONTEXT)
+
+
+def test_challenges_match_the_known_answers(monkeypatch):
+    """The digests are those of release 0.2. Each one depends on the challenge that the digest before it determines."""
+    edge_share, commitment, helper_share = create_known_proof(monkeypatch)
+    shares = (PROOF.query_edge_share(edge_share, commitment), helper_share)
+    digests = [*msgspec.structs.astuple(commitment), *(hashlib.sha256(share).digest() for share in shares)]
+    assert [digest.hex()[:24] for digest in digests] == ['5b4375d45b7cab92c057002a', '7c907832e760ade001c0c715', '9c65ba5a966ccdeaf376c4c8', 'fc7d8148f634024908678b9b', '9aa77e10357a0d6a975d4279', '8705f1a473c7de8b77f47735']
+    assert PROOF.verify_shares(*shares, commitment)
+
+
+@pytest.mark.parametrize("name", ["value_digest", "proof_digest"])
+def test_query_follows_the_digest_of_each_challenge(monkeypatch, name):
+    _, commitment, helper_share = create_known_proof(monkeypatch)
+    other_commitment = msgspec.structs.replace(commitment, **{name: bytes(32)})
+    assert PROOF.query_helper_share(bytes(range(32)), other_commitment, CONTEXT) != helper_share
+
+
+def test_bit_weights_follow_their_digest(monkeypatch):
+    edge_share, commitment, helper_share = create_known_proof(monkeypatch)
+    other_commitment = msgspec.structs.replace(commitment, bit_digest=bytes(32))
+    assert not PROOF.verify_shares(PROOF.query_edge_share(edge_share, commitment), helper_share, other_commitment)

@@ -4,18 +4,18 @@ from hypothesis import strategies as st
 
 from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.coordinator.planning import MIN_UPDATE_COST, compute_closing_time, count_replacements, plan_round
-from dpsplit.privacy.accounting import COST_PER_RHO, compute_training_frame_cost, compute_update_cost
+from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, PROFILE_EPSILONS, get_profile
 from tests.support.rounds import list_device_ids
 
-MAX_FRAME_COST = get_profile("balanced").cap // 2
+MAX_UPDATE_COST = get_profile("balanced").max_update_cost
 
 
 def run_plans(budgets, settings, max_round_count):
     """Charge every invited device, and return the plans up to the first round that cannot open."""
     plans = []
     while len(plans) < max_round_count and (
-        plan := plan_round(budgets, settings=settings, finished_round_count=len(plans), max_frame_cost=MAX_FRAME_COST)
+        plan := plan_round(budgets, settings=settings, finished_round_count=len(plans), max_update_cost=MAX_UPDATE_COST)
     ):
         cost = compute_update_cost(noise_multiplier=plan.noise_multiplier)
         for device_id in plan.invited_ids:
@@ -36,9 +36,9 @@ def test_round_opens_exactly_when_200_devices_can_pay(
 ):
     budgets = {f"{group}-{index}": budget for group, (count, budget) in enumerate(groups) for index in range(count)}
     settings = RoundSettings(planned_round_count=planned_round_count, max_invited_count=max_invited_count)
-    max_frame_cost = get_profile(profile_name).cap // 2
+    max_update_cost = get_profile(profile_name).max_update_cost
     plan = plan_round(
-        budgets, settings=settings, finished_round_count=finished_round_count, max_frame_cost=max_frame_cost
+        budgets, settings=settings, finished_round_count=finished_round_count, max_update_cost=max_update_cost
     )
     assert (plan is not None) == (sum(budget >= MIN_UPDATE_COST for budget in budgets.values()) >= 200)
     if plan:
@@ -46,7 +46,7 @@ def test_round_opens_exactly_when_200_devices_can_pay(
         assert 200 <= len(invited_budgets) <= max_invited_count
         assert min(invited_budgets) >= max(budgets.values(), default=0)
         assert min(invited_budgets) >= compute_update_cost(noise_multiplier=plan.noise_multiplier)
-        assert compute_training_frame_cost(noise_multiplier=plan.noise_multiplier) <= max_frame_cost
+        assert compute_update_cost(noise_multiplier=plan.noise_multiplier) <= max_update_cost
 
 
 def test_planned_rounds_spend_the_budget_evenly():

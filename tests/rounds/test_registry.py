@@ -8,8 +8,9 @@ from dpsplit.common.errors import DpsplitError, NotFoundError
 from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import ServingVersion
 from dpsplit.protocol.round_messages import Contribution, Manifest
-from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.protocol.signatures import Signed
 from dpsplit.store.interface import Transaction
 from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
 from tests.support.store import open_store, serve_store
@@ -23,7 +24,7 @@ async def store(deployment):
 
 @pytest.fixture
 def registry(deployment, store):
-    return Registry(store, Signer(deployment.build_runtime(Role.COORDINATOR).credentials))
+    return Registry(store, deployment.build_runtime(Role.COORDINATOR).credentials)
 
 
 def build_candidate(version, label="weights"):
@@ -36,7 +37,6 @@ def build_candidate(version, label="weights"):
         origin="round",
         base_version=1,
         manifest=Manifest(Signed(b"", b""), [Contribution(f"device-{version}", bytes(32))]),
-        optimizer_state=f"state {version}".encode(),
     )
 
 
@@ -48,7 +48,7 @@ async def test_weights_grow_logarithmically_and_every_manifest_stays(registry, s
         await registry.commit_version(build_candidate(version), 0)
     blobs = [entry.value for entry in (await store.scan_prefix("models/blobs/")).values()]
     assert sum(blob.startswith(b"weights") for blob in blobs) <= 18 + 8 * math.log2(version_count / 16) + 2
-    assert [blob for blob in blobs if blob.startswith((b"state", b"orphan"))] == [b"state 99", b"state 100"]
+    assert [blob for blob in blobs if blob.startswith(b"orphan")] == []
     summaries = await registry.list_versions(1)
     assert [summary.has_content for summary in summaries[:3] + summaries[-16:]] == [True, False, False] + [True] * 16
     for version, summary in enumerate(summaries, 1):
@@ -72,6 +72,16 @@ async def test_listing_names_exactly_the_stored_weights_across_the_gap_of_a_rest
     assert b"weights 19" in blobs and not {b"weights 3", b"weights 101"} & blobs
 
 
+async def test_serving_version_keeps_its_weights_and_an_expired_one_cannot_serve(registry):
+    for version in range(1, 25):
+        await registry.commit_version(build_candidate(version), 0)
+        if version == 3:
+            await registry.replace_serving_version(ServingVersion(0), ServingVersion(3))
+    assert await registry.read_content((await registry.read_version(3)).statement) == b"weights 3"
+    with pytest.raises(NotFoundError, match="weights of version 5"):
+        await registry.replace_serving_version(ServingVersion(3), ServingVersion(5))
+
+
 async def test_version_number_has_one_digest_and_no_gap(registry):
     await registry.commit_version(build_candidate(1), 0)
     assert await registry.commit_version(build_candidate(1, "other"), 0) is None
@@ -82,7 +92,7 @@ async def test_version_number_has_one_digest_and_no_gap(registry):
 
 async def test_unknown_format_is_an_error(registry, store):
     await store.commit_transaction(
-        Transaction({}, {"models/versions/000000000001/": encode_message({"format_version": 2})})
+        Transaction({}, {"models/versions/000000000001/": encode_message({"format_version": 3})})
     )
     with pytest.raises(DpsplitError, match=r"unknown format.*format_version"):
         await registry.read_version(1)

@@ -6,6 +6,7 @@ import time
 
 from dpsplit.common.events import Ready
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
+from dpsplit.pki.approval_key import create_approval_key, format_public_key
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
 from dpsplit.protocol.identity import Role
@@ -17,6 +18,8 @@ class Deployment:
         self.directory, self.helper_keys = directory, HelperKeys()
         table = build_local_table(**table_options)
         table["aggregation_helper"]["public_keys"] = self.helper_keys.format_public_keys()
+        self.approval_key = create_approval_key(directory / "approval")
+        table["approval"] = {"public_key": format_public_key(self.approval_key)}
         self.configuration = parse_table(table | (overrides or {}), directory)
         self.authority = Authority.create(directory / "authority")
         self._runtimes = []

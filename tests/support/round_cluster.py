@@ -157,7 +157,7 @@ async def run_round_cluster(directory, monkeypatch, *, is_close_manual=True, **r
     }
     deployment = Deployment(directory, overrides=overrides, edge_count=2)
     monkeypatch.setattr(model_builder, "VALIDATION_CLIP_COUNT", 2)
-    monkeypatch.setattr(model_builder, "MAX_ANCHOR_CLIP_COUNT", 2)
+    monkeypatch.setattr(model_builder, "ANCHOR_CLIP_COUNT", 1)
     async with serve_store(deployment), open_store(deployment) as store:
         cluster = RoundCluster(deployment, store)
 

@@ -13,7 +13,7 @@ from dpsplit.datasets.dataset import Dataset, map_box_classes
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.fusion import compute_local_boxes
 from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.metrics import compute_accuracy
+from dpsplit.detector.metrics import compute_class_ap50
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.view import expand_frame
@@ -99,16 +99,16 @@ class Inspector:
         network = Network(self._graphs, model)
         self._frames = self._frames or self._observe_frames(network)
         detections = [compute_local_boxes(network.detect_objects(frame.inputs)) for frame in self._frames]
-        detections, ap50 = [boxes[boxes[:, 4] >= _MIN_SCORE] for boxes in detections], {}
-        for index, name in enumerate(model.class_names):
-            accuracy = compute_accuracy(
-                [boxes[boxes[:, 5] == index] * (1, 1, 1, 1, 1, 0) for boxes in detections],
-                [map_box_classes(frame.labels, self._class_names, [name]) for frame in self._frames],
-                [map_box_classes(frame.ignore_regions, self._class_names, [name]) for frame in self._frames],
-                [name],
-            )
-            if accuracy.map50 is not None:
-                ap50[name.casefold()] = accuracy.map50
+        detections = [boxes[boxes[:, 4] >= _MIN_SCORE] for boxes in detections]
+        _, *frame_boxes = zip(*self._frames, strict=True)
+        labels, ignore_regions = (
+            [map_box_classes(boxes, self._class_names, model.class_names) for boxes in part] for part in frame_boxes
+        )
+        ap50 = {
+            name.casefold(): value
+            for index, name in enumerate(model.class_names)
+            if (value := compute_class_ap50(detections, labels, ignore_regions, index)) is not None
+        }
         separations = measure_separations(self._graphs, model, self._appearances)
         boxes_per_frame = sum(map(len, detections)) / len(detections)
         return Measurement(ap50, boxes_per_frame, {str(subject): value for subject, value in separations.items()})

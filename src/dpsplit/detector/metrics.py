@@ -102,3 +102,11 @@ def compute_accuracy(
             is_precise = precisions[:, class_index] >= MIN_PRECISION - 1e-12
             cyclist_recall = float(parameters.recThrs[is_precise].max(initial=0))
     return Accuracy(float(precisions[::_COCO_RECALL_STEP, labelled_classes].mean()), cyclist_recall)
+
+
+def compute_class_ap50(
+    detections: Sequence[Boxes], labels: Sequence[Boxes], ignore_regions: Sequence[Boxes], class_index: int
+) -> float | None:
+    """Return the average precision of one class, or None if it has no label."""
+    class_labels = [boxes[boxes[:, 0] == class_index] for boxes in labels]
+    return compute_accuracy(detections, class_labels, ignore_regions, [""] * (class_index + 1)).map50

@@ -1,0 +1,250 @@
+"""Condition P7: what a device accepts, what the approver signs, and what the coordinator serves."""
+
+import asyncio
+import hashlib
+import types
+
+import numpy as np
+import pytest
+import tomli_w
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from dpsplit.approval.approver import Approver, list_unattended_faults
+from dpsplit.approval.inspection import Inspector
+from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
+from dpsplit.configuration.deployment import load_configuration
+from dpsplit.coordinator.registry import Candidate, Registry
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import build_model, load_packaged_model
+from dpsplit.device.models import HeldModel, ModelUpdater, load_first_model
+from dpsplit.pki.approval_key import format_public_key, load_approval_key
+from dpsplit.protocol.approval import Approval, sign_approval
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.datagrams import get_digest_prefix
+from dpsplit.protocol.health_messages import GET_HEALTH
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty, GetModelResponse, ModelVersion, RoundParameters, ServingVersion
+from dpsplit.protocol.signatures import Signer
+from dpsplit.store.interface import Transaction
+from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
+from dpsplit.transport.approval_policy import compute_graph_digest
+from dpsplit.transport.model_file import StoredModel, write_model_file
+from tests.support.approval import build_trained_model, serve_model, sign_model
+from tests.support.command import run_command, run_command_async
+from tests.support.deployment import wait_until
+
+PACKAGED, TRAINED = load_packaged_model(), build_trained_model()
+
+
+def build_permuted_model():
+    name = f"{PACKAGED.spec.trainable_layers[-1]}.weight"
+    weight = np.random.default_rng(0).permutation(PACKAGED.weights[name], axis=1)
+    return build_model(PACKAGED.weights | {name: weight}, PACKAGED.spec, PACKAGED.metadata)
+
+
+@pytest.fixture(scope="module")
+def inspector():
+    return Inspector(load_graphs(), clip_count=8, appearance_duration_s=0.5)
+
+
+class HostileEdge:
+    """Answers every download of a device with `response`. It holds the coordinator's key too."""
+
+    def __init__(self, deployment):
+        self.runtime, self.loaded_digests, self.response = deployment.build_runtime(Role.DEVICE, "camera"), [], None
+        self._signer = Signer(deployment.build_runtime(Role.COORDINATOR).credentials)
+        self.runtime.client.call_method = self._answer_download
+        link = types.SimpleNamespace(edge=deployment.configuration.edges[0], leave_edge=lambda reason: None)
+        self.updater = ModelUpdater(
+            self.runtime, HeldModel(PACKAGED), link=link, load_model=self._load_model, on_change=lambda *_: None
+        )
+
+    def offer_model(self, model, version, approval):
+        statement = self._signer.sign_statement(ModelVersion(version, model.digest, version - 1, "round"))
+        self.response = GetModelResponse(statement, model.content, approval=approval)
+        self.updater.observe_version(version)
+
+    async def _answer_download(self, *arguments, **options):
+        await asyncio.sleep(0)
+        return self.response
+
+    async def _load_model(self, model):
+        self.loaded_digests.append(model.digest)
+
+
+@pytest.fixture
+async def edge(deployment, monkeypatch):
+    monkeypatch.setattr("dpsplit.device.models._MAX_DOWNLOAD_SPREAD_S", 0)
+    monkeypatch.setattr("dpsplit.device.models._MAX_REFUSAL_DELAY_S", 0.05)
+    edge = HostileEdge(deployment)
+    edge.offer_model(PACKAGED, 1, None)
+    task = asyncio.create_task(edge.updater.follow_versions(1))
+    await wait_until(lambda: edge.updater.is_current)
+    yield edge
+    task.cancel()
+
+
+@pytest.mark.parametrize(
+    ("defect", "cause"),
+    [
+        ("no approval", "neither installed here nor approved"),
+        ("another key", "not signed by approval.public_key"),
+        ("another model", "is not for the model"),
+        ("other graphs", "for other graphs"),
+    ],
+)
+async def test_device_loads_no_model_without_its_approval(deployment, edge, caplog, defect, cause):
+    approvals = {
+        "no approval": None,
+        "another key": sign_approval(
+            Approval(1, TRAINED.digest, compute_graph_digest(None)), Ed25519PrivateKey.generate()
+        ),
+        "another model": sign_model(deployment, PACKAGED.digest, 1),
+        "other graphs": sign_approval(Approval(1, TRAINED.digest, bytes(32)), deployment.approval_key),
+    }
+    edge.offer_model(TRAINED, 2, approvals[defect])
+    await wait_until(lambda: cause in caplog.text)
+    assert (edge.loaded_digests, edge.updater.held.version) == ([], 1)
+    await write_model_file(edge.runtime, StoredModel(edge.response.version, TRAINED.content, approvals[defect]))
+    assert load_first_model(edge.runtime, lambda model: model.digest)[1] == PACKAGED.digest
+    edge.offer_model(TRAINED, 2, sign_model(deployment, TRAINED.digest, 1))
+    await wait_until(lambda: edge.loaded_digests == [TRAINED.digest])
+
+
+@pytest.mark.parametrize("serial", [0, 4])
+async def test_device_returns_to_no_earlier_approval_under_a_later_version(deployment, edge, caplog, serial):
+    edge.offer_model(TRAINED, 2, sign_model(deployment, TRAINED.digest, 5))
+    await wait_until(lambda: edge.updater.held.version == 2)
+    edge.offer_model(PACKAGED, 3, sign_model(deployment, PACKAGED.digest, serial) if serial else None)
+    await wait_until(lambda: f"expected an approval of at least 5, got {serial}" in caplog.text)
+    assert edge.loaded_digests == [TRAINED.digest]
+
+
+async def test_parent_of_a_round_is_fetched_and_never_loaded(edge):
+    edge.response = replace(edge.response, content=TRAINED.content)
+    parent = await edge.updater.fetch_parent(RoundParameters(1, 2, TRAINED.digest, 1, 1, 2, 200))
+    assert (parent.digest, edge.loaded_digests, edge.updater.held.model) == (TRAINED.digest, [], PACKAGED)
+
+
+def test_inspection_names_what_is_worse(inspector, monkeypatch):
+    assert inspector.list_faults(TRAINED, PACKAGED) == []
+    assert "the AP50 of pedestrian falls from" in inspector.list_faults(build_permuted_model(), PACKAGED)[0]
+    renamed = build_model(
+        PACKAGED.weights, replace(PACKAGED.spec, class_names=("a", "b", "c"), priority_class=None), {}
+    )
+    assert "no label of the classes a, b, c; pass --data" in inspector.list_faults(renamed, PACKAGED)[0]
+    monkeypatch.setattr("dpsplit.approval.inspection.measure_separations", lambda *_: {"face": 99, "plate": 0})
+    [fault] = inspector.list_faults(build_trained_model(1), PACKAGED)
+    assert "another face moves its releases by 99.00" in fault
+
+
+def test_inspection_follows_a_changed_grid_to_the_tracks(inspector):
+    model = build_model(PACKAGED.weights, replace(PACKAGED.spec, log_aspects=(2.0, 2.0, -2.0)), {})
+    [fault] = inspector.list_faults(model, PACKAGED)
+    assert "the mAP50 of the edge's tracks" in fault
+
+
+def test_unattended_approval_needs_a_small_change_inside_the_basis():
+    assert list_unattended_faults(TRAINED, PACKAGED, 10) == []
+    assert "above 10" in list_unattended_faults(build_trained_model(deviation=1), PACKAGED, 10)[0]
+    name = f"basis.{PACKAGED.spec.trainable_layers[0]}.left"
+    for model in (
+        build_permuted_model(),
+        build_model(TRAINED.weights | {name: 2 * TRAINED.weights[name]}, TRAINED.spec, TRAINED.metadata),
+        build_model(TRAINED.weights, replace(TRAINED.spec, priority_class=None), TRAINED.metadata),
+    ):
+        assert "outside the basis" in list_unattended_faults(model, PACKAGED, 10)[0]
+
+
+async def test_watch_measures_the_norm_from_the_last_model_that_a_person_approved(cluster, inspector):
+    approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
+    vector = TRAINED.get_trainable_vector()
+    verdicts = approver.watch_versions(inspector, 1.5 * float(np.linalg.norm(vector)))
+
+    async def judge_model(factor):
+        await cluster.registry.commit_model(content=PACKAGED.replace_trainable_vector(factor * vector).content)
+        return await anext(verdicts)
+
+    assert (await judge_model(1))[:3] == (2, 1, [])
+    assert "at a norm of" in (await judge_model(2)).faults[0]
+    assert (await cluster.registry.get_serving_version()).version == 2
+    assert (await approver.approve_version(3, inspector))[:3] == (3, 2, [])
+    assert (await judge_model(3))[:3] == (4, 3, [])
+    with pytest.raises(InvalidInputError, match="models rollback 2"):
+        await approver.approve_version(2, inspector)
+    await wait_until(lambda: cluster.loaded_versions[0][-1] == 4)
+
+
+async def test_model_with_permuted_weights_is_refused_with_the_measured_cause(cluster, tmp_path):
+    table = cluster.deployment.configuration.model_dump(mode="json", exclude_none=True)
+    (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
+    (tmp_path / "permuted").write_bytes(build_permuted_model().content)
+    await cluster.registry.commit_model(content=build_permuted_model().content)
+    messages = await asyncio.gather(
+        run_command_async(None, "models", "import", tmp_path / "permuted", "--config", tmp_path, expected_status=1),
+        run_command_async(None, "models", "approve", "--config", tmp_path, expected_status=1),
+    )
+    assert all("the AP50 of pedestrian falls from" in message for message in messages)
+    assert (await cluster.registry.get_version()).version == 2
+    assert (await cluster.registry.get_serving_version()).version == 1
+
+
+async def test_unapproved_version_is_trained_and_never_served(cluster):
+    await cluster.fill_round(1, await cluster.connect_devices(200))
+    assert (await cluster.close_round(1)).version == 2
+    parameters = (await cluster.wait_for_round(2)).parameters
+    cluster.edges[0].request_model(get_digest_prefix(parameters.parent_digest))
+    await wait_until(lambda: not cluster.edges[0].models._requested_prefixes)
+    assert (parameters.parent_version, set(cluster.loaded_versions[0])) == (2, {1})
+    for approval in (None, sign_model(cluster.deployment, PACKAGED.digest, 1)):
+        with pytest.raises(PermissionDeniedError):
+            await cluster.registry.serve_version(ServingVersion(2, approval))
+    await cluster.registry.serve_version(ServingVersion(2, sign_model(cluster.deployment, parameters.parent_digest, 7)))
+    statement = await cluster.registry.commit_model(content=TRAINED.content)
+    with pytest.raises(InvalidInputError, match="serial number 7 cannot follow version 2 with 7"):
+        await cluster.registry.serve_version(ServingVersion(3, sign_model(cluster.deployment, statement.digest, 7)))
+
+
+async def test_restore_serves_the_approved_weights_again_and_keeps_training_the_latest(cluster):
+    await serve_model(cluster.deployment, TRAINED.content)
+    latest = await cluster.registry.commit_model(content=build_trained_model(1).content)
+    await cluster.store.commit_transaction(Transaction({}, {RESTORE_KEY: encode_message(RestoreMarker(100, 100))}))
+    await wait_until(lambda: cluster.loaded_versions[0][-1:] == [100])
+    digests = [(await cluster.registry.get_version(version)).digest for version in (100, 0)]
+    assert digests == [TRAINED.digest, latest.digest]
+
+
+async def test_version_written_into_the_store_is_never_signed(cluster):
+    credentials = cluster.deployment.build_runtime(Role.COORDINATOR).credentials
+    forger = types.SimpleNamespace(role_key=hashlib.sha256(b"another key").digest(), trust=credentials.trust)
+    await Registry(cluster.store, forger).commit_version(
+        Candidate(parent_version=1, content=TRAINED.content, origin="base"), 0
+    )
+    for call in (cluster.registry.get_signed_version(), cluster.registry.commit_model(source_version=2)):
+        with pytest.raises(PermissionDeniedError, match="version 2 in the store has no valid signature"):
+            await call
+    *_, (_, summary) = await cluster.registry.list_versions()
+    assert not summary.is_verified
+    with pytest.raises(PermissionDeniedError):
+        cluster.registry.verify_version(summary.statement)
+    monitor, coordinator = (
+        cluster.deployment.build_runtime(Role.MONITOR),
+        cluster.deployment.configuration.coordinators[0],
+    )
+    assert "no valid signature" in (await monitor.client.call_method(coordinator, GET_HEALTH, Empty())).problem
+    assert (await serve_model(cluster.deployment, build_trained_model(1).content)).version == 3
+
+
+def test_init_creates_a_key_that_no_server_has_and_create_key_adds_one_later(tmp_path):
+    directory = tmp_path / "fleet"
+    run_command("init", directory)
+    key_path, configuration_path = directory / "approval/key.pem", directory / "dpsplit.toml"
+    assert load_configuration(directory).approval.public_key == format_public_key(load_approval_key(key_path.parent))
+    paths = [path for path in directory.rglob("*") if path.is_file() and key_path.read_bytes() in path.read_bytes()]
+    assert (paths, key_path.stat().st_mode & 0o077) == ([key_path], 0)
+    assert "--key-directory" in run_command("models", "create-key", cwd=directory, expected_status=2).stderr
+    key_path.unlink()
+    configuration_path.write_text(configuration_path.read_text().partition("[approval]")[0])
+    run_command("models", "create-key", cwd=directory)
+    assert load_configuration(directory).approval.public_key == format_public_key(load_approval_key(key_path.parent))
