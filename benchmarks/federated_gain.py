@@ -43,7 +43,10 @@ import numpy as np
 
 from real_cameras import CAMERAS, load_labels, read_frame_rate, read_frames
 
-GROUPS = (("pets", "freeway", "car_park", "overhead", "aisle"), ("hall", "motorway", "warehouse", "shopfront", "bridge"))
+GROUPS = (
+    ("pets", "freeway", "car_park", "overhead", "aisle"),
+    ("hall", "motorway", "warehouse", "shopfront", "bridge"),
+)
 RUN_NAMES = ("planned", "default", "server_only")
 TRAINING_FRACTION, LATER_FRACTION = 0.6, 0.65
 CAPTURE_S, PAIR_COUNT = 30, 4  # as in a round of ten minutes
@@ -114,7 +117,9 @@ def run_rounds(run_name, device_examples, options):
         )
         function = GradientFunction(load_graphs(), model)
         updates = [
-            mechanism.clip_update(function.compute_gradient(device_examples[index], protects_priority_class=has_devices)[1])
+            mechanism.clip_update(
+                function.compute_gradient(device_examples[index], protects_priority_class=has_devices)[1]
+            )
             for index in generator.choice(len(device_examples), options.gradient_count)
         ]
         steps = options.device_count * np.mean(updates, 0)
@@ -128,7 +133,10 @@ def run_rounds(run_name, device_examples, options):
 
 def summarize_changes(scores, base_scores):
     """Return the mean change of the cameras' mAP50, and each class's mean change over the cameras that show it."""
-    changes = {camera: {name: ap50 - base_scores[camera][name] for name, ap50 in entry.items()} for camera, entry in scores.items()}
+    changes = {
+        camera: {name: ap50 - base_scores[camera][name] for name, ap50 in entry.items()}
+        for camera, entry in scores.items()
+    }
     by_camera = {camera: float(np.mean(list(entry.values()))) for camera, entry in changes.items() if entry}
     by_class = {
         name: float(np.mean([entry[name] for entry in changes.values() if name in entry]))
@@ -143,7 +151,9 @@ def measure_gains(cameras, options):
         examples = [capture for name in group for capture in cameras[name].device_examples]
         if run_name == "server_only":
             network, seeds = Network(load_graphs(), load_packaged_model()), range(2 * options.capture_count)
-            examples = [build_examples(network, render_training_sample(seed, is_moving=seed % 2 == 1)) for seed in seeds]
+            examples = [
+                build_examples(network, render_training_sample(seed, is_moving=seed % 2 == 1)) for seed in seeds
+            ]
         model, rho, step_fractions = run_rounds(run_name, examples, options)
         details = {"rho": rho, "mean_step_fraction": float(np.mean(step_fractions))}
         details["norm"] = float(np.linalg.norm(model.get_trainable_vector()))
@@ -187,11 +197,15 @@ def parse_options(arguments=None):
 
 def main():
     options = parse_options()
-    if missing := [entry.file_name for entry in CAMERAS.values() if not (options.data_directory / entry.file_name).exists()]:
+    if missing := [
+        entry.file_name for entry in CAMERAS.values() if not (options.data_directory / entry.file_name).exists()
+    ]:
         sys.exit(f"{options.data_directory} lacks {', '.join(missing)}; see docs/accuracy.md")
     for name in CAMERAS:
         load_labels(options.data_directory, name)  # A missing label file is computed on all cores.
-    prepared = map_in_processes(lambda name: prepare_camera(name, options.data_directory, options.capture_count), list(CAMERAS))
+    prepared = map_in_processes(
+        lambda name: prepare_camera(name, options.data_directory, options.capture_count), list(CAMERAS)
+    )
     report = measure_gains(dict(zip(CAMERAS, prepared, strict=True)), options)
     if options.json:
         print(json.dumps(report))

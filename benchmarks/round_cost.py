@@ -145,9 +145,7 @@ def main():
         }
     if count := options.large_upload_count:
         counts = {"invited_count": count, "upload_count": count, "edge_count": 24, "accountant_count": 3}
-        large_round = asyncio.run(
-            measure_round(**counts, interval_s=600, store_kind=options.store)
-        )
+        large_round = asyncio.run(measure_round(**counts, interval_s=600, store_kind=options.store))
         report |= {"large_round_commit_s": large_round["commit_after_close_s"], "large_round": large_round}
     if options.json:
         print(json.dumps(report))

@@ -60,10 +60,10 @@ def test_deployment_of_the_first_release_keeps_every_charge_and_version(
     def run_json_command(*arguments, **options):
         return json.loads(run_command(*arguments, "--json", cwd=directory, **options).stdout)
 
-    def detect_frames(video_path, **options):
+    def detect_frames(video_path, *face_options, **options):
         output_path = tmp_path / "results.jsonl"
         output_path.unlink(missing_ok=True)
-        arguments = ("--face-size", 16, "--config", directory, "--name", "bus", "--output", output_path)
+        arguments = (*face_options, "--config", directory, "--name", "bus", "--output", output_path)
         run_command("detect", video_path, *arguments, **options)
         return read_results(output_path)
 
@@ -76,12 +76,12 @@ def test_deployment_of_the_first_release_keeps_every_charge_and_version(
             {version["version"]: version["digest"] for version in versions},
         )
 
-    def convert_model():
+    def replace_model():
         if has_trained_model:
-            wait_for_text(directory / "logs/edge-edge-0.log", "dpsplit convert-model")
-            run_json_command("models", "export", "--output", "old.safetensors")
-            run_command("convert-model", "old.safetensors", "--output", "new.safetensors", cwd=directory)
-            run_json_command("models", "import", "new.safetensors")
+            wait_for_text(directory / "logs/coordinator-coordinator-0.log", "`dpsplit models import packaged`")
+            run_json_command("models", "export", 2, "--output", "old.safetensors")
+            assert (directory / "old.safetensors").read_bytes() == (tmp_path / "trained").read_bytes()
+            run_json_command("models", "import", "packaged")
 
     run_command("init", directory, "--store", store_kind, **first_release)
     assert (directory / "authority/aggregation_helper.key").exists()  # which only release 0.1 creates
@@ -92,14 +92,14 @@ def test_deployment_of_the_first_release_keeps_every_charge_and_version(
             run_json_command("models", "import", tmp_path / "trained", **first_release)
         else:
             run_json_command("models", "rollback", 1, **first_release)
-        detect_frames(seen_video, **first_release)
+        detect_frames(seen_video, "--face-size", 16, **first_release)
         run_json_command("backup", "first.backup", **first_release)
         run_json_command("revoke", "stolen", **first_release)
         expected_accounts, expected_versions = read_state(**first_release)
     expected_accounts[0][1] = "closed"
     assert expected_accounts[0][2] > 0 and expected_accounts[1][1] == "revoked" and len(expected_versions) == 2
 
-    with run_servers(directory, convert_model):
+    with run_servers(directory, replace_model):
         accounts, versions = read_state()
         assert accounts == expected_accounts and versions.items() >= expected_versions.items()
         run_command("budget", "open", "--all", "--yes", cwd=directory)
@@ -110,8 +110,8 @@ def test_deployment_of_the_first_release_keeps_every_charge_and_version(
 
     result = run_json_command("restore", "first.backup")
     assert (result["device_count"], result["repeated_action_count"], result["max_training_charge"]) == (2, 2, 0)
-    (directory / "logs/edge-edge-0.log").unlink()
-    with run_servers(directory, convert_model):
+    (directory / "logs/coordinator-coordinator-0.log").unlink()
+    with run_servers(directory, replace_model):
         accounts, versions = read_state()
         assert "aggregation_helper.public_keys" in run_command("status", "--json", cwd=directory).stdout
     assert accounts[0][1:3] == ["active", expected_accounts[0][2]] and accounts[1][1] == "revoked"

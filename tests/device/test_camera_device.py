@@ -19,7 +19,7 @@ from dpsplit.device.camera_device import CameraDevice, CameraOptions
 from dpsplit.device.frames import Camera, Frame, Reason
 from dpsplit.device.video_pipeline import VideoJob, VideoPipeline
 from dpsplit.protocol.identity import Role
-from dpsplit.transport.registry_client import RegistryClient
+from tests.support.approval import serve_model
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
 from tests.support.video import OFFLOADED_DURATION_S, run_ffmpeg, write_test_pattern
@@ -104,9 +104,9 @@ async def test_service_offloads_without_a_writable_disk_and_logs_why(cluster, tm
 
 async def test_live_camera_follows_a_new_version_and_outlasts_a_pause_of_its_link(cluster):
     model = load_packaged_model()
-    model = model.replace_trainable_vector(model.get_trainable_vector() * 0.99)
+    model = model.replace_trainable_vector(model.get_trainable_vector() + 0.001)
     async with run_live_camera(cluster) as (results, _):
-        await RegistryClient(cluster.deployment.build_runtime(Role.OPERATOR)).commit_model(content=model.content)
+        await serve_model(cluster.deployment, model.content)
         await wait_until(lambda: (results[-1].source, results[-1].model_version) == ("offloaded", 2))
         (link := find_link_process()).send_signal(signal.SIGSTOP)
         await asyncio.sleep(1)

@@ -18,7 +18,7 @@ from dpsplit.protocol.datagrams import Kind, Status
 from dpsplit.protocol.edge_messages import LIST_EDGES, LISTING_LIFETIME_S
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
-from dpsplit.transport.registry_client import RegistryClient
+from tests.support.approval import serve_model
 from tests.support.command import is_running
 from tests.support.edge_cluster import TIMEOUT_S, EdgeCluster, poll_until
 
@@ -41,7 +41,7 @@ def find_worker(session):
 async def commit_next_version(cluster):
     model = load_packaged_model()
     model = model.replace_trainable_vector(model.get_trainable_vector() + 0.001)
-    await RegistryClient(cluster.deployment.build_runtime(Role.OPERATOR)).commit_model(content=model.content)
+    await serve_model(cluster.deployment, model.content)
     return model
 
 

@@ -121,6 +121,17 @@ async def test_device_returns_to_no_earlier_approval_under_a_later_version(deplo
     assert edge.loaded_digests == [TRAINED.digest]
 
 
+async def test_withdrawn_approval_stops_the_releases_until_a_later_one_arrives(deployment, edge, caplog):
+    edge.offer_model(TRAINED, 2, sign_model(deployment, TRAINED.digest, 1))
+    await wait_until(lambda: edge.updater.held.version == 2)
+    edge.runtime.fleet.statement = replace(edge.runtime.fleet.statement, min_approval_serial=2)
+    edge.updater._observe_statement()
+    await wait_until(lambda: "expected an approval of at least 2, got 1" in caplog.text)
+    assert not edge.updater.is_current
+    edge.offer_model(TRAINED, 2, sign_model(deployment, TRAINED.digest, 2))
+    await wait_until(lambda: edge.updater.is_current)
+
+
 async def test_parent_of_a_round_is_fetched_and_never_loaded(edge):
     edge.response = replace(edge.response, content=TRAINED.content)
     parent = await edge.updater.fetch_parent(RoundParameters(1, 2, TRAINED.digest, 1, 1, 2, 200))

@@ -37,7 +37,7 @@ def test_noise_alone_does_not_accumulate(noise_sigma):
     rate = optimizer.compute_rate(noise_sigma=noise_sigma, round_index=0, planned_round_count=None)
     for _ in range(4000):
         noise = generator.normal(0, noise_sigma, len(coefficients))
-        coefficients += optimizer.propose_step(coefficients, noise, 0 * noise, step_size=100, rate=rate)
+        coefficients += optimizer.propose_step(coefficients, noise, 0 * noise, step_size=2, rate=rate)
         deviations.append(coefficients.std())
     assert deviations[-1] < 1.1 * deviations[1999] < math.inf
 

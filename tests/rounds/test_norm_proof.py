@@ -150,7 +150,14 @@ def test_challenges_match_the_known_answers(monkeypatch):
     edge_share, commitment, helper_share = create_known_proof(monkeypatch)
     shares = (PROOF.query_edge_share(edge_share, commitment), helper_share)
     digests = [*msgspec.structs.astuple(commitment), *(hashlib.sha256(share).digest() for share in shares)]
-    assert [digest.hex()[:24] for digest in digests] == ['5b4375d45b7cab92c057002a', '7c907832e760ade001c0c715', '9c65ba5a966ccdeaf376c4c8', 'fc7d8148f634024908678b9b', '9aa77e10357a0d6a975d4279', '8705f1a473c7de8b77f47735']
+    assert [digest.hex()[:24] for digest in digests] == [
+        "5b4375d45b7cab92c057002a",
+        "7c907832e760ade001c0c715",
+        "9c65ba5a966ccdeaf376c4c8",
+        "fc7d8148f634024908678b9b",
+        "9aa77e10357a0d6a975d4279",
+        "8705f1a473c7de8b77f47735",
+    ]
     assert PROOF.verify_shares(*shares, commitment)
 
 

@@ -11,9 +11,10 @@ from dpsplit.detector.model import parse_model
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.messages import Empty, ServingVersion
 from dpsplit.store.client import StoreClient
 from tests.support.accountant import open_operator
+from tests.support.approval import sign_model
 from tests.support.deployment import wait_until
 from tests.support.round_cluster import run_round_cluster
 from tests.support.rounds import build_wrapped_vector
@@ -44,6 +45,7 @@ async def test_sum_at_30_percent_dropout_is_the_listed_updates_with_the_declared
     assert [(item.device_id, item.upload_digest) for item in manifest.contributions] == [
         (upload.header.device_id, upload.header.upload_digest) for upload in uploads
     ]
+    await cluster.registry.serve_version(ServingVersion(2, sign_model(cluster.deployment, statement.digest, 1)))
     await wait_until(lambda: cluster.loaded_versions[0][-1:] == cluster.loaded_versions[1][-1:] == [2])
     second_round = await cluster.wait_for_round(2)
     assert second_round.parameters.parent_digest == statement.digest

@@ -19,10 +19,12 @@ from dpsplit.detector.model import FORMAT_VERSION, Model, load_model, load_packa
 from dpsplit.pki.approval_key import KEY_FILE_NAME, format_public_key, load_approval_key
 from dpsplit.protocol.approval import Approval, sign_approval, verify_approval
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.transport.approval_policy import MISSING_KEY_REASON, compute_graph_digest
 from dpsplit.transport.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import poll_servers
 
 STATE_FILE_NAME = "state.msgpack"
 _MAX_POLL_INTERVAL_S = 10
@@ -133,7 +135,7 @@ class Approver:
 
     async def _publish_approval(self, statement: ModelVersion, new_reference: Model | None) -> int:
         """A serial number is stored before its signature exists, so that none is used twice."""
-        serving, min_serial = await self._registry.get_serving_version(), 0
+        serving, serial = await self._registry.get_serving_version(), 0
         if statement.version < serving.version:
             raise InvalidInputError(
                 f"version {serving.version} serves, and versions only grow; "
@@ -141,12 +143,15 @@ class Approver:
             )
         with contextlib.suppress(PermissionDeniedError):  # An earlier key has signed it.
             if serving.approval:
-                min_serial = verify_approval(serving.approval, self._key.public_key().public_bytes_raw()).serial
+                serial = verify_approval(serving.approval, self._key.public_key().public_bytes_raw()).serial
+        await poll_servers(self._runtime, self._runtime.fleet.get_endpoints(Role.COORDINATOR))
         with (self._key_directory / KEY_FILE_NAME).open() as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             state = read_state(self._key_directory)
             content = new_reference.content if new_reference else state.reference_content
-            state = ApproverState(max(state.serial, min_serial) + 1, content)
+            state = ApproverState(
+                max(state.serial + 1, serial + 1, self._runtime.fleet.statement.min_approval_serial), content
+            )
             write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
         graph_digest = compute_graph_digest(self._runtime.configuration.model.graph_directory)
         approval = sign_approval(Approval(state.serial, statement.digest, graph_digest), self._key)

@@ -1,9 +1,11 @@
 """`dpsplit models`: the registry of committed versions."""
 
+import dataclasses
+import functools
 import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
@@ -36,14 +38,16 @@ _PACKAGED_MODEL_NAME = "packaged"
 ResultT = TypeVar("ResultT")
 
 
-class ApprovalOptions(NamedTuple):
+@dataclasses.dataclass
+class ApprovalOptions:
     runtime: "Runtime"
     key_directory: Path
     data_path: Path | None
     video_paths: list[Path]
     max_loss: float
 
-    def build_inspector(self) -> "Inspector":
+    @functools.cached_property
+    def inspector(self) -> "Inspector":
         from dpsplit.approval.inspection import Inspector
         from dpsplit.datasets.dataset import load_dataset
         from dpsplit.detector.graphs import load_graphs
@@ -228,14 +232,15 @@ def _commit_model(
     from dpsplit.approval.approver import Approver, load_reference_model
     from dpsplit.pki.approval_key import KEY_FILE_NAME
 
-    runtime, inspector = options.runtime, options.build_inspector()
+    runtime = options.runtime
     approver = Approver(runtime, options.key_directory) if (options.key_directory / KEY_FILE_NAME).exists() else None
-    if faults := inspector.list_faults(model, load_reference_model(runtime.configuration, options.key_directory)):
+    reference = load_reference_model(runtime.configuration, options.key_directory)
+    if model != reference and (faults := options.inspector.list_faults(model, reference)):
         raise DpsplitError(f"refused {name}: {'; '.join(faults)}")
     statement = _run_with_registry(runtime, lambda registry: registry.commit_model(reason=reason, **source), reason)
     run_with_client(runtime, lambda client: client.copy_model_action(statement.version))
     if approver:
-        _run_with_registry(runtime, lambda _: approver.approve_version(statement.version, inspector))
+        _run_with_registry(runtime, lambda _: approver.approve_version(statement.version, options.inspector))
     serving = _run_with_registry(runtime, lambda registry: registry.get_serving_version())
     state = "it serves" if serving.version >= statement.version else "it serves after `dpsplit models approve`"
     _print_result(statement, f"committed {name} as version {statement.version}; {state}", as_json)
@@ -252,16 +257,19 @@ def approve_version(
     max_norm: Annotated[
         float, typer.Option(min=0, help="With --watch, the furthest from the last model that a person approved.")
     ] = DEFAULT_MAX_NORM,
+    withdraws_earlier: Annotated[
+        bool, typer.Option("--withdraw-earlier", help="Stop every camera from releasing under an earlier approval.")
+    ] = False,
     options: ApprovalOptions,
     as_json: JsonOption = False,
 ) -> None:
     """Measure a version's accuracy and what it reveals of faces and plates, and sign it unless it is worse."""
     from dpsplit.approval.approver import Approver
 
-    if watch and version:
-        raise InvalidInputError(f"--watch follows the latest version, and takes no VERSION, got {version}")
+    if watch and (version or withdraws_earlier):
+        raise InvalidInputError("--watch follows the latest version, and takes neither VERSION nor --withdraw-earlier")
     runtime = options.runtime
-    approver, inspector = Approver(runtime, options.key_directory), options.build_inspector()
+    approver, inspector = Approver(runtime, options.key_directory), options.inspector
 
     async def watch_versions() -> None:
         previous_message = ""
@@ -279,6 +287,13 @@ def approve_version(
     _print_verdict(verdict, as_json)
     if verdict.faults:
         raise typer.Exit(1)
+    if withdraws_earlier:
+        run_with_client(
+            runtime,
+            lambda client: client.change_statement(
+                client.build_action("withdraw_approvals", ""), min_approval_serial=verdict.serial
+            ),
+        )
 
 
 def _print_verdict(verdict: "Verdict", as_json: bool) -> None:

@@ -8,6 +8,7 @@ ANCHOR_WEIGHT = 0.2
 DECAY_FRACTION = 0.015
 # The noise of the mean, in clip norms, at which `rounds.step_size` applies: that of 1,500 devices at rho 0.25.
 REFERENCE_NOISE_SIGMA = 0.00133
+_STEP_SCALE = 50.0  # the change of the coefficients per clip norm, at a `rounds.step_size` of 1
 _NOISE_EXPONENT = 0.75
 _MAX_NOISE_FACTOR = 3.0
 
@@ -33,4 +34,5 @@ def propose_step(
     `anchor_update` is the parent's update on public data, less the base model's. It resists a change in the public
     loss, and does not fit the public data.
     """
-    return -rate * (step_size * (fleet_update + ANCHOR_WEIGHT * anchor_update) + DECAY_FRACTION * coefficients)
+    update = fleet_update + ANCHOR_WEIGHT * anchor_update
+    return -rate * (_STEP_SCALE * step_size * update + DECAY_FRACTION * coefficients)

@@ -97,10 +97,15 @@ class _Coordinator:
             try:
                 await self._registry.renew_signatures()
                 await self._serving.commit_initial_model()
-                return await self._repair_registry()
+                await self._repair_registry()
+                break
             except UnavailableError as error:
                 _logger.warning("waiting for the store: %s", error)
                 await asyncio.sleep(next(delays_s))
+        try:
+            await self._check_health()
+        except DpsplitError as error:  # After an upgrade, this names a model or graphs that no longer serve.
+            _logger.warning("%s", error)
 
     async def _repair_registry(self) -> None:
         """A version that cannot be verified needs an operator, so the coordinator serves and its health names it."""

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError
+from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model, load_initial_model, parse_model
 from dpsplit.detector.model_delta import apply_delta
@@ -106,9 +107,10 @@ class ModelUpdater:
         self._problems = ProblemLog(_logger)
         self._newest_model = held.model  # the latest download of either kind, which is the base of the next delta
         self._minimum_version = self._announced_version = 0
-        self._is_outdated = asyncio.Event()
+        self._is_outdated, self._is_withdrawn = asyncio.Event(), asyncio.Event()
         self.is_current = False
         self.held = held
+        runtime.fleet.add_listener(self._observe_statement)
 
     def observe_version(self, version: int) -> None:
         """Take the latest version that an edge has announced."""
@@ -120,19 +122,32 @@ class ModelUpdater:
         """Reach `minimum_version`, the latest at this run's start, then follow the edge's versions until cancelled."""
         self._minimum_version = max(minimum_version, 1)
         self._activate_model(self.held)
-        await self._download_version(lambda: self._minimum_version)
         spread_s = min(self._runtime.configuration.rounds.interval_s / 5, _MAX_DOWNLOAD_SPREAD_S)
         while True:
+            await self._download_version(lambda: self._minimum_version)
             await self._is_outdated.wait()
-            await asyncio.sleep(random.uniform(0, spread_s))
-            await self._download_version(lambda: self._announced_version)
+            await wait_with_timeout(self._is_withdrawn.wait(), random.uniform(0, spread_s))
+            await self._download_version(lambda: max(self._announced_version, self.held.version))
             self._is_outdated.clear()
 
+    def _observe_statement(self) -> None:
+        if self.is_current and self._has_withdrawn_approval():
+            _logger.warning("approval %d is withdrawn, so results are local until a later one", self.held.serial)
+            self._activate_model(self.held)
+            self._is_outdated.set()
+
+    def _has_withdrawn_approval(self) -> bool:
+        return self.held.serial < self._runtime.fleet.statement.min_approval_serial
+
     def _activate_model(self, held: HeldModel) -> None:
-        self.held, self.is_current = held, held.version >= self._minimum_version
+        self.held = held
+        self.is_current = held.version >= self._minimum_version and not self._has_withdrawn_approval()
         self._on_change(held.model, held.version if self.is_current else None)
         if self.is_current:
+            self._is_withdrawn.clear()
             self._runtime.emit_event(ModelActivated(held.version, held.model.digest))
+        else:
+            self._is_withdrawn.set()
 
     async def fetch_parent(self, parameters: messages.RoundParameters) -> Model:
         """Return the model that a round trains. It only computes gradients, so it needs no approval."""
@@ -151,7 +166,7 @@ class ModelUpdater:
 
     async def _download_version(self, get_minimum_version: Callable[[], int]) -> None:
         delays_s = generate_backoff_delays(first_delay_s=0.05, max_delay_s=_MAX_REFUSAL_DELAY_S)
-        while self.held.version < get_minimum_version():
+        while self.held.version < get_minimum_version() or self._has_withdrawn_approval():
             base = self._newest_model
             response = await self._download_model(base, get_minimum_version, is_parent=False)
             try:
@@ -188,10 +203,11 @@ class ModelUpdater:
         held = _verify_serving_model(
             self._runtime, response.version, response.approval, lambda: _build_content(base, response)
         )
-        if held.version <= self.held.version:
+        min_serial = max(self.held.serial, self._runtime.fleet.statement.min_approval_serial)
+        if held.serial < min_serial:
+            raise PermissionDeniedError(f"expected an approval of at least {min_serial}, got {held.serial}")
+        if (held.version, held.serial) <= (self.held.version, self.held.serial):
             raise DpsplitError(f"expected a version above {self.held.version}, got {held.version}")
-        if held.serial < self.held.serial:
-            raise PermissionDeniedError(f"expected an approval of at least {self.held.serial}, got {held.serial}")
         if is_changed := (held.model.digest, held.serial) != (self.held.model.digest, self.held.serial):
             await self._load_model(held.model)
         self._newest_model = held.model

@@ -22,7 +22,7 @@ from dpsplit.transport.runtime import Runtime
 MODEL_POLL_INTERVAL_S = 2.0
 _MODEL_FETCH_INTERVAL_S = 0.1
 _MAX_REQUESTED_MODEL_COUNT = 8
-_REQUESTED_LOAD_INTERVAL_S = 2.0  # a load pauses every worker, and any device can ask for one
+_REQUESTED_LOAD_INTERVAL_S = 0.2  # any device can ask for a load
 
 _logger = logging.getLogger(__name__)
 
