@@ -104,7 +104,7 @@ def measure_stages(workload: Workload, camera_count: int, frame_count: int) -> d
         worker._table.records["request_count"] = 0
         previous_time_s, time_s = time_s, time_s + 1 / CAMERA.fps
         if frame_index < WARM_UP_FRAME_COUNT or time_s // REPORT_INTERVAL_S > previous_time_s // REPORT_INTERVAL_S:
-            command = FeedCommand(0.0, layouts=layouts if frame_index == 0 else [], generation=0)
+            command = FeedCommand(0.0, layouts=layouts if frame_index == 0 else [])
             worker.run_command(worker_messages.ExchangeFeed(encode_message(command)))
     release_count, answered_count = camera_count * frame_count, worker.service.status_counts[datagrams.Status.OK]
     if answered_count != camera_count * (WARM_UP_FRAME_COUNT + frame_count):

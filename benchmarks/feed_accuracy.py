@@ -172,7 +172,7 @@ def track_answers(detector: SplitDetector, answers: Iterable[Answer], frame_step
     feed.open_session(
         0, "pets", 1, CameraDescription("fixed", view.region_sizes, 768, 576, 1, view.fps, DEFAULT_PROFILE_NAME, "0")
     )
-    command = encode_message(FeedCommand(0, 1, [LayoutUpdate("pets", 1, encode_message(LAYOUT))], ["pets"]))
+    command = encode_message(FeedCommand(0, [LayoutUpdate("pets", 1, encode_message(LAYOUT))], ["pets"]))
     feed.exchange(command)
     for sequence, (index, cost, *contents) in enumerate(answers, 1):
         time_s, headers = index / FPS, np.zeros(1, REQUEST_DTYPE)

@@ -111,7 +111,7 @@ def measure_worker(detector: SplitDetector, recording: Recording, is_busy: np.nd
     district, head = District(recording, device_ids, is_busy, WorkerFeed(lambda: time_s)), detector.heads["fixed"]
     layouts = [LayoutUpdate(device_id, 1, encode_message(LAYOUT)) for device_id in device_ids]
     for start in range(0, len(layouts), BATCH_SIZE):
-        district.feed.exchange(encode_message(FeedCommand(0, 1, layouts[start : start + BATCH_SIZE])))
+        district.feed.exchange(encode_message(FeedCommand(0, layouts[start : start + BATCH_SIZE])))
     states, frame_count = np.tile(head.create_state(CAMERA.region_sizes), (2 * BATCH_SIZE, 1)), 5 * FPS
     cpu_s = {"head_us": 0.0, "feed_us": 0.0}
     for frame_index in range(frame_count):
@@ -125,7 +125,7 @@ def measure_worker(detector: SplitDetector, recording: Recording, is_busy: np.nd
             cpu_s["head_us"] += (middle_s := time.process_time()) - start_s
             district.feed.add_batch(batch)
             if session_ids[0] == 0 and frame_index % 4 == 2:
-                district.feed.exchange(encode_message(FeedCommand(0, 1)))
+                district.feed.exchange(encode_message(FeedCommand(0)))
             cpu_s["feed_us"] += time.process_time() - middle_s
     return {name: round(1e6 * value / frame_count / len(is_busy), 1) for name, value in cpu_s.items()}
 

@@ -86,7 +86,7 @@ class Worker:
         return self.clients[-1]
 
     def take_watched_frames(self):
-        content = self.feed.exchange(encode_message(FeedCommand(0.0, 0, watched_device_ids=["camera-0"])))
+        content = self.feed.exchange(encode_message(FeedCommand(0.0, watched_device_ids=["camera-0"])))
         parts = decode_message(content, FeedOutput).frame_parts
         return [frame for part in parts for frame in decode_message(part, ReportPart).frames]
 

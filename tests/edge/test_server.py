@@ -3,7 +3,7 @@ import asyncio
 import aiohttp
 import pytest
 
-from dpsplit.common.errors import FencedError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import FencedError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.datagrams import PROTOCOL_VERSION
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
@@ -56,6 +56,15 @@ async def test_session_needs_the_callers_own_current_grant(cluster):
         await open_session(cluster, runtime, sign_grant(cluster, "camera", incarnation=1))
 
 
+async def test_session_of_an_earlier_protocol_version_is_refused_with_the_remedy(cluster):
+    runtime, request = (
+        await cluster.enroll_device(),
+        messages.OpenSessionRequest(sign_grant(cluster, "camera"), "edge-0", CAMERA),
+    )
+    with pytest.raises(InvalidInputError, match=r"protocol version 1, .* upgrade dpsplit on the device"):
+        await runtime.client.call_method(cluster.configuration.edges[0], messages.OPEN_SESSION, request, timeout_s=30)
+
+
 async def test_restarted_edge_refuses_a_revoked_device(cluster):
     runtime = await cluster.enroll_device()
     async with cluster.open_operator() as operator:
@@ -72,7 +81,7 @@ async def test_edge_opens_no_session_before_it_has_read_the_revocations(cluster)
         await cluster.stop_server(name)
     async with asyncio.timeout(60), asyncio.TaskGroup() as task_group:
         task_group.create_task(cluster.start_server(Role.EDGE, "edge-0"))
-        while "waiting for the policy" not in error_text:
+        while "waiting for the fleet statement" not in error_text:
             await asyncio.sleep(0.05)
             with pytest.raises(UnavailableError) as error:
                 await open_session(cluster, runtime, grant)

@@ -27,7 +27,7 @@ def test_no_camera_description_or_release_ends_a_worker_or_makes_it_compile(depl
     worker = Worker(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(trust)))
     worker.run_command(MODEL)
     exchange = worker_messages.ExchangeFeed(
-        encode_message(FeedCommand(0.0, generation=1, watched_device_ids=["camera"], needs_snapshot=True))
+        encode_message(FeedCommand(0.0, watched_device_ids=["camera"], needs_snapshot=True))
     )
 
     def draw_value(*values):

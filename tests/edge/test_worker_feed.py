@@ -30,7 +30,7 @@ class Harness:
 
     def collect_output(self, delay_s=0):
         self.time_s += delay_s
-        command = FeedCommand(60 * START_MINUTE, 1, [LayoutUpdate("camera", 7, encode_message(LAYOUT))], ["camera"])
+        command = FeedCommand(60 * START_MINUTE, [LayoutUpdate("camera", 7, encode_message(LAYOUT))], ["camera"])
         output = decode_message(self.worker.feed.exchange(encode_message(command)), FeedOutput)
         for content in (*output.crossing_parts, *output.summary_parts, *output.frame_parts):
             part = decode_message(content, ReportPart)
@@ -128,7 +128,7 @@ def test_a_worker_spreads_many_layouts_over_exchanges_and_loses_nothing():
     device_ids, harness = [f"camera-{index}" for index in range(900)], Harness()
     worker = harness.worker = ScriptedWorker(device_ids, get_time_s=lambda: harness.time_s)
     layouts = [LayoutUpdate(device_id, 7, encode_message(LAYOUT)) for device_id in device_ids]
-    worker.feed.exchange(encode_message(FeedCommand(60 * START_MINUTE, 1, layouts)))
+    worker.feed.exchange(encode_message(FeedCommand(60 * START_MINUTE, layouts)))
     harness.add_frames(WALK[:26])  # the crossing's frame still waits for the smoother
     worker.session_count = 100
     worker.feed.close_sessions(range(100, 900))
@@ -147,7 +147,7 @@ def test_an_unwatched_camera_of_any_rate_has_every_frame_counted_and_its_crossin
         ["unwatched"], get_time_s=lambda: harness.time_s, sequence=2000, camera=camera
     )
     layouts = [LayoutUpdate("unwatched", 7, encode_message(LAYOUT))]
-    worker.feed.exchange(encode_message(FeedCommand(60 * START_MINUTE, 1, layouts)))
+    worker.feed.exchange(encode_message(FeedCommand(60 * START_MINUTE, layouts)))
     worker.add_frames(build_boxes([(68 + 30 * index / fps, 100)]) for index in range(4 * fps))
     worker.feed.close_sessions([0])
     harness.collect_output()
@@ -202,7 +202,7 @@ def test_one_report_carries_the_frames_of_as_many_cameras_as_may_be_watched():
     device_ids, queue = [f"camera-{index}" for index in range(MAX_WATCHED_COUNT)], LivenessQueue()
     queue.watched_device_ids = device_ids
     worker = ScriptedWorker(device_ids, get_time_s=lambda: 0)
-    worker.feed.exchange(command := encode_message(FeedCommand(0, 1, watched_device_ids=device_ids)))
+    worker.feed.exchange(command := encode_message(FeedCommand(0, watched_device_ids=device_ids)))
     for _ in range(8):
         worker.add_frames([build_boxes([(x, 100) for x in range(20, 240, 20)])] * 4)
         queue.add_frame_parts((output := decode_message(worker.feed.exchange(command), FeedOutput)).frame_parts)

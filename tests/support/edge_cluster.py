@@ -44,7 +44,7 @@ class PartitionedNetwork(Network):
 
 class RawSession:
     def __init__(self, ticket, address):
-        self.ticket, self.sequence, self._cipher = ticket, 0, AESGCM(ticket.key)
+        self.ticket, self.sequence, self.epoch, self._cipher = ticket, 0, 1, AESGCM(ticket.key)
         self.socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._address = address
 
@@ -53,7 +53,7 @@ class RawSession:
         self.sequence += 1
         header = RequestHeader(kind, self.sequence, datagrams.get_digest_prefix(digest), COST, COST * self.sequence)
         envelope = datagrams.ENVELOPE_STRUCT.pack(self.ticket.protocol_version, self.ticket.session_id, self.sequence)
-        plaintext = datagrams.REQUEST_STRUCT.pack(*header._replace(session_epoch=1, remaining_ms=120)) + body
+        plaintext = datagrams.REQUEST_STRUCT.pack(*header._replace(session_epoch=self.epoch, remaining_ms=120)) + body
         self.socket.sendto(
             envelope + self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, plaintext, None), self._address
         )

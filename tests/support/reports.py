@@ -25,7 +25,6 @@ def build_summary(time_s, *, occupancies=(), **fields):
         "observed_frame_count": 10,
         "occupancies": [Occupancy(*values) for values in occupancies],
         "view_state": "clear",
-        "has_moving_track": False,
         "idle_reason": "",
         "is_closed": False,
         "camera": None,

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from dpsplit.edge.compilation import compile_cached
 from dpsplit.edge.secure_socket import add_to_window
 from dpsplit.edge.sessions import MAX_REQUEST_RATE, SessionTable
 from dpsplit.protocol.datagrams import Kind, Status
@@ -20,7 +20,7 @@ NEWEST, REORDERED, REPEATED = range(3)
 _SEQUENCE_LIMIT = 2**62  # the feed stores sequences as signed 64-bit integers
 
 
-@njit(cache=True)
+@compile_cached
 def _check_release(session: Any, header: Any, body_size: int, models: Any) -> tuple[int, int]:
     for model_index in range(len(models)):
         if models[model_index].digest_prefix == header.digest_prefix:
@@ -39,7 +39,7 @@ def _check_release(session: Any, header: Any, body_size: int, models: Any) -> tu
     return Status.OK.value, model_index
 
 
-@njit(cache=True)
+@compile_cached
 def check_requests(
     sessions: Any,
     models: Any,
@@ -71,7 +71,7 @@ def check_requests(
     return statuses, model_indexes, is_takeover.nonzero()[0]
 
 
-@njit(cache=True)
+@compile_cached
 def record_releases(
     sessions: Any, indexes: NDArray[np.intp], session_ids: NDArray[np.intp], headers: Any, now_s: float
 ) -> NDArray[np.int64]:

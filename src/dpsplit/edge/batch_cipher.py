@@ -6,9 +6,10 @@ from typing import Any
 
 import llvmlite.binding
 import numpy as np
-from numba import njit, types
+from numba import types
 from numpy.typing import NDArray
 
+from dpsplit.edge.compilation import compile_cached
 from dpsplit.protocol.datagrams import ENVELOPE_STRUCT, NONCE_PREFIX, TAG_BYTES
 
 NONCE_BYTES = len(NONCE_PREFIX) + ENVELOPE_STRUCT.size
@@ -49,7 +50,7 @@ def free_context(context: int) -> None:
     _libcrypto.EVP_CIPHER_CTX_free(context)
 
 
-@njit(cache=True)
+@compile_cached
 def decrypt_row(context: int, row: NDArray[np.uint8], size_bytes: int, scratch: NDArray[np.int32]) -> bool:
     """Decrypt in place a row of a nonce, `size_bytes` of ciphertext and a tag. Return whether the tag is valid."""
     nonce, length = np.intp(row.ctypes.data), np.intp(scratch.ctypes.data)
@@ -62,7 +63,7 @@ def decrypt_row(context: int, row: NDArray[np.uint8], size_bytes: int, scratch: 
     )
 
 
-@njit(cache=True)
+@compile_cached
 def encrypt_row(context: int, row: NDArray[np.uint8], size_bytes: int, scratch: NDArray[np.int32]) -> bool:
     """Encrypt in place a row of a nonce and `size_bytes` of plaintext, and append the tag. Return True on success."""
     nonce, length = np.intp(row.ctypes.data), np.intp(scratch.ctypes.data)

@@ -6,11 +6,11 @@ import time
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.edge import admission
+from dpsplit.edge.compilation import compile_cached
 from dpsplit.edge.feed_exchange import Releases
 from dpsplit.edge.load import LoadEstimator
 from dpsplit.edge.secure_socket import Requests, SecureSocket
@@ -39,7 +39,7 @@ _RELEASE_KIND = Kind.RELEASE.value  # NumPy takes ten times as long to compare w
 _NO_BODIES = np.zeros((0, 0), np.uint8)
 
 
-@njit(cache=True)
+@compile_cached
 def _write_reply_headers(
     replies: Any,
     requests: Requests,

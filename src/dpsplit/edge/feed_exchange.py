@@ -38,7 +38,6 @@ class Releases(NamedTuple):
 
 class FeedCommand(Struct):
     clock_offset_s: float  # the feed service's wall time minus this machine's monotonic time
-    generation: int  # changes when the feed service may lack the cameras' descriptions
     layouts: list[LayoutUpdate] = []
     watched_device_ids: list[str] = []
     needs_snapshot: bool = False

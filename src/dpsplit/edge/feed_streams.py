@@ -6,10 +6,10 @@ from dataclasses import dataclass, field
 from typing import Any, cast
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Letterbox
+from dpsplit.edge.compilation import compile_cached
 from dpsplit.edge.feed_exchange import TRACK_DTYPE, Releases
 from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
 from dpsplit.protocol.feed_messages import SUMMARY_INTERVAL_S, Occupancy, StreamSummary, ViewState
@@ -56,7 +56,7 @@ class Stream:
         return Letterbox(self.camera.frame_width, self.camera.frame_height, self.camera.pixel_aspect_ratio)
 
 
-@njit(cache=True)
+@compile_cached
 def _add_releases(totals: Any, releases: Releases, time_s: float) -> None:
     for index, session_id in enumerate(releases.session_ids):
         if releases.is_counted[index]:
@@ -65,7 +65,7 @@ def _add_releases(totals: Any, releases: Releases, time_s: float) -> None:
             total.last_timestamp_ms, total.model_version = releases.timestamps_ms[index], releases.versions[index]
 
 
-@njit(cache=True)
+@compile_cached
 def _mark_seconds(total: Any, time_s: float, minute: int) -> None:
     """Mark the seconds of `minute` from the previous observed frame, if that is recent, up to `time_s`."""
     if 0 <= time_s - total.last_observed_time_s <= total.silence_timeout_s:
@@ -73,13 +73,13 @@ def _mark_seconds(total: Any, time_s: float, minute: int) -> None:
         total.observed_seconds |= (2 << min(59, int(time_s - 60 * minute))) - (1 << first_second)
 
 
-@njit(cache=True)
+@compile_cached
 def _end_minute(totals: Any, session_ids: NDArray[np.intp], time_s: float, minute: int) -> None:
     for session_id in session_ids:
         _mark_seconds(totals[session_id], time_s, minute)
 
 
-@njit(cache=True)
+@compile_cached
 def _add_frames(
     totals: Any,
     latest_tracks: Any,
@@ -211,7 +211,6 @@ class StreamTable:
                 observed_frame_count=observed_count,
                 occupancies=occupancy,
                 view_state=cast(ViewState, SCENE_STATES[state]),
-                has_moving_track=False,
                 idle_reason=self.idle_reasons.get(session_id, ""),
                 is_closed=is_closed,
                 camera=None if stream.is_described else stream.camera,

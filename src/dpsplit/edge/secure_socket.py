@@ -3,11 +3,11 @@
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from dpsplit.edge.batch_cipher import NONCE_BYTES, create_context, decrypt_row, encrypt_row, free_context
 from dpsplit.edge.batch_socket import BatchSocket
+from dpsplit.edge.compilation import compile_cached
 from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.protocol.datagrams import (
     EDGE_COUNTER_BIT,
@@ -41,7 +41,7 @@ def _view_records(rows: NDArray[np.uint8], offset: int, dtype: np.dtype[np.void]
     return rows[:, offset : offset + dtype.itemsize].view(dtype)[:, 0]
 
 
-@njit(cache=True)
+@compile_cached
 def add_to_window(highest: int, bits: int, number: Any) -> tuple[bool, int]:
     """Return whether `number` is new, and the window's next bits. Bit i is set if `highest - i` has been seen.
 
@@ -55,7 +55,7 @@ def add_to_window(highest: int, bits: int, number: Any) -> tuple[bool, int]:
     return True, bits | 1 << age
 
 
-@njit(cache=True)
+@compile_cached
 def _decrypt_requests(
     keys: Any, rows: NDArray[np.uint8], envelopes: Any, sizes: NDArray[np.int64], scratch: NDArray[np.int32]
 ) -> NDArray[np.intp]:
@@ -74,7 +74,7 @@ def _decrypt_requests(
     return is_authentic.nonzero()[0]
 
 
-@njit(cache=True)
+@compile_cached
 def _encrypt_replies(
     keys: Any,
     indexes: NDArray[np.intp],

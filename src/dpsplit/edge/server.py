@@ -92,9 +92,9 @@ class _Edge:
         await self._balancer.run_forever()
 
     def _list_problems(self) -> list[Problem]:
-        own_problems = map(Problem, self._pool.list_problems() + self._pool.statistics.list_problems())
+        descriptions = [*self._pool.list_problems(), *self._pool.statistics.list_problems(), self._feed.problem]
         dependencies = self._policy_dependency, self._models.dependency
-        return [*own_problems, *filter(None, map(Dependency.find_problem, dependencies))]
+        return [*map(Problem, filter(None, descriptions)), *filter(None, map(Dependency.find_problem, dependencies))]
 
     def _describe_problems(self) -> str:
         return "; ".join(problem.description for problem in self._list_problems())

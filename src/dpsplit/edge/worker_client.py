@@ -7,7 +7,7 @@ import os
 import pkgutil
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeAlias
 
 from dpsplit.common.child_process import ChildLostError, ChildProcess, ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError, UnavailableError
@@ -23,6 +23,9 @@ _MALLOC_ENVIRONMENT = {
 }
 _WATCHDOG_INTERVAL_S = 0.25
 
+# An error message and a value, or None if the worker has ended.
+Answer: TypeAlias = asyncio.Future[tuple[str, Any] | None]
+
 
 @dataclass(frozen=True, slots=True)
 class WorkerCrashed(Event):
@@ -33,23 +36,22 @@ class WorkerClient:
     def __init__(self, child: ChildProcess) -> None:
         self._child = child
         self._has_ended = False
-        # Each future gets an error message and a value, or None if the worker has ended.
-        self._answers: collections.deque[asyncio.Future[tuple[str, Any] | None]] = collections.deque()
+        self._answers: collections.deque[Answer] = collections.deque()
         # For how long a command has waited without any answer. A pause of this process does not count.
         self.stall_duration_s = 0.0
 
-    def send_command(self, command: Start | Command) -> None:
+    def send_command(self, command: Start | Command) -> Answer:
         """Queue `command`. Commands run in the order of these calls."""
         self._answers.append(asyncio.get_running_loop().create_future())
         if self._has_ended:
             self._answers[-1].set_result(None)
         else:
             self._child.send_message(command)
+        return self._answers[-1]
 
     async def run_command(self, command: Start | Command, *, max_stall_s: float) -> Any:
         """Return the answer. Raise UnavailableError if the worker ends or stalls; it may still run the command."""
-        self.send_command(command)
-        future = self._answers[-1]
+        future = self.send_command(command)
         while not future.done():
             if self.stall_duration_s >= max_stall_s:
                 raise UnavailableError(f"the process did not answer for {max_stall_s:g} s")

@@ -47,7 +47,7 @@ class WorkerFeed:
         self, get_monotonic_time_s: Callable[[], float] = time.monotonic, session_count: int = MAX_SESSION_COUNT
     ) -> None:
         self._get_monotonic_time_s = get_monotonic_time_s
-        self._command = FeedCommand(time.time() - get_monotonic_time_s(), generation=0)
+        self._command = FeedCommand(time.time() - get_monotonic_time_s())
         self._head, self._counter = Head(session_count), TrackCounter(session_count)
         self._streams: dict[int, Stream] = {}  # of every session; the table has those that have an epoch
         self._table = StreamTable(session_count)
@@ -118,11 +118,9 @@ class WorkerFeed:
         self._advance_time()
         session_ids = table.get_session_ids()
         self._flush_sessions(session_ids[table.is_silent(session_ids)])
-        is_new_generation = command.generation != self._command.generation
-        if is_new_generation or command.watched_device_ids != self._command.watched_device_ids:
+        if command.watched_device_ids != self._command.watched_device_ids:
             watched_ids = set(command.watched_device_ids)
             for session_id, stream in table.streams.items():
-                stream.is_described &= not is_new_generation
                 self._watched.set_watched(session_id, stream.device_id in watched_ids)
         self._command = command
         if command.layouts or self._layout_updates:

@@ -16,7 +16,7 @@ from dpsplit.detector.model import Model, check_model_format
 from dpsplit.edge import worker_messages
 from dpsplit.edge.release_statistics import ReleaseStatistics
 from dpsplit.edge.served_models import ServedModels
-from dpsplit.edge.worker_client import WorkerClient, spawn_worker
+from dpsplit.edge.worker_client import Answer, WorkerClient, spawn_worker
 from dpsplit.edge.worker_messages import LoadModel
 from dpsplit.edge.worker_state import MAX_STALL_S, WorkerState
 from dpsplit.protocol.budget_messages import Grant
@@ -32,6 +32,7 @@ REPLACEMENT_STALL_S = 6.0
 _START_TIMEOUT_S = 600.0  # the first start compiles the head
 _REPORT_INTERVAL_S = 0.5
 _RESTART_DELAY_S = 0.5
+_FEED_TIMEOUT_S = 0.2
 
 _logger = logging.getLogger(__name__)
 
@@ -60,6 +61,7 @@ class WorkerPool:
         self._failures: dict[int, str] = {}  # by index: why the worker was last replaced
         self._assignments: dict[str, _Assignment] = {}
         self._models = ServedModels()
+        self._feed_answers: list[Answer] = []
         self._model_lock = asyncio.Lock()
         self._announcement = worker_messages.SetAnnouncement(latest_version=0, is_stopped=False)
 
@@ -138,7 +140,7 @@ class WorkerPool:
         check_model_format(model)
         async with self._model_lock:
             command = LoadModel(version, get_digest_prefix(model.digest), model.spec)
-            if not await self._broadcast_command(command, list(self._workers.values())):
+            if not await self._broadcast_command(command):
                 raise UnavailableError(f"no worker has loaded version {version} yet")
             self._models.add_model(command)
         self._update_announcement(latest_version=max(self._announcement.latest_version, version))
@@ -147,7 +149,17 @@ class WorkerPool:
         self._update_announcement(is_stopped=statement.is_offloading_stopped, statement_number=statement.device_number)
 
     async def exchange_feed(self, content: bytes) -> list[bytes]:
-        return await self._broadcast_command(worker_messages.ExchangeFeed(content), self.list_serving_workers())
+        """A stalled worker gets every command too, and a later call returns its answers, so that no count is lost."""
+        command = worker_messages.ExchangeFeed(content)
+        answers = {worker: worker.client.send_command(command) for worker in self._workers.values()}
+        self._feed_answers += answers.values()
+        if awaited := [answer for worker, answer in answers.items() if not worker.is_stalled]:
+            await asyncio.wait(awaited, timeout=_FEED_TIMEOUT_S)
+        results = [answer.result() for answer in self._feed_answers if answer.done()]
+        self._feed_answers = [answer for answer in self._feed_answers if not answer.done()]
+        if error_message := next((message for message, _ in filter(None, results) if message), None):
+            raise DpsplitError(error_message)
+        return [output for _, output in filter(None, results)]
 
     def _update_announcement(self, **changes: int) -> None:
         self._announcement = msgspec.structs.replace(self._announcement, **changes)
@@ -171,9 +183,9 @@ class WorkerPool:
         assignment = self._assignments.pop(device_id)
         assignment.worker.client.send_command(worker_messages.RemoveSessions([assignment.session_id]))
 
-    async def _broadcast_command(self, command: worker_messages.Command, workers: list[WorkerState]) -> list[Any]:
+    async def _broadcast_command(self, command: worker_messages.Command) -> list[Any]:
         """Return the answers of the workers that neither stall nor end."""
-        calls = (worker.client.run_command(command, max_stall_s=MAX_STALL_S) for worker in workers)
+        calls = (worker.client.run_command(command, max_stall_s=MAX_STALL_S) for worker in self._workers.values())
         results = await asyncio.gather(*calls, return_exceptions=True)
         answers = [result for result in results if not isinstance(result, UnavailableError)]
         if errors := [answer for answer in answers if isinstance(answer, BaseException)]:

@@ -11,7 +11,7 @@ from dpsplit.protocol.messages import CameraDescription, Count, Name
 from dpsplit.protocol.method import Method
 
 REPORT_INTERVAL_S = 0.25
-SUMMARY_INTERVAL_S = 5  # divides a minute
+SUMMARY_INTERVAL_S = 1  # divides a minute
 MAX_REPORT_BYTES = 8 * 2**20
 LIVENESS_INTERVAL_S = 5
 
@@ -99,7 +99,6 @@ class StreamSummary(Struct, array_like=True, gc=False):
     observed_frame_count: SmallCount
     occupancies: list[Occupancy]
     view_state: ViewState
-    has_moving_track: bool
     idle_reason: Annotated[str, Meta(max_length=32)]
     is_closed: bool
     camera: CameraDescription | None  # absent once the feed service has it

@@ -4,7 +4,7 @@ They use no assignment expression, whose value Numba can fail to type.
 """
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeAlias, TypeVar
 
@@ -19,9 +19,6 @@ _OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy", "fastmath": {
 _INLINE_OPTIONS: dict[str, Any] = {"forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _SOURCE_PATTERNS = ("tracking/*.py", "detector/replies.py", "privacy/layout.py", "privacy/cell_grid.py")
-_SOURCE_DIGEST = hashlib.sha256(
-    b"".join(path.read_bytes() for pattern in _SOURCE_PATTERNS for path in sorted(_PACKAGE_DIRECTORY.glob(pattern)))
-).hexdigest()[:12]
 
 
 def compile_inline(function: _Function) -> _Function:
@@ -30,11 +27,21 @@ def compile_inline(function: _Function) -> _Function:
     return compiled
 
 
-def compile_cached(function: _Function) -> _Function:
-    """Compile a function that Python calls, and keep its machine code on disk.
+def build_cached_compiler(source_patterns: Sequence[str], **options: Any) -> Callable[[_Function], _Function]:
+    """Return a decorator for functions that Python calls, which keeps their machine code on disk.
 
-    Numba's cache notices changes only in the function's own file, so its name includes a digest of its callees' files.
+    Numba's cache notices changes only in a function's own file, so its name includes a digest of `source_patterns`,
+    the files of its callees and constants.
     """
-    function.__qualname__ += f"_{_SOURCE_DIGEST}"
-    compiled: _Function = numba.njit(cache=True, **_OPTIONS)(function)
-    return compiled
+    paths = [path for pattern in source_patterns for path in sorted(_PACKAGE_DIRECTORY.glob(pattern))]
+    digest = hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()[:12]
+
+    def compile_function(function: _Function) -> _Function:
+        function.__qualname__ += f"_{digest}"
+        compiled: _Function = numba.njit(cache=True, **options)(function)
+        return compiled
+
+    return compile_function
+
+
+compile_cached = build_cached_compiler(_SOURCE_PATTERNS, **_OPTIONS)

@@ -134,7 +134,7 @@ class EdgeFeed:
                 self._shape_names[layout_id] = count_messages.get_shape_names(decode_message(content, CameraLayout))
             layouts.append(LayoutUpdate(device_id, self._layout_ids[content], content))
         watched_ids = sorted({name for queue in self._queues.values() for name in queue.watched_device_ids})
-        return FeedCommand(self._clock_offset_s, 0, layouts, watched_ids, needs_snapshot)
+        return FeedCommand(self._clock_offset_s, layouts, watched_ids, needs_snapshot)
 
     def _add_output(self, output: FeedOutput) -> None:
         """A recording does not say when it was made, so nothing of it is counted."""
