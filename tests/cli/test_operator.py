@@ -123,8 +123,8 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
     assert report["actions"][1]["changes"] == {"bus-2": {"feature_epsilon": "30"}}
     assert (
         "ticket 7" in text
-        and "bus-2 (feature epsilon 30)" in text
-        and "model (version 2, weights of version 1)" in text
+        and "bus-2 (feature budget of epsilon 30)" in text
+        and "model (version 2, with the weights of version 1)" in text
     )
     assert [server["name"] for server in status["servers"] if server["error"]] == ["feed", "edge-0"]
     assert (status["is_training_paused"], status["is_offloading_stopped"]) == (True, False)

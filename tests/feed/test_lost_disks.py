@@ -195,7 +195,7 @@ async def test_a_database_of_the_previous_release_opens_whole_and_reaches_a_seco
         assert "moved" in [alert.kind for alert in (await room.fetch_camera()).alerts]
         await poll_until(lambda: has_counts(room.configuration.feed_services[1]))
         await room.kill_server()
-        (action,) = await room.call_method(messages.LIST_FEED_ACTIONS, Empty())
+        (action,) = await room.list_actions()
         assert (action.operator, action.reason) == ("ana", "survey") and action.time_s < time.time()
         async with room.run_scripted_edge() as worker:
             assert await count_walk(room, worker) == 16

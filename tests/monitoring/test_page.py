@@ -1,4 +1,4 @@
-"""The control room's page and the privacy report, in Chromium, against real server processes."""
+"""The control room's page, in Chromium, against real server processes."""
 
 import asyncio
 import contextlib
@@ -15,20 +15,17 @@ from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.status_page import run_status_page
-from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol import control_room_messages as messages
-from dpsplit.protocol.account_messages import CameraSettings
-from dpsplit.protocol.budget_messages import OPEN_INCARNATION, OpenIncarnationRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.feed_client import call_feed_service
 from tests.support.browser import PHONE_VIEWPORT, list_overflowing_elements, open_page, requires_chromium
 from tests.support.control_room import DEFAULT_ROLES, ControlRoom, poll_until, run_in_background
 from tests.support.deployment import wait_until
-from tests.support.feed import LAYOUT, WALK, ScriptedWorker
-from tests.support.tracking import build_boxes
+from tests.support.feed import LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes
 
 MARKUP = '<img id="injected" src="x">'
+MARKUP_SPEC = msgspec.structs.replace(SPEC, class_names=(MARKUP, *SPEC.class_names[1:]))
 NO_BUDGET = BudgetPlan(feature_budget=0, training_budget=0, planned_frame_count=1)
 
 
@@ -104,7 +101,7 @@ async def test_an_operator_draws_a_line_on_a_phone_and_exports_its_counts(tmp_pa
         await room.enroll_devices("camera", layout=None)
         async with (
             room.run_scripted_edge(has_layout=False) as worker,
-            run_in_background(repeat_frames(worker, WALK, class_names=(MARKUP,))),
+            run_in_background(repeat_frames(worker, WALK, spec=MARKUP_SPEC)),
             open_page(f"{url}#/camera/camera", viewport=PHONE_VIEWPORT) as page,
         ):
             await expect(get_part(page, "liveState")).to_contain_text("sign-in")
@@ -128,7 +125,7 @@ async def test_an_operator_draws_a_line_on_a_phone_and_exports_its_counts(tmp_pa
                 await get_part(page, "export").click()
             assert re.search(r",forward,[1-9]", (await (await download.value).path()).read_text())
             assert await list_overflowing_elements(page) == [] and await page.locator("#injected").count() == 0
-            actions = await room.call_method(messages.LIST_FEED_ACTIONS, Empty())
+            actions = await room.list_actions()
             assert [(item.operator, item.action) for item in actions] == [
                 ("operator", "sign_in"),
                 ("operator", "set_lines_and_zones"),
@@ -261,31 +258,3 @@ async def test_every_edge_kill_leaves_a_lasting_entry_in_plain_words(tmp_path):
         await room.start_server()
         await expect(page.locator("#connection")).to_be_hidden()
         await expect(restarts.locator("td:first-child")).to_have_text(["feed"] + ["edge-0"] * 10)
-
-
-@requires_chromium
-async def test_the_privacy_report_leads_with_the_worst_camera(tmp_path):
-    async with ControlRoom(tmp_path).run_servers((*DEFAULT_ROLES, Role.COORDINATOR)) as room:
-        await room.enroll_devices("bus-1", "gate-2")
-        for device_id, profile_name in (("bus-1", "balanced"), ("gate-2", "accurate")):
-            profile = get_profile(profile_name)
-            settings = CameraSettings(profile_name, profile.cap, profile.appearance_cap, 15, "1.0")
-            request = OpenIncarnationRequest(0, bytes(32), settings=settings)
-            await room.build_runtime(Role.DEVICE, device_id).client.call_method(
-                room.configuration.accountants[0], OPEN_INCARNATION, request
-            )
-        await apply_layouts(room.operator, {"bus-1": msgspec.structs.replace(LAYOUT, zones=())}, reason=MARKUP)
-        report = await room.run_command("privacy-report", "--output", "report.html", "--json")
-        await room.kill_server()
-        text = await room.run_command("privacy-report")
-    epsilons = {name: item["epsilon"] for name, item in report["guarantees"].items()}
-    assert epsilons["frame"] == pytest.approx(64, abs=0.01) and epsilons["plate"] > 64 and epsilons["minute"] > 10_000
-    assert re.search(r"gate-2 +accurate.* 64.00 .*\nbus-1 +balanced.* 8.00 ", text)
-    assert "The feed service did not answer" in text
-    async with open_page((tmp_path / "report.html").as_uri(), viewport=PHONE_VIEWPORT) as page:
-        await expect(page.locator(".summary")).to_contain_text("epsilon 64.00")
-        await expect(page.locator("#groups strong")).to_have_text(["accurate", "balanced"])
-        await expect(page.locator(".log strong")).to_have_text(["Enroll", "Set lines and zones", "Set lines and zones"])
-        await expect(page.locator(".log")).to_contain_text(MARKUP)
-        assert await page.evaluate("[...document.images].map((image) => image.naturalWidth > 0)") == [True] * 3
-        assert await list_overflowing_elements(page) == []

@@ -7,6 +7,7 @@ import time
 import aiohttp
 
 from dpsplit.edge.reporting.edge_feed import EdgeFeed
+from dpsplit.feed.camera_setups import list_actions
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.processes import Launcher
@@ -16,6 +17,7 @@ from dpsplit.pki.authority import Authority
 from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
 from dpsplit.protocol.identity import Role
+from dpsplit.store.client import connect_store
 from dpsplit.transport.feed_client import call_feed_service
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
@@ -103,6 +105,10 @@ class ControlRoom:
 
     async def run_command(self, *arguments, **options):
         return await run_command_async(self.directory, *arguments, **options)
+
+    async def list_actions(self):
+        async with connect_store(self.operator) as store:
+            return await list_actions(store)
 
     async def fetch_camera(self, device_id="camera"):
         return (await self.call_method(LIST_CAMERAS, CamerasRequest([device_id]))).cameras[0]

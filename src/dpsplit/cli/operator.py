@@ -25,10 +25,6 @@ DevicesArgument = Annotated[list[str] | None, typer.Argument(metavar="[DEVICE]..
 CsvOption = Annotated[
     Path | None, typer.Option("--csv", help="A table with a device_id column, and budget options as further columns.")
 ]
-RegionSizeOption = Annotated[
-    int | None,
-    typer.Option(min=1, max=256, help="The side of the protected region in detector pixels. [default: 13]"),
-]
 
 
 def build_budget_options(

@@ -3,16 +3,13 @@
 import itertools
 import sys
 import textwrap
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from dpsplit.cli.operator import (
-    RegionSizeOption,
-    build_operator_runtime,
-    run_with_client,
-)
+from dpsplit.cli.operator import build_operator_runtime, run_with_client
 from dpsplit.cli.option_groups import add_option_groups
 from dpsplit.cli.output import (
     JsonOption,
@@ -23,6 +20,7 @@ from dpsplit.cli.output import (
     print_json,
     print_table,
 )
+from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.transport.runtime import Runtime
@@ -37,14 +35,17 @@ def print_privacy_report(
     output_path: Annotated[
         Path | None, typer.Option("--output", help="Write a printable HTML report to this file.")
     ] = None,
-    region_size: RegionSizeOption = None,
     runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
-    """Print the guarantee of the worst camera and of each, its limits, the spend and the log of operator actions."""
+    """Print what is claimed, the guarantee of each camera, the spend and the log of operator actions."""
     from dpsplit.monitoring.privacy_report import build_privacy_report
 
-    report, model = run_with_client(runtime, lambda client: build_privacy_report(client, region_size))
+    if output_path and output_path.suffix.lower() not in ("", ".html", ".htm"):
+        raise InvalidInputError(
+            f"--output {output_path}: the report is HTML, so its name must end in .html; a browser prints it as PDF"
+        )
+    report, model = run_with_client(runtime, build_privacy_report)
     for warning in report["warnings"]:
         print(f"warning: {warning}", file=sys.stderr)
     if output_path:
@@ -63,14 +64,18 @@ def print_privacy_report(
 
 
 def _print_text(report: dict[str, Any]) -> None:
+    from dpsplit.monitoring import privacy_report
 
-    fleet = report["fleet"]
     print(f"Privacy report, {format_time(report['created_at_s'])}, model version {report['model_version']}")
-    print(f"\nGUARANTEE (the worst of all cameras and the configured profile, {report['configured_profile']})")
-    print_guarantees(report["guarantees"])
+    print(f"Cameras: {privacy_report.describe_camera_counts(report['camera_counts'])}")
+    for kind, title in privacy_report.CLAIM_TITLES.items():
+        _print_list(title.upper(), report["claims"][kind])
+        if kind == "proved":
+            print(f"\nThe worst of all cameras and the configured profile, {report['configured_profile']}:")
+            print_guarantees(report["guarantees"])
     print("\nCAMERAS (each under its weakest settings so far, the worst first)")
     print_table(
-        ["Camera", "Profile", "Frames/s", "Epsilon, one frame", "Epsilon, 10 s"],
+        ["Camera", "Profile", "Frames/s", "Epsilon, one release", "Epsilon, 10 s"],
         (
             [
                 camera["device_id"],
@@ -81,26 +86,31 @@ def _print_text(report: dict[str, Any]) -> None:
             for camera in group["cameras"]
         ),
     )
-    print("\nLIMITS")
-    for limit in report["limits"]:
-        print(textwrap.fill(limit, _LINE_WIDTH, initial_indent="- ", subsequent_indent="  "))
-    print(f"\nSPEND\n{fleet['device_count']:,} active devices, {fleet['revoked_count']:,} revoked")
+    _print_list("LIMITS", report["limits"])
+    print("\nSPEND (of every camera that has ever run, revoked ones included)")
     print_table(
-        ["Budget", "Largest rho", "Its epsilon", "Median share spent", "Exhausted devices"],
+        ["Budget", "Largest epsilon spent", "Median share spent", "Largest share spent"],
         (
-            [
-                kind,
-                format_number(spend["rho"]),
-                format_epsilon(spend["epsilon"]),
-                f"{fleet[kind]['median_spent_fraction']:.2%}",
-                fleet[kind]["exhausted_count"],
-            ]
+            [kind, format_epsilon(spend["epsilon"]), f"{spend['median_fraction']:.2%}", f"{spend['max_fraction']:.2%}"]
             for kind, spend in report["max_spend"].items()
         ),
     )
     if count := report["trained_version_count"]:
         print(
             f"{count:,} model versions hold device updates, each of at least {report['min_contributor_count']} devices"
+        )
+    if report["frozen_ledgers"]:
+        _print_list("FROZEN SPEND OF EARLIER RELEASES", [privacy_report.FROZEN_NOTE])
+        print_table(
+            ["Camera", "Rho spent", "Rho budget", "Weakest profile"],
+            (
+                [
+                    row["device_id"],
+                    *map(format_number, (row["rho_spent"], row["rho_budget"])),
+                    row["profile"] or "unrecorded",
+                ]
+                for row in report["frozen_ledgers"]
+            ),
         )
     print("\nOPERATOR ACTIONS (--json lists every change)")
     print_table(
@@ -109,13 +119,19 @@ def _print_text(report: dict[str, Any]) -> None:
             [
                 format_time(row["time_s"]),
                 row["operator"],
-                row["action"],
+                privacy_report.describe_action(row["action"]),
                 row["reason"],
                 _format_changes(row["changes"]),
             ]
             for row in report["actions"]
         ),
     )
+
+
+def _print_list(title: str, items: Iterable[str]) -> None:
+    print(f"\n{title}")
+    for item in items:
+        print(textwrap.fill(item, _LINE_WIDTH, initial_indent="- ", subsequent_indent="  "))
 
 
 def _format_changes(changes: dict[str, dict[str, Any]]) -> str:

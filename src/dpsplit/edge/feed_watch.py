@@ -8,7 +8,6 @@ from dpsplit.detector.spec import ModelSpec
 from dpsplit.edge.feed_exchange import Releases, build_feed_boxes, build_feed_tracks, encode_parts
 from dpsplit.edge.feed_streams import Stream
 from dpsplit.privacy.accounting import COST_PER_EPSILON
-from dpsplit.privacy.cell_grid import compute_sizes
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.feed_messages import ReleasePicture, ReportPart, TrackedFrame
 from dpsplit.tracking.records import TrackedFrames
@@ -17,10 +16,7 @@ from dpsplit.tracking.records import TrackedFrames
 def _build_picture(spec: ModelSpec, payload: NDArray[np.uint8], sequence: int, cost: int) -> ReleasePicture:
     layout = spec.layout
     cells = layout.decode_payload(payload[: layout.get_level(cost).payload_size_bytes].tobytes())
-    states, anchors = layout.grid.decode_cells(cells, sequence)
-    centers, half_sizes = states[:, :2], compute_sizes(states[:, 2:]) / 2
-    columns = centers - half_sizes, centers + half_sizes, np.ones(len(cells)), layout.grid.class_indexes[anchors]
-    return ReleasePicture(build_feed_boxes(np.column_stack(columns), spec.class_names))
+    return ReleasePicture(build_feed_boxes(layout.grid.decode_boxes(cells, sequence), spec.class_names))
 
 
 class WatchedCameras:

@@ -137,7 +137,6 @@ class _FeedService:
             messages.LIST_INCIDENTS: lambda _, request: read(
                 lambda reader: IncidentLog(reader).list_incidents(request)
             ),
-            messages.LIST_FEED_ACTIONS: lambda _caller, _request: camera_setups.list_actions(store),
         }
         async with serve_methods(self._runtime, handlers, registry=self._registry, check_health=self._check_health):
             self._runtime.emit_event(Ready())

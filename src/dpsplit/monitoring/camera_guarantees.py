@@ -1,17 +1,14 @@
 """Groups cameras by the weakest guarantee under which each has ever run."""
 
 import collections
-import dataclasses
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-from dpsplit.privacy.accounting import compute_epsilon, convert_cost_to_rho
-from dpsplit.privacy.guarantees import Guarantee, build_guarantee, compute_face_guarantees, compute_limits
-from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
+from dpsplit.privacy.accounting import compute_epsilon, convert_cost_to_epsilon, convert_cost_to_rho
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, Guarantee
 from dpsplit.protocol.account_messages import DeviceRecord
 
-# These guarantees are multiples of another, by a factor that depends on the model.
-_BASE_GUARANTEE_NAMES = {"plate": "frame", "whole_frame": "frame", "passing_plate": "appearance"}
+_DURATIONS_S = {"frame": 0, "appearance": APPEARANCE_DURATION_S, "minute": 60, "ten_minutes": 600}
 
 
 class _GroupKey(NamedTuple):
@@ -23,44 +20,57 @@ class _GroupKey(NamedTuple):
 
 def group_cameras(records: Iterable[DeviceRecord]) -> list[dict[str, Any]]:
     """Return the groups, the worst first."""
-    groups = []
-    for key, members in sorted(_group_records(records).items(), reverse=True):
-        group = {
+    return [
+        {
             "profile": key.profile,
             "fps": key.fps,
-            "frame_epsilon": compute_epsilon(rho=convert_cost_to_rho(key.max_frame_cost)),
-            "appearance_epsilon": compute_epsilon(rho=convert_cost_to_rho(key.max_window_cost)),
+            "frame_epsilon": convert_cost_to_epsilon(key.max_frame_cost),
+            "appearance_epsilon": convert_cost_to_epsilon(key.max_window_cost),
             "cameras": [{"device_id": record.device_id} for record in members],
         }
-        groups.append(group)
-    return groups
+        for key, members in sorted(_group_records(records).items(), reverse=True)
+    ]
 
 
 def weaken_guarantees(configured: dict[str, Guarantee], records: Iterable[DeviceRecord]) -> dict[str, Guarantee]:
-    """Return the guarantees of the operator's configuration, each raised to that of the worst camera."""
+    """Return the guarantees of the operator's configuration, each raised to that of the worst camera.
+
+    A camera's burst holds at least one cap, so its two reported costs bound its rate, and with it any longer time.
+    """
     weakest = dict(configured)
     for key in _group_records(records):
-        limits = compute_limits(_infer_profile(key), "fixed", fps=key.fps)
-        guarantees = compute_face_guarantees(limits, feature_budget=0)
-        for name, cost in (("frame", key.max_frame_cost), ("appearance", key.max_window_cost)):
-            guarantees[name] = build_guarantee(cost, guarantees[name].unit)
-        weakest |= {name: max(weakest[name], guarantee) for name, guarantee in guarantees.items()}
-    for name, base_name in _BASE_GUARANTEE_NAMES.items():
-        rho = configured[name].rho * (weakest[base_name].rho / configured[base_name].rho)
-        weakest[name] = Guarantee(rho, compute_epsilon(rho=rho), configured[name].unit)
+        max_rate_per_s = max(0, key.max_window_cost - key.max_frame_cost) / APPEARANCE_DURATION_S
+        for name, duration_s in _DURATIONS_S.items():
+            epsilon = convert_cost_to_epsilon(key.max_frame_cost + max_rate_per_s * duration_s)
+            weakest[name] = max(weakest[name], weakest[name]._replace(epsilon=epsilon))
     return weakest
 
 
-def _infer_profile(key: _GroupKey) -> Profile:
-    """Return a profile that allows at least what the cameras reported, at the highest rate."""
-    profile = get_profile(key.profile if key.profile in PROFILE_EPSILONS else "strict")
-    return dataclasses.replace(profile, cap=max(profile.cap, key.max_frame_cost), rate_fraction=1)
+def describe_frozen_ledgers(records: Iterable[DeviceRecord]) -> list[dict[str, Any]]:
+    """Return what each camera spent under the mechanism of releases 0.1 and 0.2, the largest spend first."""
+    rows: list[dict[str, Any]] = []
+    for record in records:
+        if (frozen := record.frozen) and frozen.feature_spend:
+            rho, settings = convert_cost_to_rho(frozen.feature_spend), frozen.weakest_settings
+            rows.append(
+                {
+                    "device_id": record.device_id,
+                    "rho_spent": rho,
+                    "rho_budget": convert_cost_to_rho(frozen.feature_budget),
+                    "profile": settings.profile if settings and not frozen.has_unreported_runs else None,
+                }
+            )
+    rows.sort(key=lambda row: -row["rho_spent"])
+    return rows
+
+
+def describe_rho(cost: int) -> dict[str, float]:
+    return {"rho": convert_cost_to_rho(cost), "epsilon": compute_epsilon(rho=convert_cost_to_rho(cost))}
 
 
 def _group_records(records: Iterable[DeviceRecord]) -> dict[_GroupKey, list[DeviceRecord]]:
     groups = collections.defaultdict(list)
     for record in records:
         if item := record.weakest_settings:
-            key = _GroupKey(item.max_frame_cost, item.max_window_cost, item.profile, item.fps)
-            groups[key].append(record)
+            groups[_GroupKey(item.max_frame_cost, item.max_window_cost, item.profile, item.fps)].append(record)
     return groups

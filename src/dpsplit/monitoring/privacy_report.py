@@ -1,82 +1,106 @@
-"""The report for a data protection officer: the guarantee, its limits, the spend and the operators' actions."""
+"""The report for a data protection officer: what is claimed, its limits, the spend and the operators' actions."""
 
+import collections
+import statistics
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 
-from dpsplit.accountant.client import OperatorClient
+from dpsplit.accountant.client import OperatorClient, retry_unavailable
+from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.summary import build_device_record, summarize_fleet
-from dpsplit.common.errors import UnavailableError
-from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.guarantees import compute_camera_guarantees, list_uniform_views
 from dpsplit.detector.model import Model, parse_model
-from dpsplit.monitoring.camera_guarantees import group_cameras, weaken_guarantees
-from dpsplit.privacy.accounting import DEFAULT_DELTA, compute_epsilon, convert_cost_to_rho
-from dpsplit.protocol.control_room_messages import LIST_FEED_ACTIONS
-from dpsplit.protocol.messages import Empty
-from dpsplit.transport.feed_client import call_feed_service
+from dpsplit.feed.camera_setups import list_actions
+from dpsplit.monitoring import camera_guarantees
+from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_epsilon, convert_cost_to_rho
+from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
 from dpsplit.transport.registry_client import RegistryClient
 
+CLAIMS = {
+    "proved": (
+        "Each release has the stated epsilon for everything that its camera has seen, whatever the servers do and "
+        "whatever the model is.",
+        "Epsilons add, so the bound is weak over the seconds for which a person is in view. These figures limit how "
+        "much information leaves a camera. They do not by themselves hide a face.",
+    ),
+    "enforced": (
+        "A release holds only noised classes, boxes and coarse states: a range of the number of objects, and whether "
+        "the camera is covered or was moved. It holds no picture.",
+        "A camera computes releases only with its packaged model, a model installed on the camera itself, or one that "
+        "the approval key has signed. That key is on no server.",
+        "Every release is charged to its camera's lifetime budget before it leaves. With no budget, none does.",
+    ),
+    "measured": (
+        "Another face or plate moves a box by a fraction of a pixel. What attackers can read from that is measured, "
+        "and not proved.",
+        "This report runs no attack. `dpsplit audit` measures, for a model and a profile, how often each attacker "
+        "identifies a face or reads a plate, beside the rate of guessing. File its output with this report.",
+    ),
+    "not_protected": (
+        "An object's class, position, size and path. Tracks are personal data: someone who knows a person's route can "
+        "follow them.",
+        "Which cameras are online, and which take part in training.",
+        "Whoever holds the approval key, or gets a backdoor past its checks, is limited only by the proved bound.",
+        "Whoever controls a camera's software sees its frames.",
+    ),
+}
+CLAIM_TITLES = {kind: kind.replace("_", " ").capitalize() for kind in CLAIMS}
 LIMITS = (
-    "Only the figure for one face in one frame is a strong mathematical guarantee. The figures for a plate, for longer "
-    "appearances and for a whole frame are too large to be one; there, the evidence is the measured failure of the "
-    "attacks in `dpsplit audit`. The profile `accurate` does not protect an appearance.",
-    "A server that ships weights of its own choice can recognise a known face in 10 s at a camera that drives, if it "
-    "knows every other pixel. With the packaged weights, it can partly recognise a face that stays for minutes, on "
-    "both camera types.",
-    "A face larger than its camera's protected region is less protected than stated.",
-    "On a fixed camera, still content such as a parked car's plate affects releases for up to 34 s after it arrives "
-    "and after it leaves. In between it affects them only where shake, passers-by or shadows change its pixels. "
-    "Under shake, a small or faint plate can become partly readable within an hour.",
-    "On a moving camera, still content stops affecting releases while the vehicle stands. A plate that it follows "
-    "while driving is covered only by the figures for 1 and 10 minutes.",
-    "On a camera whose processor is overloaded, timing can depend on the picture, and that is not charged. The timing "
-    "audit found no leak, at a detection limit of 0.09 bit/s. That is a measurement, and no bound.",
     "Each camera enforces its own settings, and reports them when it starts. This report relies on those reports.",
-    "The plate and whole-frame figures hold for the named model version and a typical region. The others hold for any "
-    "model and region.",
     "The lifetime figures use the largest budget of any camera, and trust the accountants and the store. Cameras that "
     "see the same person each spend their own budget.",
     "The training figure holds if the party that runs the aggregation helper does not collude with the operator. The "
     "data on which a base model was trained has no privacy guarantee.",
     "Spend counts all budget that was granted, used or not. Write access to a server's disk can bypass the log.",
 )
-_FIELD_LABELS = {"source_version": "weights of version"}
+FROZEN_NOTE = (
+    "Releases 0.1 and 0.2 sent noised features, and bounded one face-sized region of the picture in the unit rho. That "
+    "spend is frozen. It is never converted to epsilon, and the figures above do not cover it."
+)
+_ACTION_LABELS = {"enroll": "Enrol", "sign_in": "Sign in to the page", "raise_budget": "Raise budgets"}
+_FIELD_FORMATS = {
+    "feature_budget": "earlier feature budget of rho {:,.15g}",
+    "training_budget": "training budget of rho {:,.15g}",
+    "feature_epsilon": "feature budget of epsilon {}",
+    "planned_frame_count": "planned for {:,} frames",
+    "charged_duration_s": "charged for {:,} s",
+    "source_version": "with the weights of version {}",
+    "first_version": "versions continue at {}",
+    "public_keys": "new public keys",
+    "lines": "lines: {}",
+    "zones": "zones: {}",
+    "rollback": "rolled back, because {}",
+}
+_OMITTED_FIELD_SUFFIXES = ("digest", "sha256", "layout", "_at_s")
 
 
-async def build_privacy_report(client: OperatorClient, region_size: int | None) -> tuple[dict[str, Any], Model]:
+async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], Model]:
     """Return the report and the latest model. Revoked cameras count: what they released stays released."""
     configuration, registry = client.runtime.configuration, RegistryClient(client.runtime)
-    accounts = (await client.read_accounts()).values()
+    accounts = list((await client.read_accounts()).values())
     records = [build_device_record(account, configuration) for account in accounts]
     versions = await registry.list_versions()
     latest_version = await registry.get_version()
     model = parse_model(await registry.get_content(latest_version))
-    configured_guarantees = compute_camera_guarantees(
-        load_graphs(configuration.model.graph_directory),
-        model,
-        configuration.privacy.build_profile(),
-        list_uniform_views(fps=configuration.fleet.fps, region_size=region_size),
+    configured_guarantees = compute_guarantees(
+        compute_limits(configuration.privacy.build_profile(), fps=configuration.fleet.fps),
         feature_budget=max((account.feature_budget for account in accounts), default=0),
         training_budget=max((account.training_budget for account in accounts), default=0),
     )
-    max_spent_rhos = {
-        "features": convert_cost_to_rho(max((account.feature_spend for account in accounts), default=0)),
-        "training": convert_cost_to_rho(max((account.training_spend for account in accounts), default=0)),
-    }
     contributor_counts = [version.contributor_count for version, _ in versions if version.origin == "round"]
-    actions, warnings, groups = await client.read_actions(), [], group_cameras(records)
+    actions = await client.read_actions() + await retry_unavailable(lambda: list_actions(client.store))
+    warnings, groups = [], camera_guarantees.group_cameras(records)
     if unreported_ids := [record.device_id for record in records if record.has_unreported_runs]:
         warnings.append(
-            f"Cameras that may have run with unrecorded settings: {len(unreported_ids):,}. Release 0.1 recorded none, "
-            "and a restore loses those since its backup. The figures cover such runs only if they used the "
-            "operator's profile."
+            f"Cameras that may have run with unrecorded settings: {len(unreported_ids):,}. A restore loses those since "
+            "its backup. The figures cover such runs only if they used the operator's profile."
         )
-    try:
-        if configuration.feed_services:
-            actions += await call_feed_service(client.runtime, LIST_FEED_ACTIONS, Empty())
-    except UnavailableError:
-        warnings.append("The feed service did not answer, so the log lacks sign-ins and changes to lines and alerts.")
+    guarantees = camera_guarantees.weaken_guarantees(configured_guarantees, records)
+    states = collections.Counter(
+        "never_ran" if record.state != "revoked" and not _has_run(account) else record.state
+        for record, account in zip(records, accounts, strict=True)
+    )
     report = {
         "created_at_s": client.runtime.get_wall_time_s(),
         "profile": groups[0]["profile"] if groups else configuration.privacy.profile,
@@ -85,16 +109,17 @@ async def build_privacy_report(client: OperatorClient, region_size: int | None) 
         "model_version": latest_version.version,
         "delta": DEFAULT_DELTA,
         "warnings": warnings,
-        "guarantees": {
-            name: item._asdict() for name, item in weaken_guarantees(configured_guarantees, records).items()
-        },
+        "claims": CLAIMS,
+        "guarantees": {name: item._asdict() for name, item in guarantees.items()},
+        "camera_counts": {name: states[name] for name in ("active", "exhausted", "closed", "revoked", "never_ran")},
         "camera_groups": groups,
         "unreported_cameras": unreported_ids,
         "limits": LIMITS,
         "retention_days": max((item.retention_days for item in configuration.feed_services), default=None),
         "has_broker": configuration.feed is not None,
         "fleet": msgspec.to_builtins(summarize_fleet(accounts)),
-        "max_spend": {kind: {"rho": rho, "epsilon": compute_epsilon(rho=rho)} for kind, rho in max_spent_rhos.items()},
+        "max_spend": _describe_spend([account for account in accounts if _has_run(account)]),
+        "frozen_ledgers": camera_guarantees.describe_frozen_ledgers(records),
         "trained_version_count": len(contributor_counts),
         "min_contributor_count": min(contributor_counts, default=None),
         "actions": msgspec.to_builtins(sorted(actions, key=lambda action: action.time_s)),
@@ -102,12 +127,51 @@ async def build_privacy_report(client: OperatorClient, region_size: int | None) 
     return report, model
 
 
-def describe_change(fields: dict[str, Any]) -> str:
-    """Return one subject's changed fields as text. Budgets are in rho, and key digests and coordinates are left out."""
+def _has_run(account: Account) -> bool:
+    return bool(account.settings or account.feature_spend or (account.frozen and account.frozen.feature_spend))
+
+
+def _describe_spend(accounts: Sequence[Account]) -> dict[str, dict[str, float]]:
+    """Return the largest spend of each kind, and the shares of their budgets that the cameras have spent."""
+
+    def describe_shares(pairs: list[tuple[int, int]]) -> dict[str, float]:
+        fractions = [spend / budget for spend, budget in pairs if budget] or [0]
+        return {"median_fraction": statistics.median(fractions), "max_fraction": max(fractions)}
+
+    features = [(account.feature_spend, account.feature_budget) for account in accounts]
+    training = [(account.training_spend, account.training_budget) for account in accounts]
+    return {
+        "features": {"epsilon": convert_cost_to_epsilon(max(features, default=(0,))[0]), **describe_shares(features)},
+        "training": camera_guarantees.describe_rho(max(training, default=(0,))[0]) | describe_shares(training),
+    }
+
+
+def describe_camera_counts(counts: dict[str, int]) -> str:
+    labels = {"exhausted": "with no budget left", "closed": "with no budget opened", "never_ran": "that never ran"}
     return ", ".join(
-        f"{name.removesuffix('_budget')} rho {convert_cost_to_rho(value):,.15g}"
-        if name.endswith("_budget")
-        else f"{_FIELD_LABELS.get(name) or name.replace('_', ' ')} {value}"
-        for name, value in fields.items()
-        if not name.endswith(("digest", "layout")) and (value or name.endswith("_budget"))
+        f"{count:,} {labels.get(name, name)}" for name, count in counts.items() if count or name == "active"
     )
+
+
+def describe_action(name: str) -> str:
+    return _ACTION_LABELS.get(name) or name.replace("_", " ").capitalize()
+
+
+def describe_change(fields: dict[str, Any]) -> str:
+    """Return one subject's changed fields in words. Digests and coordinates are left out."""
+    descriptions = []
+    for name, value in fields.items():
+        label = name.removeprefix("is_").replace("_", " ")
+        if name.endswith(_OMITTED_FIELD_SUFFIXES) or not (value or name.endswith("_budget")):
+            continue
+        if value is True:
+            descriptions.append(label)
+        elif name in _FIELD_FORMATS:
+            descriptions.append(
+                _FIELD_FORMATS[name].format(convert_cost_to_rho(value) if name.endswith("_budget") else value)
+            )
+        else:
+            descriptions.append(
+                f"{label} {value:,}" if isinstance(value, int) else f"{label} {value.replace('_', ' ')}"
+            )
+    return ", ".join(descriptions)

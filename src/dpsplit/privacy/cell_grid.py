@@ -74,3 +74,10 @@ class CellGrid:
         rows, columns = np.divmod(cell_indexes - self.start_indexes[anchors], self.position_counts[anchors, 0])
         positions = (np.column_stack([columns, rows]) + offsets[:2]) * self.strides[anchors]
         return np.concatenate([positions, self.shapes[anchors] + offsets[2:] * SHAPE_STEPS], 1), anchors
+
+    def decode_boxes(self, cell_indexes: NDArray[np.intp], sequence: int) -> NDArray[np.float32]:
+        """Return a row of (x0, y0, x1, y1, 1, class index) for each cell."""
+        states, anchors = self.decode_cells(cell_indexes, sequence)
+        centers, half_sizes = states[:, :2], compute_sizes(states[:, 2:]) / 2
+        columns = centers - half_sizes, centers + half_sizes, np.ones(len(states)), self.class_indexes[anchors]
+        return np.column_stack(columns).astype(np.float32)

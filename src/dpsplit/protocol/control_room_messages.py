@@ -4,7 +4,6 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.feed_messages import SmallCount
 from dpsplit.protocol.identity import Role
@@ -167,7 +166,6 @@ QUERY_COUNTS = _declare_method("query_counts", CountsRequest, CountsResponse)
 LIST_CAMERAS = _declare_method("list_cameras", CamerasRequest, CamerasResponse)
 LIST_INCIDENTS = _declare_method("list_incidents", IncidentsRequest, list[Incident])
 GET_LAYOUTS = _declare_method("get_layouts", LayoutsRequest, dict[str, CameraLayout])
-LIST_FEED_ACTIONS = _declare_method("list_feed_actions", Empty, list[OperatorAction])
 CHANGE_CAMERAS = _declare_method("change_cameras", ChangeRequest, list[str])  # returns the devices that changed
 ISSUE_TOKEN = Method("issue_token", Empty, OperatorToken, [Role.OPERATOR])
 SIGN_IN = _declare_method("sign_in", SignInRequest, OperatorToken)

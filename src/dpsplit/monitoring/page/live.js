@@ -9,33 +9,9 @@ const POLL_INTERVAL_MS = 250;
 const STALE_TIMEOUT_MS = 4000;
 const MAX_QUEUED_FRAME_COUNT = 15;
 const MAX_POSITION_COUNT = 4000;
-const AVERAGING_WEIGHT = 0.4;
+const RELEASE_HISTORY_COUNT = 8;
 
-/** Holds the newest release, and a moving average of the recent ones. */
-class ReleaseImage {
-  canvas = createElement("canvas");
-  levels = [];
-  means = [];
-
-  addPicture({ column_count: columnCount, levels }) {
-    this.levels = Array.from(atob(levels), (character) => character.charCodeAt(0));
-    if (this.means.length !== this.levels.length) this.means = this.levels;
-    this.means = this.means.map((mean, index) => mean + AVERAGING_WEIGHT * (this.levels[index] - mean));
-    Object.assign(this.canvas, { width: columnCount, height: this.levels.length / columnCount });
-  }
-
-  renderImage(isAveraged) {
-    const context = this.canvas.getContext("2d");
-    const image = context.createImageData(this.canvas.width, this.canvas.height);
-    const background = this.means.reduce((sum, mean) => sum + mean, 0) / this.means.length;
-    const levels = isAveraged ? this.means.map((mean) => 24 + Math.max(0, mean - background + 25) ** 2 / 55) : this.levels;
-    levels.forEach((level, index) => image.data.set([level, level, level, 255], 4 * index));
-    context.putImageData(image, 0, 0);
-    return this.canvas;
-  }
-}
-
-function drawFrame(canvas, image, isAveraged, backdrop, positions, tracks) {
+function drawFrame(canvas, releases, backdrop, positions, tracks) {
   const { clientWidth: width, clientHeight: height } = canvas;
   Object.assign(canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
   const context = canvas.getContext("2d");
@@ -43,10 +19,14 @@ function drawFrame(canvas, image, isAveraged, backdrop, positions, tracks) {
   const scale = Math.max(width / FRAME_WIDTH, height / FRAME_HEIGHT);
   context.scale(devicePixelRatio, devicePixelRatio);
   context.translate((width - scale * FRAME_WIDTH) / 2, (height - scale * FRAME_HEIGHT) / 2);
-  Object.assign(context, { imageSmoothingEnabled: isAveraged, imageSmoothingQuality: "high" });
-  context.drawImage(image.renderImage(isAveraged), 0, 0, scale * FRAME_WIDTH, scale * FRAME_HEIGHT);
   context.globalAlpha = 0.55;
   if (backdrop) context.drawImage(backdrop, (scale * FRAME_WIDTH - width) / 2, (scale * FRAME_HEIGHT - height) / 2, width, height);
+  context.strokeStyle = "#fff";
+  releases.forEach((cells, index) => {
+    context.globalAlpha = index === releases.length - 1 ? 0.45 : 0.12;
+    for (const { box: [x0, y0, x1, y1] } of cells) context.strokeRect(scale * x0, scale * y0, scale * (x1 - x0), scale * (y1 - y0));
+  });
+  context.globalAlpha = 0.55;
   for (const { x, y, color } of positions) {
     context.fillStyle = color;
     context.fillRect(scale * x - 1, scale * y - 1, 2, 2);
@@ -65,9 +45,8 @@ function drawFrame(canvas, image, isAveraged, backdrop, positions, tracks) {
 
 export function showLiveView(signal, deviceId, parts) {
   if (!getSession()) return setText(parts.liveState, "Live tracks need an operator's sign-in");
-  const image = new ReleaseImage();
   const classNames = new Set();
-  let [queue, tracks, positions] = [[], [], []];
+  let [queue, tracks, positions, releases] = [[], [], [], []];
   let backdrop = null;
   let cursor = 0;
   let shownAtMs = performance.now();
@@ -92,11 +71,11 @@ export function showLiveView(signal, deviceId, parts) {
       positions = positions.slice(-MAX_POSITION_COUNT);
       setText(parts.liveState, "");
     } else if (performance.now() > shownAtMs + STALE_TIMEOUT_MS) {
-      [tracks, image.levels, image.means] = [[], [], []];
+      [tracks, releases] = [[], []];
       classNames.clear();
       setText(parts.liveState, "No release arrives");
     }
-    drawFrame(parts.canvas, image, parts.averaging.checked, backdrop, positions, tracks);
+    drawFrame(parts.canvas, parts.showReleases.checked ? releases : [], backdrop, positions, tracks);
     showLegend();
   }
 
@@ -104,7 +83,7 @@ export function showLiveView(signal, deviceId, parts) {
   startPolling(signal, POLL_INTERVAL_MS, loadFrames, (response) => {
     cursor = response.cursor;
     queue = [...queue, ...response.frames].slice(-MAX_QUEUED_FRAME_COUNT);
-    if (response.picture) image.addPicture(response.picture);
+    if (response.picture) releases = [...releases, response.picture.cells].slice(-RELEASE_HISTORY_COUNT);
   });
   parts.backdrop.onchange = async () => {
     const [file] = parts.backdrop.files;

@@ -10,7 +10,6 @@ import numpy as np
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, encode_png
 from dpsplit.detector.replies import decode_reply
 from dpsplit.privacy.accounting import convert_cost_to_epsilon, format_epsilon
-from dpsplit.privacy.cell_grid import compute_sizes
 from dpsplit.privacy.layout import get_layout
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.checker import CheckedRun
@@ -55,12 +54,10 @@ def _build_data_url(media_type: str, content: bytes) -> str:
 def _describe_scene(scene: dict[str, Any]) -> dict[str, Any]:
     """The payload is drawn as the box of each of its cells."""
     layout = get_layout(tuple(scene["log_aspects"]))
-    states, anchors = layout.grid.decode_cells(layout.decode_payload(scene["payload"]), scene["sequence"])
-    centers, half_sizes = states[:, :2], compute_sizes(states[:, 2:]) / 2
-    cells = np.column_stack([centers - half_sizes, centers + half_sizes, layout.grid.class_indexes[anchors]])
+    cells = layout.grid.decode_boxes(layout.decode_payload(scene["payload"]), scene["sequence"])
     return {
         "frame": _build_data_url("image/png", encode_png(scene["pixels"])),
-        "cells": cells.tolist(),
+        "cells": np.delete(cells, 4, axis=1).tolist(),
         "payload_size": len(scene["payload"]),
         "epsilon": convert_cost_to_epsilon(scene["cost"]),
         "camera": f"{'Fixed' if scene['is_fixed_camera'] else 'Moving'} camera, {scene['condition']}",

@@ -1,0 +1,101 @@
+"""The privacy report, from real server processes."""
+
+import math
+import re
+
+import msgspec
+import pytest
+from playwright.async_api import expect
+
+from dpsplit.accountant import records
+from dpsplit.accountant.client import open_operator_client
+from dpsplit.monitoring.camera_guarantees import weaken_guarantees
+from dpsplit.monitoring.cameras import apply_layouts
+from dpsplit.monitoring.privacy_report import describe_change
+from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
+from dpsplit.privacy.profiles import get_profile
+from dpsplit.protocol.account_messages import CameraSettings, FrozenLedger
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.identity import Role
+from dpsplit.store.interface import Transaction
+from tests.support.browser import PHONE_VIEWPORT, list_overflowing_elements, open_page, requires_chromium
+from tests.support.control_room import DEFAULT_ROLES, ControlRoom
+from tests.support.feed import LAYOUT
+
+MARKUP = '<img id="injected" src="x">'
+FROZEN = FrozenLedger(
+    feature_budget=9 * 10**9,
+    feature_spend=1234 * 10**6,
+    planned_frame_count=1,
+    settings=None,
+    weakest_settings=None,
+    has_unreported_runs=True,
+)
+
+
+def build_settings(name, fps=15, **options):
+    limits = compute_limits(get_profile(name, **options), fps=fps)
+    return CameraSettings(name, limits.cap, math.ceil(limits.compute_max_spend(10)), fps, "1.0")
+
+
+async def record_run(room, device_id, profile_name, **fields):
+    async with open_operator_client(room.operator) as client:
+        account, settings = (await client.read_accounts([device_id]))[device_id], build_settings(profile_name)
+        account = msgspec.structs.replace(account, settings=settings, weakest_settings=settings, **fields)
+        await client.store.commit_transaction(
+            Transaction({}, {records.get_account_key(device_id): encode_message(account)})
+        )
+
+
+@requires_chromium
+async def test_the_report_leads_with_the_worst_camera_and_keeps_the_kinds_of_claim_apart(tmp_path):
+    async with ControlRoom(tmp_path).run_servers((*DEFAULT_ROLES, Role.COORDINATOR)) as room:
+        await room.enroll_devices("bus-1", "gate-2", "spare")
+        await record_run(room, "bus-1", "balanced", feature_spend=5000, frozen=FROZEN)
+        await record_run(room, "gate-2", "accurate", feature_spend=777_000)
+        await room.run_command("revoke", "gate-2")
+        await apply_layouts(room.operator, {"bus-1": msgspec.structs.replace(LAYOUT, zones=())}, reason=MARKUP)
+        report = await room.run_command("privacy-report", "--output", "report.html", "--json")
+        assert ".html" in await room.run_command("privacy-report", "--output", "report.PDF", expected_status=2)
+        await room.kill_server()
+        text = await room.run_command("privacy-report")
+    assert report["guarantees"]["frame"] == {"epsilon": 64, "delta": 0, "unit": "one release"}
+    assert report["max_spend"]["features"]["epsilon"] == 777 and not (tmp_path / "report.PDF").exists()
+    assert re.search(r"gate-2 +accurate.* 64.00 .*\nbus-1 +balanced.* 32.00 ", text) and re.search(
+        r"bus-1 +1,234", text
+    )
+    assert re.findall(r"^(PROVED|ENFORCED|MEASURED|NOT PROTECTED)$", text, re.M) == [
+        kind.upper().replace("_", " ") for kind in report["claims"]
+    ]
+    assert "1 active, 1 revoked, 1 that never ran" in text
+    assert not re.search(r"True|False|\w_\w|[0-9a-f]{20}|\d{7}", text.partition("OPERATOR ACTIONS")[2])
+    async with open_page((tmp_path / "report.html").as_uri(), viewport=PHONE_VIEWPORT) as page:
+        await expect(page.locator(".summary")).to_contain_text("epsilon 64.00")
+        await expect(page.locator(".claim")).to_have_text(["Proved", "Enforced", "Measured", "Not protected"])
+        await expect(page.locator("#groups strong")).to_have_text(["accurate", "balanced"])
+        await expect(page.locator("#spend")).to_contain_text("777")
+        await expect(page.locator("#frozen")).to_contain_text("rho 1,234")
+        await expect(page.locator(".log strong")).to_have_text(
+            ["Enrol", "Set lines and zones", "Revoke", "Set lines and zones"]
+        )
+        await expect(page.locator(".log")).to_contain_text(MARKUP)
+        assert await page.evaluate("document.images[0].naturalWidth") and await page.locator("svg path").count()
+        assert await list_overflowing_elements(page) == []
+
+
+@pytest.mark.parametrize("options", [{}, {"rate_fraction": 0.5, "burst_frame_count": 70}, {"burst_frame_count": 1}])
+@pytest.mark.parametrize("fps", [1, 15, 60])
+def test_no_camera_exceeds_the_reported_guarantees(fps, options):
+    def compute_epsilons(name, **options):
+        return compute_guarantees(
+            compute_limits(get_profile(name, **options), fps=fps), feature_budget=0, training_budget=0
+        )
+
+    record = type("Record", (), {"weakest_settings": build_settings("accurate", fps, **options)})
+    reported, actual = weaken_guarantees(compute_epsilons("strict"), [record]), compute_epsilons("accurate", **options)
+    assert all(reported[name].epsilon >= actual[name].epsilon - 1e-9 for name in actual)
+
+
+def test_the_log_is_in_words():
+    fields = {"is_revoked": True, "planned_frame_count": 2365200000, "key_digest": "ab", "role": "aggregation_helper"}
+    assert describe_change(fields) == "revoked, planned for 2,365,200,000 frames, role aggregation helper"
