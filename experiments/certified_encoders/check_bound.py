@@ -26,6 +26,4 @@ for face_size in (8, 16, 32):
     worst_change = max(compute_change(pooling, *corner, face_size, face_size) for corner in corners)
     assert worst_change <= bound * (1 + 1e-9)
     signal = compute_change(pooling, 160, 248, 48, 16) / bound * math.sqrt(2 * RHO)
-    print(
-        f"face {face_size}: worst change {worst_change / bound:.3f} of the bound; a 16 x 48 person is {signal:.1f} deviations"
-    )
+    print(f"face {face_size}: worst change {worst_change / bound:.3f} of the bound; person: {signal:.1f} deviations")

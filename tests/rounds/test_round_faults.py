@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.aggregation.round_state import CLOSE_EVENTS
+from dpsplit.aggregation.round_state import CLOSE_EVENTS, FixedSum
 from dpsplit.common.errors import UnavailableError
 from dpsplit.coordinator import collector, election, leader
 from dpsplit.coordinator.round_log import RoundLog
@@ -14,6 +14,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import GET_MASK_SUM, GET_ROUND, GET_VERIFIER_SHARES, SUM_UPLOADS, HeaderList
+from dpsplit.protocol.signatures import Signed
 from dpsplit.store.interface import Transaction
 from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
 from dpsplit.transport.network import Network
@@ -259,3 +260,21 @@ async def test_leader_that_was_replaced_steps_down_and_takes_over_again(cluster,
     await cluster.store.commit_transaction(Transaction({}, {election.LEADER_KEY: b"coordinator-1"}))
     await wait_until(lambda: len(cluster.events["leadership_acquired"]) == 2)
     assert (await cluster.registry.get_status()).is_leader
+
+
+async def test_sum_written_into_the_store_enters_no_version(cluster):
+    cluster.event_hooks["manifest_fixed"] = raise_crash
+    await cluster.fill_round(1, await cluster.connect_devices(200))
+    cluster.closed_round = 1
+    await wait_until(lambda: cluster.events["manifest_fixed"])
+    await cluster.stop_role(Role.COORDINATOR)
+    log = RoundLog(cluster.store)
+    current = await log.read_round()
+    signed_sum = decode_message(await log.read_blob(current.record), Signed)
+    fixed_sum = decode_message(signed_sum.body, FixedSum)
+    body = encode_message(replace(fixed_sum, masked_sum=bytes(len(fixed_sum.masked_sum))))
+    blob_digest = await log.write_blob(1, encode_message(replace(signed_sum, body=body)))
+    await log.commit_transition(current, replace(current.record, blob_digest=blob_digest))
+    await cluster.start_role(Role.COORDINATOR)
+    assert "was not written by a coordinator" in (await cluster.wait_for_outcome(1)).reason
+    assert (await cluster.registry.get_version()).version == 1

@@ -7,7 +7,7 @@ from pathlib import Path
 from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.detector.graphs import GRADIENT_FILE_NAME
-from dpsplit.detector.model import PACKAGED_DIRECTORY, load_model, load_packaged_model
+from dpsplit.detector.model import FORMAT_VERSION, PACKAGED_DIRECTORY, load_model, load_packaged_model
 from dpsplit.protocol.approval import verify_approval
 from dpsplit.protocol.signatures import Signed
 
@@ -26,8 +26,10 @@ def is_installed_model(configuration: Configuration, digest: bytes) -> bool:
     """Return whether `digest` is that of the packaged model, or of `model.path` on this machine."""
     if digest == load_packaged_model().digest:
         return True
-    path = configuration.model.path
-    return path is not None and path.exists() and digest == load_model(path).digest
+    if (path := configuration.model.path) is None or not path.exists():
+        return False
+    model = load_model(path)
+    return (model.digest, model.format_version) == (digest, FORMAT_VERSION)
 
 
 def check_approval(configuration: Configuration, digest: bytes, signed_approval: Signed | None) -> int:
