@@ -24,9 +24,11 @@ from dpsplit.protocol.budget_messages import (
     Receipt,
     ReserveBudgetRequest,
 )
+from dpsplit.protocol.messages import MAX_ROUND_INCREMENT
 
 FORMAT_VERSION = 3
 MAX_COUNT = 2**63 - 1
+_MAX_UNSTORED_ROUND_COUNT = 1000
 PLAN_TOTAL_NAMES = ("feature_budget", "training_budget", "planned_frame_count")
 
 
@@ -225,8 +227,11 @@ def reserve_budget(account: Account, request: ReserveBudgetRequest, *, is_offloa
     )
 
 
-def charge_update(account: Account, receipt: Receipt, *, cost: int) -> Account:
-    """Charge the upload that `receipt` names. A device has one upload per round, and its rounds only increase."""
+def charge_update(account: Account, receipt: Receipt, *, cost: int, stored_round_number: int = 0) -> Account:
+    """Charge the upload that `receipt` names. A device has one upload per round, and its rounds only increase.
+
+    The increase is bounded, since a charge for a very large number would refuse every later round.
+    """
     charged_upload = (account.last_round_number, account.last_parameters_digest, account.last_upload_digest)
     if (receipt.round_number, receipt.parameters_digest, receipt.upload_digest) == charged_upload:
         return account
@@ -234,6 +239,15 @@ def charge_update(account: Account, receipt: Receipt, *, cost: int) -> Account:
         raise ConflictError(
             f"device {account.device_id} cannot be charged for this upload of round {receipt.round_number}: "
             f"it was charged for another upload in round {account.last_round_number}"
+        )
+    max_round_number = min(
+        max(account.last_round_number, stored_round_number) + _MAX_UNSTORED_ROUND_COUNT,
+        account.last_round_number + MAX_ROUND_INCREMENT,
+    )
+    if receipt.round_number > max_round_number:
+        raise ConflictError(
+            f"round {receipt.round_number} is too far above round {stored_round_number} in the store, or above round "
+            f"{account.last_round_number}, for which device {account.device_id} was last charged"
         )
     if cost > account.remaining_training_budget:
         raise BudgetExhaustedError(

@@ -14,7 +14,7 @@ from dpsplit.accountant.ledger import FORMAT_VERSION, Account
 from dpsplit.common.errors import DpsplitError
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.store import records as store_records
-from dpsplit.store.interface import ABSENT_REVISION, MIN_VERSION_KEY, Entry, Store
+from dpsplit.store.interface import ABSENT_REVISION, MIN_VERSION_KEY, ROUND_KEY, Entry, Store
 
 ACCOUNT_PREFIX = "accounts/"
 ACTION_PREFIX = "actions/"
@@ -97,3 +97,13 @@ async def read_versions(store: Store) -> StoredVersions:
     )
     serving_version = max((await store_records.read_serving_entry(store))[0].version, min_version or 0)
     return StoredVersions(max(latest_version, min_version or 0), min_version or 0, serving_version)
+
+
+class _RoundHeader(msgspec.Struct):
+    round_number: int
+
+
+async def read_round_number(store: Store) -> int:
+    """Return the number of the latest round that a coordinator has opened, or 0."""
+    header, _ = await store_records.read_record(store, ROUND_KEY, _RoundHeader)
+    return header.round_number if header else 0

@@ -8,9 +8,9 @@ import asyncio
 import contextlib
 import gc
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.fleet_reader import FleetReader
@@ -38,8 +38,10 @@ _MAX_COMMIT_ATTEMPT_COUNT = 16
 # The default of 700 takes 6% of the CPU in a fleet's start, and 100,000 keeps 16 MiB of garbage.
 _GC_THRESHOLD_OBJECT_COUNT = 10_000
 _POLL_INTERVAL_S = 1.0
-# A store call costs more than a renewal. Without this limit, steady renewals leave no CPU for new connections.
+# A store call costs more than a renewal. Without this limit, each renewal would be a batch of its own.
 _MIN_STORE_BATCH_INTERVAL_S = 0.025
+
+_ValueT = TypeVar("_ValueT")
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,18 +76,24 @@ async def run_accountant(runtime: Runtime) -> None:
             await accountant.follow_store()
 
 
+def _build_shared_reader(read_value: Callable[[], Awaitable[_ValueT]]) -> Batcher[None, _ValueT]:
+    """Requests that arrive together share one read."""
+
+    async def read_values(items: list[None]) -> list[_ValueT]:
+        return [await read_value()] * len(items)
+
+    return Batcher(read_values, lambda items: len(list(items)), max_running_count=2, max_wait_s=DEFAULT_TIMEOUT_S)
+
+
 class _Accountant:
     def __init__(self, runtime: Runtime, store: Store) -> None:
         self._runtime = runtime
         self._store = store
         self._signer = Signer(runtime.credentials)
         self._lease_clock = LeaseClock()
-        self._version_batcher = Batcher(
-            self._read_versions,
-            lambda items: len(list(items)),
-            max_running_count=2,
-            max_wait_s=DEFAULT_TIMEOUT_S,
-        )
+        self._stored_round_number = 0
+        self._version_batcher = _build_shared_reader(lambda: records.read_versions(store))
+        self._round_batcher = _build_shared_reader(lambda: records.read_round_number(store))
 
     async def read_revision(self) -> int:
         return await self._store.commit_transaction(Transaction({})) or ABSENT_REVISION
@@ -164,12 +172,15 @@ class _Accountant:
         receipt = budget_messages.Receipt(
             caller.name, parameters.round_number, request.round_parameters.digest, request.upload_digest
         )
-        await self._update_account(caller, lambda state: ledger.charge_update(state.account, receipt, cost=cost))
+        if receipt.round_number > self._stored_round_number:
+            self._stored_round_number = await self._round_batcher.submit_item(None)
+        await self._update_account(
+            caller,
+            lambda state: ledger.charge_update(
+                state.account, receipt, cost=cost, stored_round_number=self._stored_round_number
+            ),
+        )
         return self._signer.sign_statement(receipt)
-
-    async def _read_versions(self, items: list[None]) -> list[records.StoredVersions]:
-        """Devices that start together share one read."""
-        return [await records.read_versions(self._store)] * len(items)
 
     async def _report_rollback(self, evidence: str) -> None:
         await self._store.report_rollback(evidence)

@@ -28,8 +28,8 @@ from dpsplit.store.records import decode_record, read_latest_entry, read_record,
 from dpsplit.transport.credentials import Credentials
 
 RECENT_VERSION_COUNT = 16
-_VERSION_PREFIX = "models/versions/"
-_BLOB_PREFIX = "models/blobs/"
+VERSION_PREFIX = "models/versions/"
+BLOB_PREFIX = "models/blobs/"
 
 
 class VersionRecord(Struct, frozen=True):
@@ -85,7 +85,7 @@ class Registry:
         return self._verify_record(await self.read_unverified_version(version), version)
 
     async def read_unverified_version(self, version: int) -> VersionRecord:
-        record, _ = await read_record(self._store, build_key(_VERSION_PREFIX, version), VersionRecord)
+        record, _ = await read_record(self._store, build_key(VERSION_PREFIX, version), VersionRecord)
         if record is None:
             raise NotFoundError(f"the registry has no version {version}")
         return record
@@ -112,7 +112,7 @@ class Registry:
         """During a rotation, sign the stored versions with the current key, before the previous one is retired."""
         if Role.COORDINATOR not in self._trust.rotation_keys:
             return
-        for key, entry in (await self._store.scan_prefix(_VERSION_PREFIX)).items():
+        for key, entry in (await self._store.scan_prefix(VERSION_PREFIX)).items():
             record = decode_record(key, entry.value, VersionRecord)
             with contextlib.suppress(PermissionDeniedError):
                 if (renewed := self._verify_record(record, record.statement.version)) != record:
@@ -125,8 +125,8 @@ class Registry:
         latest_version = await self.read_latest_version()
         records: list[VersionRecord] = []
         while not records and first_version <= latest_version:
-            entries = await self._store.scan_prefix(build_key(_VERSION_PREFIX, first_version)[:-4])
-            first_key = build_key(_VERSION_PREFIX, first_version)
+            entries = await self._store.scan_prefix(build_key(VERSION_PREFIX, first_version)[:-4])
+            first_key = build_key(VERSION_PREFIX, first_version)
             records = [
                 decode_record(key, entry.value, VersionRecord) for key, entry in entries.items() if key >= first_key
             ]
@@ -153,7 +153,7 @@ class Registry:
 
     async def read_unverified_versions(self, versions: range | list[int]) -> list[VersionRecord]:
         """Return the records of those `versions` that exist."""
-        keys = [build_key(_VERSION_PREFIX, version) for version in versions if version > 0]
+        keys = [build_key(VERSION_PREFIX, version) for version in versions if version > 0]
         results = await asyncio.gather(*(read_record(self._store, key, VersionRecord) for key in keys))
         return [record for record, _ in results if record]
 
@@ -183,7 +183,7 @@ class Registry:
             await self._delete_obsolete_blobs(await self.read_unverified_version(latest_version))
         version = await self.read_next_version(latest_version)
         record = await self._write_blobs(candidate, version, committed_at_s)
-        key, companion = build_key(_VERSION_PREFIX, version), companion or Transaction({})
+        key, companion = build_key(VERSION_PREFIX, version), companion or Transaction({})
         transaction = Transaction(
             {LATEST_VERSION_KEY: latest_revision, key: ABSENT_REVISION, **companion.expected_revisions},
             {
@@ -235,7 +235,7 @@ class Registry:
                 source.version,
                 source.contributor_count,
             )
-        prefix = build_key(_BLOB_PREFIX, version)
+        prefix = build_key(BLOB_PREFIX, version)
         await asyncio.gather(*(put_blob(self._store, prefix, blob) for blob in blobs))
         statement = ModelVersion(
             version,
@@ -258,7 +258,7 @@ class Registry:
     async def _delete_obsolete_blobs(self, latest: VersionRecord) -> None:
         """Delete what the commit of `latest` made obsolete. This precedes the next commit, so a crash skips nothing."""
         statement = latest.statement
-        version, prefix = statement.version, build_key(_BLOB_PREFIX, statement.version)
+        version, prefix = statement.version, build_key(BLOB_PREFIX, statement.version)
         digests = (statement.digest, statement.manifest_digest)
         used_prefixes = tuple(get_blob_prefix(prefix, digest) for digest in digests if digest)
         await delete_keys(self._store, prefix, lambda key: not key.startswith(used_prefixes))  # of failed attempts
@@ -268,7 +268,7 @@ class Registry:
             earlier = record.statement
             is_kept = earlier.origin == "base" or earlier.version == serving_version
             if not is_kept and compute_expiry_version(earlier.version) == version:
-                await delete_blob(self._store, build_key(_BLOB_PREFIX, earlier.version), earlier.digest)
+                await delete_blob(self._store, build_key(BLOB_PREFIX, earlier.version), earlier.digest)
 
     async def _read_blob(self, version: int, digest: bytes) -> bytes:
-        return await get_blob(self._store, build_key(_BLOB_PREFIX, version), digest)
+        return await get_blob(self._store, build_key(BLOB_PREFIX, version), digest)

@@ -100,7 +100,11 @@ class ChargeUpdateRequest(Struct, frozen=True):
     upload_digest: Digest
 
 
-OPEN_INCARNATION = Method("open_incarnation", OpenIncarnationRequest, OpenIncarnationResponse, [Role.DEVICE])
-CLOSE_INCARNATION = Method("close_incarnation", CloseIncarnationRequest, Empty, [Role.DEVICE])
-RESERVE_BUDGET = Method("reserve_budget", ReserveBudgetRequest, ReserveBudgetResponse, [Role.DEVICE])
-CHARGE_UPDATE = Method("charge_update", ChargeUpdateRequest, Signed, [Role.DEVICE])
+OPEN_INCARNATION = Method(
+    "open_incarnation", OpenIncarnationRequest, OpenIncarnationResponse, [Role.DEVICE], uses_datagrams=True
+)
+CLOSE_INCARNATION = Method("close_incarnation", CloseIncarnationRequest, Empty, [Role.DEVICE], uses_datagrams=True)
+RESERVE_BUDGET = Method(
+    "reserve_budget", ReserveBudgetRequest, ReserveBudgetResponse, [Role.DEVICE], uses_datagrams=True
+)
+CHARGE_UPDATE = Method("charge_update", ChargeUpdateRequest, Signed, [Role.DEVICE], uses_datagrams=True)

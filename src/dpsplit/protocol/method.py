@@ -27,6 +27,7 @@ class Method(Generic[RequestT, ResponseT]):
     max_request_bytes: int = 4096
     max_response_bytes: int = 4096
     version: int = PROTOCOL_VERSION
+    uses_datagrams: bool = False  # for a device's small calls, as in `datagram_calls.py`
     allows_revoked_peer: bool = False
 
     @property

@@ -21,6 +21,8 @@ WRITABLE_PREFIXES = {
 LATEST_VERSION_KEY = "models/latest"
 # Holds the `ServingVersion`: the newest version that is approved or installed.
 SERVING_VERSION_KEY = "models/serving"
+# Holds the latest `RoundRecord`.
+ROUND_KEY = "rounds/current"
 # Holds the number of the first version after a restore. A device may have seen any lower one, so it waits for this one.
 MIN_VERSION_KEY = "policy/min_version"
 # Absent only while a restore is incomplete. A store without this key serves operators only.

@@ -24,9 +24,6 @@ class CallerLimits:
         self._body_counts: collections.Counter[Identity] = collections.Counter()
         self._body_bytes: collections.Counter[Role] = collections.Counter()
 
-    def count_connections(self, caller: Identity) -> int:
-        return len(self._streams.get(caller, ()))
-
     @contextlib.contextmanager
     def hold_connection(self, caller: Identity | None, stream: TlsStream) -> Iterator[None]:
         """Above the limit, abort the oldest connection. A device's half-open connections thus never lock it out."""

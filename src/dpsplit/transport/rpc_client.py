@@ -1,4 +1,4 @@
-"""Procedure calls over HTTP and mutual TLS 1.3."""
+"""Procedure calls over HTTP and mutual TLS 1.3, or as datagrams."""
 
 import asyncio
 import contextvars
@@ -28,6 +28,7 @@ from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.datagram_client import DatagramClient
 from dpsplit.transport.fleet_state import FleetState
 from dpsplit.transport.network import Network
 from dpsplit.transport.resolver import HttpResolver, is_awaiting_first_answer
@@ -35,9 +36,7 @@ from dpsplit.transport.resolver import HttpResolver, is_awaiting_first_answer
 ERROR_CODE_HEADER = "Dpsplit-Error"
 DEFAULT_TIMEOUT_S = 3.0
 MAX_ERROR_BYTES = 4096
-_KEEPALIVE_TIMEOUT_S = 15
-# Longer than the usual time between a device's reservations, so that a renewal needs no handshake.
-_ACCOUNTANT_KEEPALIVE_TIMEOUT_S = 300
+KEEPALIVE_TIMEOUT_S = 15
 
 _CLIENT_ROLES = (Role.DEVICE, Role.OPERATOR, Role.MONITOR)
 _UNKNOWN_PROCEDURE_TEXT = b"this server has no procedure at"  # how releases 0.1 and 0.2 refuse a later version
@@ -53,11 +52,6 @@ class _Call:
 
 # aiohttp passes no argument of a request on to its connector.
 _current_call: contextvars.ContextVar[_Call] = contextvars.ContextVar("current_call")
-
-
-def get_keepalive_timeout_s(server_role: Role) -> float:
-    """Return for how long a client reuses an idle connection to a server of `server_role`."""
-    return _ACCOUNTANT_KEEPALIVE_TIMEOUT_S if server_role is Role.ACCOUNTANT else _KEEPALIVE_TIMEOUT_S
 
 
 @functools.lru_cache(maxsize=1024)
@@ -94,6 +88,7 @@ class RpcClient:
         self._fleet = fleet
         self._validity = OwnValidity(credentials)
         self._network = network
+        self._datagrams = DatagramClient(credentials, fleet)
         self._sessions: dict[Role, aiohttp.ClientSession] = {}
 
     async def call_method(
@@ -112,7 +107,10 @@ class RpcClient:
     ) -> tuple[Identity | None, ResponseT]:
         """Like `call_method`, and also return the identity of the server."""
         body, call = encode_message(request), _Call(method.allows_revoked_peer)
-        send = functools.partial(self._post_request, endpoint, method, body, call)
+        if method.uses_datagrams:
+            send = functools.partial(self._datagrams.send_request, endpoint, method.path, body, timeout_s=timeout_s)
+        else:
+            send = functools.partial(self._post_request, endpoint, method, body, call)
         try:
             async with asyncio.timeout(timeout_s):
                 response = await self._network.exchange(endpoint, method.name, body, send)
@@ -120,8 +118,9 @@ class RpcClient:
             # In TLS 1.3, a client whose certificate is rejected often sees only a closed connection.
             source = " from DNS" if is_awaiting_first_answer(endpoint.host) else ""
             cause = self._validity.find_problem() or str(error) or f"no answer{source} within {timeout_s:g} s"
+            address = f"{endpoint.host}:{endpoint.port}{' (UDP)' if method.uses_datagrams else ''}"
             raise UnavailableError(
-                f"{method.name} on {endpoint.role} {endpoint.name} at {endpoint.host}:{endpoint.port} failed: {cause}"
+                f"{method.name} on {endpoint.role} {endpoint.name} at {address} failed: {cause}"
             ) from error
         except CallerRefusedError as error:
             if self._credentials.identity.role in _CLIENT_ROLES:
@@ -146,7 +145,7 @@ class RpcClient:
                 use_dns_cache=False,
                 limit=0,
                 limit_per_host=256,
-                keepalive_timeout=get_keepalive_timeout_s(server_role),
+                keepalive_timeout=KEEPALIVE_TIMEOUT_S,
             )
             self._sessions[server_role] = aiohttp.ClientSession(
                 connector=connector,

@@ -1,4 +1,4 @@
-"""The mutual TLS 1.3 listener of a server: its procedures, `/healthz` and `/metrics`."""
+"""A server's listeners: mutual TLS 1.3 for its procedures, `/healthz` and `/metrics`, and UDP for small calls."""
 
 import asyncio
 import contextlib
@@ -29,11 +29,13 @@ from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S,
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import PROTOCOL_VERSION, Method
+from dpsplit.transport.binding import bind_sockets
 from dpsplit.transport.caller_limits import CallerLimits
 from dpsplit.transport.certificate_validity import EXPIRY_WARNING_S, CallerCertificates, OwnValidity
+from dpsplit.transport.datagram_server import serve_datagram_calls
 from dpsplit.transport.http_connection import HttpConnection, RequestHead, Response
 from dpsplit.transport.listener import accept_connections, open_listeners
-from dpsplit.transport.rpc_client import ERROR_CODE_HEADER, MAX_ERROR_BYTES, get_keepalive_timeout_s
+from dpsplit.transport.rpc_client import ERROR_CODE_HEADER, KEEPALIVE_TIMEOUT_S, MAX_ERROR_BYTES
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import StatementServer, follow_statement_on_server, synchronize_server
 from dpsplit.transport.tls_stream import TlsStream
@@ -45,7 +47,6 @@ Handlers = Mapping[Method[Any, Any], Handler]
 _MAX_KEEPALIVE_RESPONSE_BYTES = 2**16
 # The server keeps an idle connection this much longer than the client, which then sends no request on a closing one.
 _KEEPALIVE_MARGIN_S = 30
-_MAX_LONG_LIVED_CONNECTION_COUNT = 2  # per caller
 _EXPIRY_LOG_INTERVAL_S = 3600
 _PATH_PATTERN = re.compile(r"/v([0-9]{1,4})/(\w{1,64})")
 
@@ -69,8 +70,13 @@ async def serve_methods(
     registry = registry or prometheus_client.CollectorRegistry()
     server = _Server(runtime, handlers, registry, check_health, check_caller)
     with contextlib.ExitStack() as stack:
-        listeners = await asyncio.to_thread(open_listeners, runtime.endpoint.bind_host, runtime.endpoint.bind_port)
-        coroutines = [accept_connections(stack.enter_context(item), server.serve_connection) for item in listeners]
+        address = runtime.endpoint.bind_host, runtime.endpoint.bind_port
+        listeners = list(map(stack.enter_context, await asyncio.to_thread(open_listeners, *address)))
+        udp_sockets: list[socket.socket] = []
+        if any(method.uses_datagrams for method in handlers):
+            udp_sockets += map(stack.enter_context, await asyncio.to_thread(bind_sockets, *address, socket.SOCK_DGRAM))
+        coroutines = [accept_connections(item, server.serve_connection) for item in listeners]
+        coroutines += [serve_datagram_calls(runtime, item, server.answer_datagram_call) for item in udp_sockets]
         tasks = [asyncio.create_task(coroutine) for coroutine in (*coroutines, server.log_certificate_expiry())]
         try:
             await synchronize_server(runtime)
@@ -96,7 +102,6 @@ class _Server:
         self._fleet = runtime.fleet
         self._outdated_devices: dict[str, int] = {}
         self._validity = OwnValidity(runtime.credentials)
-        self._keepalive_timeout_s = get_keepalive_timeout_s(runtime.role)
         self._instance_id = secrets.token_hex(8)
         self._started_at_s = time.monotonic()
         self._limits = CallerLimits()
@@ -146,16 +151,32 @@ class _Server:
 
     async def _serve_requests(self, connection: HttpConnection, caller: Identity, expires_at_s: float) -> None:
         while True:
-            head = await connection.read_head(self._get_idle_timeout_s(caller))
+            head = await connection.read_head(KEEPALIVE_TIMEOUT_S + _KEEPALIVE_MARGIN_S)
             if time.time() > expires_at_s:  # a connection in regular use never repeats its handshake
                 return
             await connection.send_response(await self._answer_request(connection, head, caller))
             await connection.discard_body()
 
-    def _get_idle_timeout_s(self, caller: Identity) -> float:
-        """A caller cannot accumulate long-lived connections."""
-        is_long_lived = self._limits.count_connections(caller) <= _MAX_LONG_LIVED_CONNECTION_COUNT
-        return _KEEPALIVE_MARGIN_S + (self._keepalive_timeout_s if is_long_lived else 0)
+    async def answer_datagram_call(self, caller: Identity, path: str, body: bytes) -> bytes:
+        """Nothing is recorded under the caller's name until the handler has checked that name against its key."""
+        method, handler = self._routes.get(path, (None, None))
+        if method is None or handler is None or not method.uses_datagrams:
+            raise UnavailableError(f"{self._identity.role} {self._identity.name} does not serve {path[:80]} over UDP")
+        code = "OK"
+        try:
+            self._authorize_caller(caller)
+            response = encode_message(await handler(caller, decode_message(body, method.request_type)))
+            self._outdated_devices.pop(caller.name, None)
+            return response
+        except DpsplitError as error:
+            code = error.code
+            raise
+        except Exception:
+            _logger.exception("the handler of %s failed", path)
+            code = DpsplitError.code
+            raise UnavailableError(f"{path} failed; see the server's log") from None
+        finally:
+            self._request_counter.labels(method.name, code).inc()
 
     async def _answer_request(self, connection: HttpConnection, head: RequestHead, caller: Identity) -> Response:
         """The body is read only after the caller and the size are accepted."""

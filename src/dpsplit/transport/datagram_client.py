@@ -1,0 +1,125 @@
+"""A device's end of the calls in `protocol/datagram_calls.py`."""
+
+import asyncio
+import contextlib
+import socket
+import struct
+import time
+from dataclasses import dataclass, field
+from typing import cast
+
+from cryptography import x509
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from dpsplit.common.errors import InvalidInputError, build_error
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.protocol import datagram_calls
+from dpsplit.protocol.datagram_calls import ReplyKind, Result
+from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
+from dpsplit.protocol.fleet_statement import CERTIFICATE_ERRORS, is_certified
+from dpsplit.protocol.identity import Identity, read_identity
+from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.fleet_state import FleetState
+from dpsplit.transport.resolver import resolve_host
+
+# One for the certificate, one for the server's clock, and one for the result.
+_MAX_EXCHANGE_COUNT = 3
+
+
+@dataclass
+class _Server:
+    """What a device remembers of a server. `clock_offset_s` is the server's time minus the monotonic time."""
+
+    identity: Identity | None = None
+    cipher: AESGCM | None = None
+    expires_at_s: float = 0.0
+    clock_offset_s: float = field(default_factory=lambda: time.time() - time.monotonic())
+    address_index: int = 0
+
+
+class DatagramClient:
+    def __init__(self, credentials: Credentials, fleet: FleetState) -> None:
+        self._credentials = credentials
+        self._fleet = fleet
+        self._servers: dict[Endpoint, _Server] = {}
+
+    async def send_request(self, endpoint: Endpoint, path: str, body: bytes, *, timeout_s: float) -> bytes:
+        """Return the response, or raise the server's DpsplitError or an OSError. The caller applies the timeout."""
+        server = self._servers.setdefault(endpoint, _Server())
+        deadline_s = time.monotonic() + min(timeout_s, datagram_calls.MAX_REQUEST_LIFETIME_S / 2)
+        addresses = await resolve_host(endpoint.host)
+        for remaining_count in reversed(range(len(addresses))):
+            address_index = server.address_index
+            server.address_index += 1  # after a timeout, the next call starts with another address
+            address = addresses[address_index % len(addresses)]
+            try:
+                family = socket.AF_INET6 if ":" in address else socket.AF_INET
+                with socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as udp_socket:
+                    udp_socket.connect((address, endpoint.port))
+                    result = await self._fetch_result(udp_socket, endpoint, server, path, body, deadline_s)
+                server.address_index = address_index
+                break
+            except OSError:
+                if not remaining_count:
+                    raise
+        if result.error_code:
+            raise build_error(result.error_code, result.body.decode(errors="replace"))
+        return result.body
+
+    async def _fetch_result(
+        self, udp_socket: socket.socket, endpoint: Endpoint, server: _Server, path: str, body: bytes, deadline_s: float
+    ) -> Result:
+        credentials = self._credentials
+        for _ in range(_MAX_EXCHANGE_COUNT):
+            header, cipher = datagram_calls.build_request_header(credentials.private_key), server.cipher
+            if (
+                cipher
+                and server.identity
+                and not self._fleet.is_revoked(server.identity)
+                and time.time() < server.expires_at_s
+            ):
+                call = datagram_calls.Call(credentials.identity.name, path, deadline_s + server.clock_offset_s, body)
+                udp_socket.send(datagram_calls.encrypt_request(cipher, header, call))
+            else:
+                cipher = None
+                udp_socket.send(datagram_calls.build_certificate_request(header))
+            reply_header, content = await _receive_reply(udp_socket, header.nonce, cipher)
+            if isinstance(content, bytes):
+                self._accept_certificate(endpoint, server, content)
+                continue
+            server.clock_offset_s = reply_header.time_s - time.monotonic()
+            if reply_header.kind == ReplyKind.RESULT:
+                return content
+        raise ConnectionAbortedError(f"the server accepted none of {_MAX_EXCHANGE_COUNT} datagrams")
+
+    def _accept_certificate(self, endpoint: Endpoint, server: _Server, certificate_der: bytes) -> None:
+        try:
+            certificate = x509.load_der_x509_certificate(certificate_der)
+            identity = read_identity(certificate)
+        except CERTIFICATE_ERRORS as error:
+            raise ConnectionAbortedError(f"the server's certificate is malformed: {error}") from error
+        if identity.role is not endpoint.role or not is_certified(certificate, self._credentials.authority_pem):
+            raise ConnectionAbortedError(f"the server has no {endpoint.role}'s certificate of a trusted authority")
+        if self._fleet.is_revoked(identity):
+            raise ConnectionAbortedError(f"the certificate of {identity.role} {identity.name} is revoked")
+        if time.time() >= (expires_at_s := certificate.not_valid_after_utc.timestamp()):
+            raise ConnectionAbortedError(f"the certificate of {identity.role} {identity.name} has expired")
+        public_key = cast(ec.EllipticCurvePublicKey, certificate.public_key())
+        server.cipher = datagram_calls.derive_cipher(self._credentials.private_key, public_key)
+        server.identity, server.expires_at_s = identity, expires_at_s
+
+
+async def _receive_reply(
+    udp_socket: socket.socket, nonce: bytes, cipher: AESGCM | None
+) -> tuple[datagram_calls.ReplyHeader, bytes | Result]:
+    """Return the certificate or the result that answers the request with `nonce`. Ignore every other datagram."""
+    while True:
+        datagram = await asyncio.get_running_loop().sock_recv(udp_socket, MAX_DATAGRAM_BYTES)
+        with contextlib.suppress(struct.error, ValueError, InvalidTag, InvalidInputError):
+            header, content = datagram_calls.split_reply(datagram)
+            if header.nonce == nonce and header.kind == ReplyKind.CERTIFICATE:
+                return header, content
+            if header.nonce == nonce and cipher:
+                return header, datagram_calls.decrypt_reply(cipher, header, content)
