@@ -18,12 +18,10 @@ from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
-from dpsplit.store.interface import LATEST_VERSION_KEY, MIN_VERSION_KEY, Transaction
+from dpsplit.store.interface import LATEST_VERSION_KEY, MIN_VERSION_KEY, ROUND_KEY, Transaction
 from dpsplit.transport.device_list import fetch_fleet_summary
 from dpsplit.transport.network import Network
 from dpsplit.transport.statement_relay import fetch_statement
-from dpsplit.protocol.codec import encode_message
-from dpsplit.store.interface import ROUND_KEY, Transaction
 from tests.support.accountant import SMALL_PLAN, DeviceRun, enroll_devices, open_operator
 from tests.support.deployment import run_role
 from tests.support.store import serve_store
@@ -140,11 +138,15 @@ async def test_update_charge_follows_the_round_parameters(deployment, device_run
 
 
 @pytest.mark.parametrize("round_number", [2**63 - 1, 2**31, 1001])
-async def test_round_far_above_the_stored_one_is_refused_and_blocks_no_later_round(deployment, device_run, operator, round_number):
+async def test_round_far_above_the_stored_one_is_refused_and_blocks_no_later_round(
+    deployment, device_run, operator, round_number
+):
     with pytest.raises(ConflictError, match="too far above"):
         await device_run.charge_update(sign_parameters(deployment, round_number), UPLOAD_DIGEST)
     await device_run.charge_update(sign_parameters(deployment, 1), UPLOAD_DIGEST)
-    await operator.store.commit_transaction(Transaction({}, {ROUND_KEY: encode_message({"round_number": round_number})}))
+    await operator.store.commit_transaction(
+        Transaction({}, {ROUND_KEY: encode_message({"round_number": round_number})})
+    )
     with pytest.raises(ConflictError) if round_number > 2**32 else contextlib.nullcontext():
         await device_run.charge_update(sign_parameters(deployment, round_number), UPLOAD_DIGEST)
 
