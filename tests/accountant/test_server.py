@@ -18,7 +18,7 @@ from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
-from dpsplit.store.interface import LATEST_VERSION_KEY, MIN_VERSION_KEY, ROUND_KEY, Transaction
+from dpsplit.store.interface import MIN_VERSION_KEY, ROUND_KEY, SERVING_VERSION_KEY, Transaction
 from dpsplit.transport.device_list import fetch_fleet_summary
 from dpsplit.transport.network import Network
 from dpsplit.transport.statement_relay import fetch_statement
@@ -77,12 +77,11 @@ async def test_new_run_fences_the_old_one_on_every_replica(device_run):
     assert (await DeviceRun(device_run.runtime).open_incarnation(OTHER_DIGEST)).frame_limit == 0
 
 
-async def test_open_incarnation_names_the_latest_committed_version(deployment, device_run, operator):
-    signer = Signer(deployment.build_runtime(Role.COORDINATOR).credentials)
+async def test_open_incarnation_names_the_serving_version(deployment, device_run, operator):
     assert (await device_run.open_incarnation()).latest_version == 0
     for version in (1, 2):
-        signed = signer.sign_statement(messages.ModelVersion(version, bytes(32), version - 1, "base"))
-        await operator.store.commit_transaction(Transaction({}, {LATEST_VERSION_KEY: encode_message(signed)}))
+        puts = {SERVING_VERSION_KEY: encode_message(messages.ServingVersion(version))}
+        await operator.store.commit_transaction(Transaction({}, puts))
         response = await device_run.open_incarnation()
         assert (response.incarnation, response.latest_version) == (1, version)
     for min_version, expected_version in ((1, 2), (40, 40)):

@@ -19,6 +19,7 @@ from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, restore_
 from dpsplit.accountant.server import run_accountant
 from dpsplit.backup.backup_file import read_header, read_verified_pages, write_backup
 from dpsplit.backup.fenced_writer import FENCE_KEY
+from dpsplit.backup.model_changes import log_model_change
 from dpsplit.backup.restore import restore_backup
 from dpsplit.backup.restore_plan import RestoreOptions, plan_restore
 from dpsplit.common.errors import (
@@ -215,9 +216,10 @@ async def test_training_is_charged_only_if_a_round_could_open(
 async def test_log_keeps_later_model_actions_and_earlier_restores(deployment, backup_path):
     async with serve_account_roles(deployment), open_operator(deployment) as operator:
         statement = await RegistryClient(operator.runtime).commit_model(source_version=1)
-        await operator.copy_model_action(statement.version)
+        await log_model_change(operator, statement.version)
     for _ in range(2):
-        assert (await replace_store(deployment, backup_path)).lost_model_count == 1
+        result = await replace_store(deployment, backup_path)
+        assert (result.repeated_model_count, result.lost_model_count) == (1, 0)
     async with serve_store(deployment), open_operator(deployment) as operator:
         actions = [action.action for action in await operator.read_actions()]
     assert actions == ["enroll", "rollback_model", "restore", "restore"]

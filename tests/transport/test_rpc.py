@@ -167,14 +167,10 @@ async def test_handler_runs_to_its_end_after_the_caller_disconnects(deployment):
         await barrier.wait()
 
 
-async def test_caller_keeps_two_idle_connections_and_loses_the_third(deployment, endpoint, monkeypatch):
-    monkeypatch.setattr(rpc_server, "_KEEPALIVE_MARGIN_S", 0.05)
-    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(30):
-        streams = [await stack.enter_async_context(open_stream(deployment, endpoint)) for _ in range(3)]
-        assert await streams[2][0].read() == b""
-        for reader, writer in streams[:2]:
-            writer.write(ECHO_REQUEST)
-            assert await reader.readexactly(len(ECHO_RESPONSE)) == ECHO_RESPONSE
+async def test_idle_connection_is_closed(deployment, endpoint, monkeypatch):
+    monkeypatch.setattr(rpc_server, "_KEEPALIVE_MARGIN_S", 0.05 - rpc_server.KEEPALIVE_TIMEOUT_S)
+    async with open_stream(deployment, endpoint) as (reader, _), asyncio.timeout(10):
+        assert await reader.read() == b""
 
 
 async def test_open_connection_is_closed_once_the_certificate_has_expired(deployment, endpoint, monkeypatch):

@@ -69,7 +69,7 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
     """Return `values` after those `changes` whose log entry it lacks, in order.
 
     No spend, budget or number of an account decreases, and no revoked key returns, in whichever order the operators'
-    clocks put the changes.
+    clocks put the changes. Model versions are left to `merge_model_changes`.
     """
     merged, changes = dict(values), list(changes)
     statements = list_statements([values, *(change.puts for change in changes)])
@@ -84,7 +84,8 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
             if key.startswith(records.ACCOUNT_PREFIX) and key in merged:
                 earlier, later = (records.decode_record(key, item, Account) for item in (merged[key], value))
                 value = encode_message(_merge_accounts(earlier, later, revoked_key_digests))
-            merged[key] = value
+            if key.startswith(records.MODEL_ACTION_PREFIX) or not key.startswith("models/"):
+                merged[key] = value
     return merged | select_highest_statement(statements)
 
 

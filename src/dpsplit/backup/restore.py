@@ -19,6 +19,7 @@ from dpsplit.accountant.restoration import (
 )
 from dpsplit.backup.backup_file import read_pages, write_backup
 from dpsplit.backup.fenced_writer import start_fenced_writer
+from dpsplit.backup.model_changes import merge_model_changes
 from dpsplit.backup.restore_plan import (
     CLOCK_MARGIN_S,
     RESTORE_ACTION,
@@ -61,7 +62,8 @@ class RestoreResult:
     training_exhausted_count: int
     closed_count: int
     repeated_action_count: int
-    lost_model_count: int  # imports and rollbacks that stay in the log, but whose versions the backup lacks
+    repeated_model_count: int  # imports and rollbacks after the backup
+    lost_model_count: int  # those of them whose weights an earlier release did not log
     first_version: int
     first_round_number: int
 
@@ -122,6 +124,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     writer = await start_fenced_writer(store)
     for page in read_pages(plan.path, plan.copied_page_indexes):
         await writer.write_values({key: value for key, value in page.items() if is_copied_key(key)})
+    await writer.write_values(await merge_model_changes(store, plan.changes))
     snapshots = decode_snapshots(plan.values)
     values = merge_changes({key: plan.values[key] for key in plan.values if not key.startswith("store/")}, plan.changes)
     earlier_accounts = decode_accounts(values)
@@ -131,7 +134,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     end_s = plan.options.stopped_at_s or now_s
     intervals = [*plan.earlier_intervals, (plan.header.started_at_s - CLOCK_MARGIN_S, now_s)]
     elapsed_s = sum(end_s - start_s for start_s, end_s in intervals)
-    marker, marker_values = await build_restore_marker(store, elapsed_s=elapsed_s)
+    marker, marker_values = await build_restore_marker(store, earlier_accounts, elapsed_s=elapsed_s)
     stored_round = await RoundLog(store).read_round()
     has_round, ordinal = stored_round is not None, stored_round.record.ordinal if stored_round else 0
     # The stored round may still be open, and was planned from the budgets before its own charge.
@@ -165,6 +168,11 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     values |= {records.get_account_key(account.device_id): encode_message(account) for account in accounts}
     await writer.write_values(values | marker_values)
 
+    new_model_changes = [
+        change
+        for change in plan.changes
+        if any(key.startswith(records.MODEL_ACTION_PREFIX) and key not in plan.values for key in change.puts)
+    ]
     pairs = list(zip(accounts, earlier_accounts, strict=True))
     result = RestoreResult(
         charged_duration_s=period.active_s,
@@ -174,8 +182,9 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         feature_exhausted_count=sum(not (account.unreserved_budget or account.is_closed) for account in accounts),
         closed_count=sum(account.is_closed and not account.is_revoked for account in accounts),
         training_exhausted_count=sum(not account.remaining_training_budget for account in accounts),
-        repeated_action_count=_count_new_actions(plan.values, values, records.ACTION_PREFIX),
-        lost_model_count=_count_new_actions(plan.values, values, records.MODEL_ACTION_PREFIX),
+        repeated_action_count=_count_new_actions(plan.values, values),
+        repeated_model_count=len(new_model_changes),
+        lost_model_count=sum(len(change.puts) == 1 for change in new_model_changes),
         first_version=marker.min_version,
         first_round_number=marker.min_round_number,
     )
@@ -208,6 +217,6 @@ def _could_open_rounds(configuration: Configuration, plan: RestorePlan, account_
     return account_count >= MIN_CONTRIBUTOR_COUNT and not is_paused
 
 
-def _count_new_actions(earlier_values: Mapping[str, bytes], values: Mapping[str, bytes], prefix: str) -> int:
-    new_keys = values.keys() - earlier_values.keys()
+def _count_new_actions(earlier_values: Mapping[str, bytes], values: Mapping[str, bytes]) -> int:
+    prefix, new_keys = records.ACTION_PREFIX, values.keys() - earlier_values.keys()
     return len({key.removeprefix(prefix).partition("/")[0] for key in new_keys if key.startswith(prefix)})

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 
+from dpsplit.accountant.ledger import Account
 from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.coordinator.planning import MIN_UPDATE_COST, estimate_remaining_uploads
 from dpsplit.coordinator.round_log import RoundLog
@@ -30,15 +31,17 @@ def compute_max_planned_cost(settings: RoundSettings, budgets: Sequence[int], fi
     return max(MIN_UPDATE_COST, int(max(budgets, default=0) / upload_count))
 
 
-async def build_restore_marker(store: Store, *, elapsed_s: float) -> tuple[RestoreMarker, dict[str, bytes]]:
+async def build_restore_marker(
+    store: Store, accounts: Sequence[Account], *, elapsed_s: float
+) -> tuple[RestoreMarker, dict[str, bytes]]:
     """Return the marker and its writes. Coordinators then abort the open round, and commit the latest weights again."""
     previous, current = await read_restore_marker(store), await RoundLog(store).read_round()
     latest_version, _ = await read_latest_entry(store)
+    round_numbers = [current.record.round_number if current else 0, *(item.last_round_number for item in accounts)]
     skipped_count = math.ceil(_NUMBERS_PER_S * elapsed_s)
     marker = RestoreMarker(
         min_version=max(previous.min_version, latest_version + 1) + skipped_count,
-        min_round_number=max(previous.min_round_number, current.record.round_number + 1 if current else 1)
-        + skipped_count,
+        min_round_number=max(previous.min_round_number, max(round_numbers) + 1) + skipped_count,
     )
     values = {RESTORE_KEY: marker, MIN_VERSION_KEY: marker.min_version}
     return marker, {key: encode_message(value) for key, value in values.items()}
