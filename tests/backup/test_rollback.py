@@ -12,7 +12,6 @@ from dpsplit.backup.restore import reconcile_store
 from dpsplit.backup.restore_plan import RestoreOptions
 from dpsplit.common.errors import ConflictError, FencedError, PermissionDeniedError, UnavailableError
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
-from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.identity import Role
@@ -25,7 +24,7 @@ from tests.support.command import run_command_async, start_command
 from tests.support.detection import DetectionCluster
 from tests.support.store import open_store, serve_account_roles
 
-HOUR_TOTAL = 3600 * compute_limits(get_profile("balanced"), "fixed", fps=15).rate_per_s
+HOUR_TOTAL = 3600 * 15 * get_profile("balanced").cap
 
 
 def build_clock(hour_count):
@@ -68,7 +67,9 @@ async def test_copy_is_detected_and_reconciled(deployment, tmp_path, evidence):
             await other_run.open_incarnation()
         result = await reconcile_store(operator_runtime, log_path / "rolled-back.backup", RestoreOptions())
     async with serve_account_roles(deployment), open_operator_client(operator_runtime) as operator:
-        assert HOUR_TOTAL <= (await operator.read_accounts())["bus"].feature_spend < 2 * HOUR_TOTAL
+        assert (
+            HOUR_TOTAL <= (await operator.read_accounts())["bus"].feature_spend < 2 * 4 * HOUR_TOTAL
+        )  # at 60 frames/s
         with pytest.raises(PermissionDeniedError, match="revoked"):
             await other_run.open_incarnation()
         with pytest.raises(FencedError):

@@ -35,6 +35,7 @@ class LostPeriod:
 
     elapsed_s: float
     active_s: float
+    grant_s: float = MAX_GRANT_S  # after `active_s`, or between its intervals, in which lost grants can be spent
     max_fps: float
     round_count: int
     max_update_cost: int  # that a coordinator can have planned for one round
@@ -128,7 +129,7 @@ def _compute_charges(period: LostPeriod | None, account: Account, profile: Profi
     if account.frame_limits:  # `fleet.fps` does not limit a file
         max_fps = max(max_fps, MAX_FPS)
     # A file's frames can arrive faster than its timestamps advance, and only those fill the token bucket.
-    feature_charge = profile.cap * math.ceil(max_fps * (period.active_s + MAX_GRANT_S))
+    feature_charge = profile.cap * math.ceil(max_fps * (period.active_s + period.grant_s))
     return feature_charge, period.max_update_cost * period.round_count
 
 

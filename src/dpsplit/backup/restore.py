@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import secrets
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
@@ -38,6 +39,7 @@ from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.launcher.processes import LOG_DIRECTORY_NAME, Launcher, wait_until_all_ready
 from dpsplit.launcher.roles import ServerProgram
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
+from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
@@ -152,9 +154,11 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     def build_period(until_s: float) -> LostPeriod:
         durations_s = [min(end_s, until_s) - start_s for start_s, end_s in intervals if start_s <= until_s]
         active_s = sum(durations_s)
+        breaks_s = [start_s - end_s for (_, end_s), (start_s, _) in itertools.pairwise(intervals) if start_s <= until_s]
         return LostPeriod(
             elapsed_s=elapsed_s,
             active_s=active_s,
+            grant_s=MAX_GRANT_S + sum(min(MAX_GRANT_S, max(0, break_s)) for break_s in breaks_s),
             max_fps=plan.options.max_fps,
             round_count=count_rounds(active_s, configuration.rounds.interval_s) if could_open_rounds else has_round,
             max_update_cost=max_update_cost,
