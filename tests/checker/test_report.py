@@ -1,16 +1,22 @@
 import json
 import re
 import shutil
+import types
 
 import msgspec
 import pytest
 
-from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.frames import Reason
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.feed_messages import FeedTrack
 from dpsplit.protocol.round_messages import RoundOutcome
+from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.checker import check_history, host
 from dpsplit.simulation.checker.host import write_host_summary
+from dpsplit.simulation.feed_observer import FILE_NAME, DeviceObservations
 from dpsplit.simulation.history import FaultRecord, read_run_record, write_run_record
+from dpsplit.simulation.history_events import EventLog
+from dpsplit.simulation.recorded_events import ResultSampled
 from dpsplit.simulation.report import write_report
 from dpsplit.simulation.report.conditions import CONDITION_TITLES
 from dpsplit.simulation.report.content import build_report
@@ -23,11 +29,10 @@ def test_report_counts_what_the_devices_did(script):
         device = start_device(script)
         device.process_frames(range(200))
         device.recorder.record_skipped_frames(200, 5)
-        device.deliver_result(device.capture_frame(205), reason=Reason.TRAINING)
+        device.deliver_result(device.capture_frame(205), reason=Reason.BUDGET_CLOSED)
         frame = device.capture_frame(206)
         script.time_s += 0.2
         device.deliver_result(frame, reason=Reason.DEVICE_OVERLOADED)
-    (script.directory / "final.safetensors").write_bytes(load_packaged_model().content)
     write_report(script.directory.parent)
     report = json.loads((script.directory.parent / "report.json").read_text())
     assert report["violations"] == []
@@ -40,7 +45,22 @@ def test_report_counts_what_the_devices_did(script):
     assert report["edge_hold_ms"] == {"p99": 15, "worst_second_p99": 15}
     assert report["retransmissions"] == {"releases": 100, "uploads": 0}
     assert (report["accuracy"]["delivered"]["map50"], report["accuracy"]["edge"]["map50"]) == (1, 0)
-    assert 7.9 < report["privacy"]["guarantees"]["frame"]["epsilon"] <= 8
+    assert report["privacy"]["guarantees"]["frame"]["epsilon"] == 32
+
+
+def test_tracks_are_scored_on_the_sampled_frames_of_watched_devices_and_a_missing_frame_has_none(script, monkeypatch):
+    monkeypatch.setattr("dpsplit.simulation.recorder.ACCURACY_SAMPLE_FRACTION", 1)
+    with script.record_history():
+        start_device(script).process_frames(range(40))
+        start_device(script, "unwatched").process_frames(range(40))
+    observations = DeviceObservations()
+    for _, result in EventLog(script.directory / "device/camera/000000.events").list_events(ResultSampled)[:20]:
+        tracks = [FeedTrack(CLASS_NAMES[int(index)], 1, tuple(box), 1) for index, *box in result.labels.tolist()]
+        frame = types.SimpleNamespace(incarnation=result.incarnation, sequence=result.sequence, tracks=tracks)
+        observations.add_frame(frame)
+    (script.directory / FILE_NAME).write_bytes(encode_message({"camera": observations}))
+    accuracy = build_report(check_history(script.directory))["accuracy"]
+    assert (accuracy["track_frame_count"], accuracy["tracks"]["map50"]) == (40, pytest.approx(0.5, abs=0.01))
 
 
 def test_page_is_self_contained_and_keeps_names_as_text(script):
@@ -51,7 +71,7 @@ def test_page_is_self_contained_and_keeps_names_as_text(script):
     page = (script.directory.parent / "report.html").read_text()
     assert "<script" not in page
     assert "&lt;script&gt;" in page
-    assert {url[:10] for url in re.findall(r'(?:src|href)="([^"]*)"', page)} == {"data:image"}
+    assert {url[:10] for url in re.findall(r'(?:src|href)="([^"]*)"', page)} == {"data:image", "#promises"}
 
 
 def test_failover_time_and_other_districts_rate_are_measured(script):
@@ -196,7 +216,7 @@ def test_page_header_is_green_only_without_a_crash_or_a_missed_goal(script, cras
     page = (script.directory.parent / "report.html").read_text()
     assert re.findall(r'class="status (\w+)"', page.partition("</h1>")[0]) == expected_statuses
     assert "mAP50 of each model version" not in page
-    assert "and 1 frames/s, rounded up" in page
+    assert "at 1 frames/s, rounded up" in page
 
 
 def test_l5_does_not_count_the_time_for_which_a_device_was_paused(script):

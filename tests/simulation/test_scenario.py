@@ -123,7 +123,7 @@ def test_random_schedules_repeat_and_cover_every_action_role_and_event():
 @pytest.mark.parametrize("core_count", [1, 2, 32, 256])
 def test_demo_keeps_enough_devices_for_a_round_during_the_dropout(core_count):
     scenario = build_demo_scenario(core_count=core_count, memory_bytes=8 * 2**30)
-    dropout_count = len(Fleet(scenario).select_processes(scenario.faults[-1], 0))
+    dropout_count = sum(len(plan.devices) for plan in Fleet(scenario).select_processes(scenario.faults[-1], 0))
     assert scenario.fleet.device_count - dropout_count > 200
 
 

@@ -21,8 +21,8 @@ def run_demo(output_directory: OutputDirectoryOption = Path("dpsplit-demo"), as_
     scenario = build_demo_scenario(core_count=count_cores(), memory_bytes=psutil.virtual_memory().available)
     with contextlib.closing(ConsoleDisplay(scenario)) as display:
         display.print_message(
-            f"{scenario.fleet.device_count} devices at {scenario.fleet.fps:g} frames/s for "
-            f"{scenario.duration_s:g} s: an edge dies, an accountant fails over, and 30% of a district drops out"
+            f"{scenario.fleet.device_count} devices for {scenario.duration_s:g} s: "
+            "an edge dies, an accountant fails over, and 30% of a district drops out"
         )
         report = run_simulation(scenario, Layout.create(output_directory), display, Placement())
     assert report is not None

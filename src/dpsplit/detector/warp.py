@@ -10,7 +10,15 @@ import hashlib
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, INPUT_SHAPE, Pixels, get_planes
+from dpsplit.detector.frames import (
+    FRAME_HEIGHT,
+    FRAME_WIDTH,
+    INPUT_SCALE,
+    INPUT_SHAPE,
+    PADDING_VALUE,
+    Pixels,
+    get_planes,
+)
 from dpsplit.detector.view import CameraView, expand_frame
 
 # Standard deviations, and the lengths of the fields' Gaussian smoothing. Distances are in box coordinates.
@@ -27,28 +35,31 @@ class SecretWarp:
         if view.warp_secret is None:
             return
         is_visible, (height, width, _) = view.find_visible_pixels(), INPUT_SHAPE
+        top, row_count = view.letterbox.offset[1] * INPUT_SCALE, view.letterbox.content_size[1] * INPUT_SCALE
+        self._span = slice(top * width, (top + row_count) * width)  # the rows between the paddings
         rows, columns = own_positions = np.indices((height, width))
         for name, positions in (("rows", rows), ("columns", columns)):
             field = derive_field(view.warp_secret, name, _SHIFT_LENGTH)
             positions += np.rint(SHIFT_DEVIATION * INPUT_SCALE * field).astype(np.intp)
         indexes = np.ravel_multi_index(tuple(own_positions), (height, width), "clip")
         is_shifted = is_visible & is_visible.take(indexes)
-        self._indexes = np.where(is_shifted.ravel(), indexes.ravel(), np.arange(indexes.size))
-        gains = 1 + GAIN_DEVIATION * derive_field(view.warp_secret, "gains", _GAIN_LENGTH) * is_visible
-        self._gains = np.rint(gains * 2**_GAIN_BIT_COUNT).astype(np.uint16).ravel()
+        self._indexes = np.where(is_shifted.ravel(), indexes.ravel(), np.arange(indexes.size))[self._span]
+        gains = 1 + GAIN_DEVIATION * derive_field(view.warp_secret, "gains", _GAIN_LENGTH)
+        self._gains = np.rint(gains * 2**_GAIN_BIT_COUNT).astype(np.uint8).ravel()[self._span]
 
     def transform_frame(self, pixels: Pixels) -> Pixels:
         """Return the masked and distorted frame, of `INPUT_SHAPE`. The operations do not depend on its values."""
-        pixels = self._view.mask_frame(pixels) if self._view.hidden_areas else expand_frame(pixels)
         if self._view.warp_secret is None:
-            return pixels
-        planes, products = np.empty((3, len(self._indexes)), np.uint8), np.empty_like(self._gains)
-        for source, plane in zip(get_planes(pixels), planes, strict=True):
-            np.multiply(source.take(self._indexes, None, plane, "wrap"), self._gains, out=products)
+            return self._view.mask_frame(pixels)
+        planes, products = np.empty((3, *INPUT_SHAPE[:2]), np.uint8), np.empty(len(self._gains), np.uint16)
+        for source, plane in zip(get_planes(expand_frame(pixels)), planes.reshape(3, -1)[:, self._span], strict=True):
+            np.multiply(source.take(self._indexes, None, plane, "wrap"), self._gains, out=products, dtype=np.uint16)
             products += 1 << _GAIN_BIT_COUNT - 1
             products >>= _GAIN_BIT_COUNT
             plane[:] = products.clip(np.uint16(0), np.uint16(255), out=products)
-        return planes.reshape(3, *INPUT_SHAPE[:2]).transpose(1, 2, 0)
+        for area in self._view.hidden_areas:
+            planes[:, *area] = PADDING_VALUE
+        return planes.transpose(1, 2, 0)
 
 
 def derive_field(secret: bytes, name: str, length: float) -> NDArray[np.float32]:

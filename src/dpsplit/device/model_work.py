@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -23,6 +25,8 @@ from dpsplit.privacy.update_mechanism import UpdateMechanism
 UpdateRunner = Callable[
     [UpdateSource, Model, list[TrainingFrame], UpdateMechanism, float], Awaitable[NDArray[np.int64]]
 ]
+
+_NICENESS = 10  # on Linux it belongs to one thread, so the frames' thread keeps its priority
 
 _logger = logging.getLogger(__name__)
 
@@ -69,8 +73,11 @@ class ModelWork:
         task.add_done_callback(self.tasks.discard)
 
     async def _check_model(self, model: Model) -> None:
+        executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICENESS,))
+        preparation = executor.submit(self._processor.detector.prepare_model, model)
+        executor.shutdown(wait=False)
         try:
-            await asyncio.to_thread(self._processor.detector.prepare_model, model)
+            await asyncio.wrap_future(preparation)
         except DpsplitError as error:
             self._send_message(link_messages.ModelChecked(model.digest, error))
         else:

@@ -6,17 +6,18 @@ from dpsplit.simulation.scenario import Scenario
 _MIN_DEVICE_COUNT = 250
 _MAX_DEVICE_COUNT = 800
 _DEVICES_PER_CORE = 12
-_FRAMES_PER_CORE_S = 60
-_MIN_FPS, _MAX_FPS = 0.5, 5
+_FPS = 15  # of the full devices, whose accuracy the report shows
+_PRECOMPUTED_FRAMES_PER_CORE_S, _MIN_PRECOMPUTED_FPS = 125, 0.5
 _MIN_LATENCY_CORE_COUNT = 4  # On fewer cores, waiting for a core already takes that long.
-_FULL_DEVICES_PER_CORE = 3  # The others are precomputed, at a tenth of the CPU per frame.
+_FULL_DEVICES_PER_CORE = 1.5  # The others are precomputed, at a tenth of the CPU per frame.
 _DEVICE_MEMORY_BYTES = 40 * 2**20
 
 
 def build_demo_scenario(*, core_count: int, memory_bytes: int) -> Scenario:
     affordable_count = min(core_count * _DEVICES_PER_CORE, memory_bytes // _DEVICE_MEMORY_BYTES, _MAX_DEVICE_COUNT)
     device_count = max(_MIN_DEVICE_COUNT, affordable_count)
-    full_count = min(device_count, core_count * _FULL_DEVICES_PER_CORE)
+    full_count = min(device_count, round(core_count * _FULL_DEVICES_PER_CORE))
+    precomputed_fps = max(_MIN_PRECOMPUTED_FPS, core_count * _PRECOMPUTED_FRAMES_PER_CORE_S // device_count)
     return Scenario.model_validate(
         {
             "seed": 7,
@@ -25,7 +26,8 @@ def build_demo_scenario(*, core_count: int, memory_bytes: int) -> Scenario:
             "fleet": {
                 "device_count": device_count,
                 "precomputed_fraction": 1 - full_count / device_count,
-                "fps": min(_MAX_FPS, max(_MIN_FPS, core_count * _FRAMES_PER_CORE_S // device_count)),
+                "fps": _FPS,
+                "precomputed_fps": min(_FPS, precomputed_fps),
                 "district_skew": 0.2,
                 "activity_skew": 0.5,
                 "conditions": ["day", "night", "rain", "fog"],

@@ -111,8 +111,8 @@ def build_budget_plan(scenario: Scenario, configuration: Configuration, device: 
     plan = build_default_plan(configuration)
     if not device.has_low_budget:
         return plan
-    frame_count = max(1, round(scenario.fleet.fps * scenario.duration_s / 2))
-    levels = compute_limits(configuration.privacy.build_profile(), fps=scenario.fleet.fps).levels
+    frame_count = max(1, round(device.fps * scenario.duration_s / 2))
+    levels = compute_limits(configuration.privacy.build_profile(), fps=device.fps).levels
     feature_budget = levels[(len(levels) - 1) // 2] * frame_count
     return BudgetPlan(
         feature_budget=feature_budget, training_budget=plan.training_budget, planned_frame_count=frame_count

@@ -24,6 +24,7 @@ class DevicePlan:
     has_low_budget: bool
     phase_s: float  # the time of the first capture
     is_precomputed: bool
+    fps: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +61,9 @@ class Fleet:
         activity_weights = [(rank + 1) ** -settings.activity_skew for rank in range(device_count)]
         mean_activity_weight = sum(activity_weights) / device_count
         districts = (district for district, size in enumerate(scenario.compute_district_sizes()) for _ in range(size))
+        precomputed_count = round(settings.precomputed_fraction * device_count)
+        precomputed_fps = settings.precomputed_fps or settings.fps
+        rates = [precomputed_fps if rank < precomputed_count else settings.fps for rank in precomputation_ranks]
         self.devices = [
             DevicePlan(
                 device_id=f"camera-{index:05}",
@@ -69,8 +73,9 @@ class Fleet:
                 condition=settings.conditions[condition_ranks[index] % len(settings.conditions)],
                 activity=min(1, activity_weights[activity_ranks[index]] / mean_activity_weight),
                 has_low_budget=budget_ranks[index] < round(settings.low_budget_fraction * device_count),
-                phase_s=phase_ranks[index] / device_count / settings.fps,
-                is_precomputed=precomputation_ranks[index] < round(settings.precomputed_fraction * device_count),
+                phase_s=phase_ranks[index] / device_count / rates[index],
+                is_precomputed=precomputation_ranks[index] < precomputed_count,
+                fps=rates[index],
             )
             for index, district in enumerate(districts)
         ]
@@ -80,7 +85,9 @@ class Fleet:
             full_plans = (plan for plan in plans if not plan.is_precomputed)
             while devices := tuple(itertools.islice(full_plans, settings.devices_per_process)):
                 self.processes.append(DeviceProcessPlan(devices[0].device_id, devices))
-            self.processes += _group_precomputed_devices([plan for plan in plans if plan.is_precomputed], settings.fps)
+            self.processes += _group_precomputed_devices(
+                [plan for plan in plans if plan.is_precomputed], precomputed_fps
+            )
         # Hosts get processes in turn, so this order gives each the same share of both kinds.
         self.processes.sort(key=lambda process: process.devices[0].is_precomputed)
 

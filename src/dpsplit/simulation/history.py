@@ -19,10 +19,12 @@ from msgspec import Struct
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
+from dpsplit.device.frames import Reason
 from dpsplit.privacy.profiles import Profile
 
 FORMAT_VERSION = 4
 RUN_FILE_NAME = "run.json"
+INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.BUDGET_CLOSED)
 
 
 def read_udp_drop_count() -> int:
@@ -71,6 +73,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     seed: int
     duration_s: float
     fps: float
+    precomputed_fps: float | None = None
     round_interval_s: float
     round_trip_ms: float = 0
     has_steady_grants: bool = False

@@ -91,6 +91,7 @@ def build_run_record(
         seed=scenario.seed,
         duration_s=scenario.duration_s,
         fps=scenario.fleet.fps,
+        precomputed_fps=scenario.fleet.precomputed_fps,
         round_interval_s=scenario.cluster.round_interval_s,
         has_steady_grants=scenario.fleet.has_steady_grants,
         round_trip_ms=scenario.network.round_trip_ms,

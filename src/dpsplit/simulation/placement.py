@@ -137,5 +137,5 @@ def _choose_worker_counts(scenario: Scenario, placement: Placement) -> list[int]
     if placement.host_index not in placement.hosts_by_role.get(Role.DEVICE, [placement.host_index]):
         return [max(1, core_count - 1)] * edge_count  # the control process needs a core too
     sizes = scenario.compute_district_sizes()
-    peak_rates = ((size + sizes[0] / max(1, edge_count - 1)) * scenario.fleet.fps for size in sizes)
+    peak_rates = ((size + sizes[0] / max(1, edge_count - 1)) * scenario.fleet.mean_fps for size in sizes)
     return [max(1, min(math.ceil(rate / _FRAMES_PER_WORKER_S), core_count // 2)) for rate in peak_rates]

@@ -33,6 +33,7 @@ from dpsplit.simulation import device_memory
 from dpsplit.simulation.approver import run_approver
 from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.simulation.fleet import DevicePlan, Fleet
+from dpsplit.simulation.history import INELIGIBLE_REASONS
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.peer_relay import relay_peer_traffic
@@ -49,7 +50,6 @@ START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
 _CONTROLLER_EVENT_TYPES = (CostChosen, ScoresObserved, StatusObserved)  # recorded only for a few full devices
-_INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.BUDGET_CLOSED)
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
     "leadership_acquired": (),
@@ -74,7 +74,7 @@ class SimulationProgram:
         self._server_rows = {name: row for (role, name), row in self._rows.items() if role is not Role.DEVICE}
         for role in roles.SERVER_ROLES:
             roles.load_entry_point(role)
-        host_frame_rate = int(local_device_count) * self._scenario.fleet.fps
+        host_frame_rate = int(local_device_count) * self._scenario.fleet.mean_fps
         self._shedder = LoadShedder(self._table, host_frame_rate, self._scenario.network)
         if int(local_device_count):
             # A file in memory: writing the bank back to disk would delay the store's fsync calls.
@@ -129,8 +129,8 @@ class SimulationProgram:
         return self._frame_bank.open_camera(self._clip_indexes[device_index], device_index)
 
     def _read_frame(self, device_index: int, frame_index: int) -> Pixels:
-        timestamp_s = self._plans[device_index].phase_s + frame_index / self._scenario.fleet.fps
-        return self._open_scene(device_index).get_frame(get_scene_index(timestamp_s))
+        plan = self._plans[device_index]
+        return self._open_scene(device_index).get_frame(get_scene_index(plan.phase_s + frame_index / plan.fps))
 
     def _build_runtime(
         self, role: Role, name: str, row: int, notify: Callable[..., None], *, is_precomputed: bool = False
@@ -173,10 +173,10 @@ class SimulationProgram:
         runtime, recorder = self._build_runtime(
             Role.DEVICE, plan.device_id, row, notify, is_precomputed=plan.is_precomputed
         )
-        scene, fps = self._open_scene(plan.index), self._scenario.fleet.fps
+        scene, fps = self._open_scene(plan.index), plan.fps
 
         counts = {None: self._table.offloaded_counts} | {
-            reason: self._table.ineligible_counts if reason in _INELIGIBLE_REASONS else self._table.local_counts
+            reason: self._table.ineligible_counts if reason in INELIGIBLE_REASONS else self._table.local_counts
             for reason in Reason
         }
 

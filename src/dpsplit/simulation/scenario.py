@@ -153,6 +153,7 @@ class FleetSettings(Settings):
     devices_per_process: Integer = Field(default=1, ge=1)
     precomputed_fraction: Number = Field(default=0, ge=0, le=1)
     fps: Number = Field(default=15, gt=0, le=MAX_FPS)
+    precomputed_fps: Number | None = Field(default=None, gt=0, le=MAX_FPS)  # default: fps
     district_skew: Number = Field(default=0, ge=0)
     activity_skew: Number = Field(default=0, ge=0)
     bus_fraction: Number = Field(0.5, ge=0, le=1)
@@ -164,6 +165,16 @@ class FleetSettings(Settings):
     # True runs the production path, a process per gradient. It is off because it needs several times the CPU for
     # training; turn it on to test or measure that path (journal/simulated-training.md).
     forks_for_training: bool = False
+
+    @model_validator(mode="after")
+    def check_rates(self) -> Self:
+        if (self.precomputed_fps or 0) > self.fps:
+            raise ValueError(f"precomputed_fps = {self.precomputed_fps:g}: must be at most fps = {self.fps:g}")
+        return self
+
+    @property
+    def mean_fps(self) -> float:
+        return self.fps + self.precomputed_fraction * ((self.precomputed_fps or self.fps) - self.fps)
 
 
 class PrivacySettings(Settings):

@@ -147,8 +147,8 @@ def _check_feature_spend(history: DeviceHistory, account: Account, summary: Summ
         earlier_granted, earlier_requested = earlier_granted + granted, earlier_requested + requested
         spent += run_spend
         if reservations:
-            age_s = math.inf if run_record.has_steady_grants else frame_count / run_record.fps
-            grant_frame_count = math.ceil(min(MAX_GRANT_S, FIRST_GRANT_S + 2 * age_s) * run_record.fps)
+            age_s = math.inf if run_record.has_steady_grants else frame_count / history.fps
+            grant_frame_count = math.ceil(min(MAX_GRANT_S, FIRST_GRANT_S + 2 * age_s) * history.fps)
             max_forfeited += max(_MIN_GRANT_FRAME_COUNT, grant_frame_count) * history.limits.cap
     recorded = account.feature_spend
     summary.check_item(

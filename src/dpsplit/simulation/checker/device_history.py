@@ -102,7 +102,11 @@ class DeviceHistory:
 
     @property
     def limits(self) -> Limits:
-        return derive_limits(self.run_record.profile, self.run_record.fps)
+        return derive_limits(self.run_record.profile, self.fps)
+
+    @property
+    def fps(self) -> float:
+        return (self.device.is_precomputed and self.run_record.precomputed_fps) or self.run_record.fps
 
     def list_events(self, event_type: type[EventT]) -> list[tuple[float, EventT]]:
         return [entry for run in self.runs for entry in run.events.list_events(event_type)]

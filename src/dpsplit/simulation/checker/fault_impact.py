@@ -74,7 +74,7 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames, summary: Su
     own_starts_s = [fault.start_s for fault in history.own_faults if fault.action not in _TRANSPARENT_ACTIONS]
     continues_wait[frames.times_s.searchsorted(own_starts_s)] = False
     wait_starts_s = np.where(is_waiting & ~continues_wait[:-1], frames.times_s, -np.inf)
-    waits_s = (frames.times_s - np.maximum.accumulate(wait_starts_s))[is_waiting] + 1 / history.run_record.fps
+    waits_s = (frames.times_s - np.maximum.accumulate(wait_starts_s))[is_waiting] + 1 / history.fps
     summary.add_maximum("offloading_wait_s", float(waits_s.max(initial=0)))
 
 

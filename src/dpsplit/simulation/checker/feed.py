@@ -30,12 +30,12 @@ def check_device_feed(history: DeviceHistory, observations: DeviceObservations |
     if observations is None:
         return
     send_times_s = np.concatenate([[], *(run.transmissions["time_s"] for run in history.runs)])
-    check_counts(history.device.device_id, observations, send_times_s, history.run_record.fps, summary)
+    check_counts(history.device.device_id, observations, send_times_s, history.fps, summary)
     summary.add_evidence("F1", len(observations.frames))
     summary.add_total("feed/repeated_count", len(observations.frames) - len(set(observations.frames)))
     if len(history.runs) == 1:  # sequences identify releases
         record, answers = history.run_record, history.runs[0].answers
-        delay_s = _MAX_FEED_DELAY_S + _MAX_LAG_FRAME_COUNT / record.fps
+        delay_s = _MAX_FEED_DELAY_S + _MAX_LAG_FRAME_COUNT / history.fps
         # The frames of a watched camera pass through the memory of an edge and the feed service, and die with them.
         faults = [fault for fault in record.faults if fault.role in ("edge", "feed")]
         run_times_s = answers["time_s"] - record.start_monotonic_s

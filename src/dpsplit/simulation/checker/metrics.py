@@ -13,7 +13,7 @@ from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun,
 from dpsplit.simulation.checker.fault_impact import EligibleFrames, add_fault_impact, get_fault_key
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
 from dpsplit.simulation.feed_observer import DeviceObservations
-from dpsplit.simulation.history import FaultRecord, RunRecord
+from dpsplit.simulation.history import INELIGIBLE_REASONS, FaultRecord, RunRecord
 from dpsplit.simulation.recorded_events import ReleaseSampled, ResultSampled
 from dpsplit.simulation.scenario import STOPPING_ACTIONS
 
@@ -28,7 +28,6 @@ SPEND_POINT_COUNT = 120
 _PAUSE_MARGIN_S = 0.5
 # A device with a fault of its own this close to an edge's fault is left out of that failover's metric.
 _OWN_FAULT_MARGIN_S = 10
-_INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.BUDGET_CLOSED)
 
 
 def add_metrics(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
@@ -58,12 +57,10 @@ def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> El
     latencies_ms = (results["time_s"] - captures["value"]) * 1000
     pauses = [fault for fault in history.own_faults if fault.action in STOPPING_ACTIONS]
     is_timed = has_result & ~history.is_during(captures["value"], pauses, margin_s=_PAUSE_MARGIN_S)
-    is_eligible = ~run.has_reason(results, *_INELIGIBLE_REASONS)
+    is_eligible = ~run.has_reason(results, *INELIGIBLE_REASONS)
 
     exhausted_at_s = captures["value"][run.has_reason(results, Reason.BUDGET_EXHAUSTED)].min(initial=np.inf)
-    skip_times_s = np.concatenate(
-        [[], *(skip["time_s"] - np.arange(skip["size"]) / run_record.fps for skip in run.skips)]
-    )
+    skip_times_s = np.concatenate([[], *(skip["time_s"] - np.arange(skip["size"]) / history.fps for skip in run.skips)])
     is_skip_eligible = (skip_times_s < exhausted_at_s) & ~history.is_during(skip_times_s, pauses, margin_s=0)
     eligible_times_s = np.concatenate(
         [times_s[is_eligible], skip_times_s[is_skip_eligible] - run_record.start_monotonic_s]

@@ -154,7 +154,7 @@ def _check_schedule(run: ProcessRun, summary: Summary) -> None:
 
 def _replay_controller(history: DeviceHistory, run: ProcessRun, summary: Summary) -> None:
     """A second controller, which is given only the releases, the replies and the budget, must choose the same costs."""
-    controller, costs = NoiseController(compute_limits(history.run_record.profile, fps=history.run_record.fps)), []
+    controller, costs = NoiseController(compute_limits(history.run_record.profile, fps=history.fps)), []
     samples = {sample.sequence: sample for _, sample in run.events.list_events(ReleaseSampled)}
     list_events = run.events.list_events
     events = list_events(CostChosen) + list_events(ScoresSampled) + list_events(StatusObserved)
@@ -207,7 +207,7 @@ def _check_frames_across_runs(history: DeviceHistory, summary: Summary) -> None:
         releases["frame_index"],
     )
     frame_indexes, costs = releases["frame_index"].astype(np.int64), releases["cost"].astype(np.int64)
-    allowances = np.diff(frame_indexes, prepend=0).clip(0) * (limits.rate_per_s / history.run_record.fps)
+    allowances = np.diff(frame_indexes, prepend=0).clip(0) * (limits.rate_per_s / history.fps)
     summary.check_items(
         "B2",
         compute_window_excesses(costs, allowances) <= limits.burst + limits.rate_per_s * _TIMESTAMP_RESOLUTION_S,

@@ -63,7 +63,7 @@ def check_device_traffic(history: DeviceHistory, summary: Summary) -> None:
         summary.add_maximum("queued_frame_count", queued_count)
         summary.check_item(
             "L4",
-            queued_count <= MAX_QUEUED_S * max(history.run_record.fps, 1),
+            queued_count <= MAX_QUEUED_S * max(history.fps, 1),
             f"{run.label}: {queued_count} frames waited for their results at once",
         )
 

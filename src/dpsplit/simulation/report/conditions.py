@@ -5,6 +5,8 @@ from typing import Any, Literal, NamedTuple
 from rich.table import Column, Table
 from rich.text import Text
 
+from dpsplit.simulation.history import INELIGIBLE_REASONS
+
 CONDITION_TITLES = {
     "P1": "No message holds canary pixels",
     "P2": "Nothing sent equals a clean value",
@@ -101,9 +103,16 @@ def describe_verdict(report: dict[str, Any]) -> list[str]:
     if not any(outcome.status == "missed" for outcome in outcomes):
         return [*sentences, "It met every goal of availability that it measured."]
     skipped_count, local_reasons = report["frames"]["skipped"], report["local_reasons"]
-    causes = [f"{count:,} {reason.replace('_', ' ')}" for reason, count in local_reasons.items() if count]
+    causes = [
+        f"{count:,} {reason.replace('_', ' ')}"
+        for reason, count in local_reasons.items()
+        if count and reason not in INELIGIBLE_REASONS
+    ]
     causes += [f"{skipped_count:,} skipped because this machine had no free core"] * bool(skipped_count)
-    return [*sentences, f"Goals depend on free CPU. Frames not offloaded, by cause: {', '.join(causes) or 'none'}."]
+    return [
+        *sentences,
+        f"Goals depend on free CPU. Eligible frames not offloaded, by cause: {', '.join(causes) or 'none'}.",
+    ]
 
 
 def build_promise_table(report: dict[str, Any]) -> Table:

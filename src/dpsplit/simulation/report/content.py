@@ -46,6 +46,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         "seed": run_record.seed,
         "duration_s": run_record.duration_s,
         "fps": run_record.fps,
+        "precomputed_fps": run_record.precomputed_fps or run_record.fps,
         "host_count": totals["host_count"],
         "device_count": device_count,
         "device_process_count": totals["device_process_count"],
