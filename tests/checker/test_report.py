@@ -36,7 +36,16 @@ def test_report_counts_what_the_devices_did(script):
     write_report(script.directory.parent)
     report = json.loads((script.directory.parent / "report.json").read_text())
     assert report["violations"] == []
-    assert set(report["conditions_checked"]) == CONDITION_TITLES.keys() - {"P6", "S1", "F1", "F2", "L1", "L2", "L3"}
+    assert set(report["conditions_checked"]) == CONDITION_TITLES.keys() - {
+        "P6",
+        "S1",
+        "F1",
+        "F2",
+        "L1",
+        "L2",
+        "L3",
+        "L6",
+    }
     counts = {"scheduled": 207, "captured": 202, "skipped": 5, "eligible": 206, "offloaded": 200, "local": 2, "late": 1}
     assert report["frames"] == counts
     assert [district["offloaded_fraction"] for district in report["districts"]] == [200 / 206, None]

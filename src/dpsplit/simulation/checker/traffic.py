@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.protocol import budget_messages, edge_messages, messages, round_messages
+from dpsplit.protocol import budget_messages, edge_messages, fleet_statement, messages, round_messages
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method
@@ -25,7 +25,7 @@ MAX_STORE_BYTES = 3 * 2**30
 
 _DEVICE_METHODS = {
     method.name: method
-    for module in (budget_messages, edge_messages, messages, round_messages)
+    for module in (budget_messages, edge_messages, fleet_statement, messages, round_messages)
     for method in vars(module).values()
     if isinstance(method, Method) and Role.DEVICE in method.callers
 }
