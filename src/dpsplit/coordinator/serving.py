@@ -56,12 +56,18 @@ class Serving:
             return
         serving = await self._registry.read_serving_version()
         if 0 < (latest_version := await self._registry.read_latest_version()) < min_version:
-            await self._commit_again(latest_version, serving.version or latest_version)
-        first = await self._registry.read_version(min_version)
-        if 0 < serving.version == first.source_version:
-            parent = await self._registry.read_unverified_version(first.statement.parent_version)
-            if parent.statement.digest != first.statement.digest:
-                await self._commit_again(min_version, parent.statement.version)
+            await self._commit_again(latest_version, serving if serving.version else ServingVersion(latest_version))
+        if not 0 < serving.version < min_version:
+            return
+        first = (await self._registry.read_version(min_version)).statement
+        source, parent = [
+            (await self._registry.read_unverified_version(version)).statement
+            for version in (serving.version, first.parent_version)
+        ]
+        if source.digest == first.digest:
+            with contextlib.suppress(PermissionDeniedError):  # The backup predates a rotation.
+                if parent.digest != first.digest:
+                    await self._commit_again(min_version, ServingVersion(parent.version))
             with contextlib.suppress(ConflictError):
                 await self._registry.replace_serving_version(serving, ServingVersion(min_version, serving.approval))
 
@@ -98,6 +104,16 @@ class Serving:
         digest = (await self._registry.read_version(serving.version)).statement.digest
         return check_approval(self._configuration, digest, serving.approval)
 
-    async def _commit_again(self, parent_version: int, source_version: int) -> None:
-        candidate = await self._registry.build_rollback(parent_version, source_version)
+    async def _commit_again(self, parent_version: int, source: ServingVersion) -> None:
+        """Under a retired key, installed or approved weights are still verified, but their manifest is not."""
+        try:
+            candidate = await self._registry.build_rollback(parent_version, source.version)
+        except PermissionDeniedError as error:
+            statement = (await self._registry.read_unverified_version(source.version)).statement
+            try:
+                check_approval(self._configuration, statement.digest, source.approval)
+            except PermissionDeniedError:
+                raise error from None
+            content = await self._registry.read_content(statement)
+            candidate = Candidate(parent_version=parent_version, content=content, origin="base")
         await self._registry.commit_version(candidate, self._runtime.get_wall_time_s())

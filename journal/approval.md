@@ -1,0 +1,34 @@
+# Approval
+
+## Problem
+
+Once a release derives from the detector's boxes, the weights decide what a box means. Hostile weights can write a face into
+box positions, at about 575 bit/s under epsilon 32. Release 0.2 ran any version with a coordinator's signature, and the
+coordinator signed whatever it found in the store. An import with permuted head weights went live in 8 s and stored false zeros.
+
+## Decisions
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Where is the public key? | The credential bundle; the device's configuration | The configuration. A bundle is issued by the operator's authority, which could then replace an officer's key. |
+| What is signed? | (serial, version, digest); (serial, digest, graph digest) | The second. The first draft bound the version number. A restore must renumber versions, so every restore would have stopped all cameras until the key's holder acted. The serial orders approvals, and the version orders results. |
+| What is the reference of a measurement? | The serving model; the last one that a person approved | The second, kept beside the key. Against the serving model, an unattended approver would accept a loss of 0.05 every ten minutes. |
+| How does `--watch` know that a change is inside the basis? | Project the weights' difference; store the coefficients | The file stores base weights, basis and coefficients. The test is then equality of everything else, and one norm. The same layout gives a device its frozen teacher without a second download. |
+| Which accuracy? | The edge's tracks; the device's boxes | The device's boxes above the mechanism's emission score. They are repeatable, so noise refuses nothing. Plain AP would pass a model whose scores are all too low to be released. The tracks are measured only when the spec changes, since a wrong grid leaves the boxes intact. |
+| Old signatures after a rotation | Sign again on every read (0.2); keep retired keys; renew during the rotation | Renew. A retired key may be the stolen one. |
+
+## What went wrong on the way
+
+- Refusing every unverified version broke the restore of a backup from before a rotation, which a test of 0.2 caught. Weights that
+  are installed or approved are verified without the coordinator's signature, so they are now committed again as a base model.
+- The version record was not the only unverified input of a signature. A round's fixed sum and the optimiser's state also came
+  from the store. The sum is now signed, and the optimiser has no state.
+- An edge loads a version when a release names it, and announces the highest that it has loaded. One device could have made it
+  announce an unapproved parent to all. It now loads only versions up to the serving one.
+- A `model.path` of format 2 counted as installed, so the coordinator marked a model that cannot run as serving.
+
+## Limits
+
+The default norm of 250 is about twice what 32 rounds of 1,500 devices moved (111 to 115, `federated_gain.py`). It bounds how far an
+unattended key drifts, and is no privacy bound: no attack inside that norm was tried. The measurements use fixed clips, so a hostile
+coordinator that knows them can fit weights to pass. An approver should use `--data` and `--video` that the servers do not have.
