@@ -22,6 +22,16 @@ def test_crash_during_a_write_leaves_the_previous_content_and_one_temporary_file
     assert len(list(tmp_path.iterdir())) == 2
 
 
+def test_equal_files_of_a_large_batch_can_be_replaced_one_by_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "MIN_SYNCFS_FILE_COUNT", 2)
+    first, second, third = paths = [tmp_path / name / "trust" for name in "abc"]
+    files.write_files_atomically(dict.fromkeys(paths, b"shared"))
+    assert first.stat().st_nlink == 3
+    second.with_name(".trust.partial").hardlink_to(first)  # as a crash during the renames leaves it
+    files.write_file_atomically(second, b"own")
+    assert [path.read_bytes() for path in (first, second, third)] == [b"shared", b"own", b"shared"]
+
+
 def test_large_batch_is_synchronized_before_and_after_its_renames(tmp_path, monkeypatch):
     snapshots, synchronize_file_system = [], files._synchronize_file_system
 

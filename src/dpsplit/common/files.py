@@ -13,6 +13,8 @@ MAX_MODEL_BYTES = 16 * 2**20
 _MAX_SMALL_FILE_BYTES = 2**16
 # `syncfs` also waits for other programs' writes, so it is faster than an `fsync` per file only for many files.
 MIN_SYNCFS_FILE_COUNT = 4096
+_RENAME_THREAD_COUNT = 16
+_MAX_LINK_COUNT = 1000  # below the limit of every Linux file system
 
 
 def read_small_file(path: Path) -> bytes:
@@ -42,20 +44,45 @@ def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], N
 
 
 def write_files_atomically(contents: Mapping[Path, bytes]) -> None:
-    """`write_file_atomically` for each path, in order, in directories that are created if necessary.
+    """`write_file_atomically` for each path, in order within each directory. Missing directories are created.
 
-    Each step is taken for all files before the next, so that they share the file system's commits.
+    Each step is taken for all files before the next, so that they share the file system's commits. In a large
+    batch, equal files of one owner are hard links, which cost no block and no inode to create or to replace.
     """
     directories = {path.parent for path in contents}
-    changed_directories = directories.union(*map(_create_directory, sorted(directories)))
+    changed_directories = directories.union(*map(_create_directory, sorted(directories, key=str)))
     with _open_synchronizer(directories, len(contents)) as synchronize_paths:
-        for path, content in contents.items():
+        temporary_paths = _write_temporary_files(contents, directories)
+        synchronize_paths(temporary_paths)
+        _rename_files(zip(temporary_paths, contents, strict=True), len(contents))
+        synchronize_paths(changed_directories)
+
+
+def _rename_files(renames: Iterable[tuple[Path, Path]], file_count: int) -> None:
+    """Replacing a file waits for the disk, so a large batch uses threads. Each directory keeps its order."""
+    groups: list[list[tuple[str, str]]] = [
+        [] for _ in range(1 if file_count < MIN_SYNCFS_FILE_COUNT else _RENAME_THREAD_COUNT)
+    ]
+    for source, target in renames:
+        groups[hash(target.parts[:-1]) % len(groups)].append((str(source), str(target)))
+    with ThreadPoolExecutor(len(groups)) as executor:
+        list(executor.map(lambda group: list(itertools.starmap(os.replace, group)), groups))
+
+
+def _write_temporary_files(contents: Mapping[Path, bytes], directories: Iterable[Path]) -> list[Path]:
+    owners = {path: (status.st_dev, status.st_uid) for path in directories for status in [path.stat()]}
+    links: dict[object, list[Path]] = {}
+    temporary_paths = list(map(_get_temporary_path, contents))
+    for temporary_path, (path, content) in zip(temporary_paths, contents.items(), strict=True):
+        equal_paths = links.setdefault((content, owners[path.parent]), [])
+        if len(contents) >= MIN_SYNCFS_FILE_COUNT and len(equal_paths) % _MAX_LINK_COUNT:
+            temporary_path.unlink(missing_ok=True)
+            temporary_path.hardlink_to(equal_paths[-1])
+        else:
             with _open_temporary_file(path) as file:
                 file.write(content)
-        synchronize_paths(map(_get_temporary_path, contents))
-        for path in contents:
-            _get_temporary_path(path).replace(path)
-        synchronize_paths(changed_directories)
+        equal_paths.append(temporary_path)
+    return temporary_paths
 
 
 @contextlib.contextmanager
@@ -133,6 +160,8 @@ def _get_temporary_path(path: Path) -> Path:
 
 def _open_temporary_file(path: Path) -> BinaryIO:
     temporary_path = _get_temporary_path(path)
+    if temporary_path.is_file() and temporary_path.lstat().st_nlink > 1:  # a crash has left a link to a file in use
+        temporary_path.unlink()
     file = os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600), "wb")
     if path.exists() and path.stat().st_uid == path.parent.stat().st_uid:
         inherit_directory_owner(temporary_path)

@@ -81,6 +81,7 @@ class _KeySet:
 
     def __init__(self, directory: Path) -> None:
         self.roots = x509.load_pem_x509_certificates(read_small_file(directory / credentials.AUTHORITY_FILE_NAME))
+        self.root_pems = [root.public_bytes(_PEM) for root in self.roots]
         self.server_root, self.device_root = self.roots
         self.trust = msgspec.json.decode(read_small_file(directory / credentials.TRUST_FILE_NAME), type=Trust)
         self.key = read_tls_key(directory / credentials.KEY_FILE_NAME)
@@ -211,7 +212,7 @@ class Authority:
 
     def get_trusted_roots(self, role: Role) -> bytes:
         root_count = 1 if role is Role.DEVICE else 2
-        return b"".join(root.public_bytes(_PEM) for key_set in self._key_sets for root in key_set.roots[:root_count])
+        return b"".join(root for key_set in self._key_sets for root in key_set.root_pems[:root_count])
 
     def build_public_files(self, directory: Path, role: Role, certificate: x509.Certificate) -> dict[Path, bytes]:
         """Return the public files of a credential directory. The last, the trust file, marks it as complete."""

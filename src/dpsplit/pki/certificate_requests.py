@@ -166,6 +166,7 @@ def renew_bundles(
 
 def renew_local_credentials(configuration: Configuration, authority: Authority) -> int:
     """Renew each credential directory of this machine for its present key, and return their number."""
+    trust_json = authority.trust_json
 
     def build_files(path: Path) -> dict[Path, bytes]:
         try:
@@ -174,21 +175,20 @@ def renew_local_credentials(configuration: Configuration, authority: Authority) 
             raise InvalidInputError(f"{path}: not a certificate: {error}") from error
         if not (applicant := _accept_renewal(authority, certificate, path)):
             return {}
+        role, directory = applicant.identity.role, path.parent
         shared_contents = {
-            path.with_name(credentials.AUTHORITY_FILE_NAME): authority.get_trusted_roots(applicant.identity.role),
-            path.with_name(credentials.TRUST_FILE_NAME): _advance_trust(
-                path.parent, authority.trust_json, authority.directory
-            ),
-            path.with_name(credentials.ROLE_KEY_FILE_NAME): authority.get_role_key(applicant.identity.role),
+            credentials.AUTHORITY_FILE_NAME: authority.get_trusted_roots(role),
+            credentials.TRUST_FILE_NAME: _advance_trust(directory, trust_json, authority.directory),
+            credentials.ROLE_KEY_FILE_NAME: authority.get_role_key(role),
         }
         return {
             shared_path: content
-            for shared_path, content in shared_contents.items()
-            if content and not _has_content(shared_path, content)
+            for name, content in shared_contents.items()
+            if content and not _has_content(shared_path := directory / name, content)
         } | {path: _sign_certificate(configuration, authority, applicant)}
 
     paths = configuration.credentials_directory.glob(f"*/*/{credentials.CERTIFICATE_FILE_NAME}")
-    return _write_renewals(build_files, sorted(paths))
+    return _write_renewals(build_files, sorted(paths, key=str))
 
 
 def _advance_trust(directory: Path, trust_json: bytes, source: Path) -> bytes:

@@ -111,11 +111,16 @@ def is_certified(certificate: x509.Certificate, roots_pem: bytes) -> bool:
 
 def is_signed_by_authority(content: bytes, signatures: Iterable[bytes], roots_pem: bytes) -> bool:
     with contextlib.suppress(*CERTIFICATE_ERRORS):
-        for signature, root in itertools.product(signatures, x509.load_pem_x509_certificates(roots_pem)):
+        for signature, root_key in itertools.product(signatures, _load_root_keys(roots_pem)):
             with contextlib.suppress(InvalidSignature):
-                cast(ec.EllipticCurvePublicKey, root.public_key()).verify(signature, content, _ECDSA)
+                root_key.verify(signature, content, _ECDSA)
                 return True
     return False
+
+
+@functools.lru_cache(maxsize=4)
+def _load_root_keys(roots_pem: bytes) -> list[ec.EllipticCurvePublicKey]:
+    return [cast(ec.EllipticCurvePublicKey, root.public_key()) for root in x509.load_pem_x509_certificates(roots_pem)]
 
 
 @functools.lru_cache(maxsize=4)
