@@ -169,12 +169,12 @@ async def inject_fault(connector: EdgeConnector, fault: str, has_started: asynci
     """A stopped edge sends no ICMP error, like a host without power."""
 
     async def wait_for_problem() -> None:
-        client, edge = (
-            Runtime(connector.configuration, Role.MONITOR, "monitor").client,
-            connector.configuration.edges[0],
-        )
-        while not (problems := (await client.call_method(edge, GET_EDGE_STATUS, Empty(), timeout_s=60)).problems):  # noqa: ASYNC110
+        runtime, edge = Runtime(connector.configuration, Role.MONITOR, "monitor"), connector.configuration.edges[0]
+        problems = []
+        while not problems:
             await asyncio.sleep(0.2)
+            problems = (await runtime.client.call_method(edge, GET_EDGE_STATUS, Empty(), timeout_s=60)).problems
+        await runtime.client.close()
         result["problem"], result["named_after_s"] = problems[0].description, round(time.monotonic() - start_s, 1)
 
     await has_started.wait()
