@@ -192,11 +192,13 @@ async def inject_fault(connector: EdgeConnector, fault: str, has_started: asynci
 
 def summarize_devices(rows: list[tuple]) -> dict:
     districts, flags, move_times_s, standby_shares = zip(*rows, strict=True)
-    is_affected, (before, after) = np.array(districts) == 0, np.split(np.array(flags), [FAULT_TIME_S * MEAN_FPS], 1)
+    is_affected, fault_index = np.array(districts) == 0, FAULT_TIME_S * MEAN_FPS
+    before, in_flight, after = np.split(np.array(flags), [fault_index - 2, fault_index], 1)
     affected_moves = [times_s for district, times_s in zip(districts, move_times_s, strict=True) if district == 0]
     fractions = after[is_affected].reshape(is_affected.sum(), -1, MEAN_FPS).mean((0, 2))
     takeover_times_s = [next((time_s for time_s in times_s if time_s > 0), math.inf) for times_s in affected_moves]
-    takeover_p95_s, lost_counts = np.percentile(takeover_times_s, 95, method="higher"), (~after[is_affected]).sum(1)
+    takeover_p95_s = np.percentile(takeover_times_s, 95, method="higher")
+    lost_counts = (~np.hstack([in_flight, after])[is_affected]).sum(1)
     return {
         "on_time_before_fault": round(before.mean(), 5),
         "standby_traffic_before_fault": round(np.mean(standby_shares), 4),

@@ -29,7 +29,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from edge_load.workload import ACTIVITY_SKEWS, CAMERA, CLIP_COUNT, Workload, build_workload, measure_inference_rate
 
-BATCH_SIZE, WARM_UP_FRAME_COUNT = 150, 30
+BATCH_SIZE, WARM_UP_FRAME_COUNT = 300, 30
 LAYOUT = CameraLayout(
     (Line("across", ((0.5, 1), (0.5, 0))), Line("along", ((0, 0.7), (1, 0.7)))),
     (Zone("left", ((0, 0), (0.5, 0), (0.5, 1), (0, 1))),),
@@ -84,6 +84,8 @@ def measure_stages(workload: Workload, camera_count: int, frame_count: int) -> d
     for index, key in enumerate(keys):
         worker.run_command(worker_messages.AddSession(index, key, f"camera-{index}", 1, 2**60, CAMERA, False, 0))
     ciphers, client = list(map(AESGCM, keys)), socket.socket(type=socket.SOCK_DGRAM)
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**22)
+    client.settimeout(10)
     client.connect(worker.sockets[0].getsockname())
     layouts = [LayoutUpdate(f"camera-{index}", 1, encode_message(LAYOUT)) for index in range(camera_count)]
     install_timers(durations_s)

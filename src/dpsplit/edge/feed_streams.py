@@ -109,6 +109,20 @@ def _add_frames(
             total.last_observed_time_s = -np.inf
 
 
+@compile_cached
+def _add_occupants(occupancies: NDArray[np.int32], session_ids: NDArray[np.intp], occupants: Any) -> None:
+    """A frame's occupants are adjacent."""
+    counts, frame_index = np.zeros(occupancies.shape[2:], np.int32), -1
+    for occupant in occupants:
+        if occupant.frame_index != frame_index:
+            counts[:], frame_index = 0, occupant.frame_index
+        session_id, zone_index, class_index = session_ids[frame_index], occupant.zone_index, occupant.class_index
+        counts[zone_index, class_index] += 1
+        maximum = occupancies[1, session_id, zone_index, class_index]
+        occupancies[0, session_id, zone_index, class_index] += 1
+        occupancies[1, session_id, zone_index, class_index] = max(maximum, counts[zone_index, class_index])
+
+
 class StreamTable:
     """Arrays are indexed by session identifier. `summaries` collects the output until the caller takes it."""
 
@@ -170,14 +184,7 @@ class StreamTable:
 
     def add_occupants(self, session_ids: NDArray[np.integer], occupants: NDArray[np.void]) -> None:
         """`session_ids` has the session of each frame that `occupants` refers to."""
-        *_, zone_count, class_count = self._occupancies.shape
-        series_count, frame_indexes = zone_count * class_count, occupants["frame_index"].astype(np.intp)
-        keys = (frame_indexes * zone_count + occupants["zone_index"]) * class_count + occupants["class_index"]
-        keys, counts = np.unique(keys, return_counts=True)
-        keys = session_ids[keys // series_count].astype(np.intp) * series_count + keys % series_count
-        (sums, maxima), counts = self._occupancies.reshape(2, -1), counts.astype(np.int32)
-        np.add.at(sums, keys, counts)
-        np.maximum.at(maxima, keys, counts)
+        _add_occupants(self._occupancies, session_ids.astype(np.intp), occupants)
 
     def summarize_streams(self, session_ids: NDArray[np.intp], *, is_closed: bool = False) -> None:
         if not len(session_ids):

@@ -196,7 +196,7 @@ class WorkerFeed:
         self._table.add_frames(tracked, is_owned, is_counted & is_current)
         counted = _select_frames(tracked, is_counted)
         crossings, occupants = self._counter.count_frames(counted)
-        if len(occupants) and is_current:
+        if is_current:
             self._table.add_occupants(counted.frames["session_id"], occupants)
         if len(crossings):
             self._add_crossings(crossings)
