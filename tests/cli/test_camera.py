@@ -66,6 +66,12 @@ def test_detect_refuses_unsafe_arguments_and_keeps_existing_files(tmp_path):
     assert (video_path.read_bytes(), output_path.read_text()) == (content, "earlier results")
 
 
+def test_service_uses_the_calibration_beside_its_configuration_without_an_option(tmp_path):
+    (tmp_path / "calibration.toml").write_text("source_width = 160\nsource_height = 90\n")
+    arguments = ("serve", "device", write_test_pattern(tmp_path / "street.mp4"), "--config", tmp_path)
+    assert "started with 160 x 90" in run_command(*arguments, expected_status=2).stderr
+
+
 def test_resolution_change_ends_detection_before_a_larger_frame_is_used(tmp_path):
     parts = [write_test_pattern(tmp_path / f"{size}.ts", size=size, duration_s=1) for size in ("160x90", "320x180")]
     video_path, output_path = tmp_path / "joined.ts", tmp_path / "results.jsonl"

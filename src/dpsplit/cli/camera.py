@@ -125,7 +125,10 @@ def serve_device(
     configuration_path: ConfigurationOption = Path(),
     face_size_texts: FaceSizesOption = None,
     is_fixed: CameraTypeOption = None,
-    calibration_path: CalibrationOption = None,
+    calibration_path: Annotated[
+        Path | None,
+        typer.Option("--calibration", help="Masks. [default: calibration.toml beside the configuration, if it exists]"),
+    ] = None,
     device_id: DeviceOption = None,
     edge_name: EdgeOption = None,
     output_path: Annotated[
@@ -147,6 +150,10 @@ def serve_device(
     from dpsplit.device.video_pipeline import VideoJob, open_source
     from dpsplit.launcher.device_runtime import open_device_runtime
 
+    default_path = (
+        configuration_path if configuration_path.is_dir() else configuration_path.parent
+    ) / "calibration.toml"
+    calibration_path = calibration_path or (default_path if default_path.exists() else None)
     check_outputs([output_path, feed_path], [Path(source.address), calibration_path])
     job = VideoJob(
         *open_source(source, calibration_path),

@@ -17,7 +17,7 @@ from queue import SimpleQueue
 from dpsplit.camera import video
 from dpsplit.camera.calibration import Calibration, build_calibration, load_calibration
 from dpsplit.camera.video_schedule import FramePlan, plan_frames
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice, CameraOptions
@@ -181,6 +181,9 @@ class VideoPipeline:
         def prepare_frame() -> tuple[video.SourceFrame, Pixels] | None:
             if (frame := next(frames, None)) is None:
                 return None
+            if job.is_service and job.source.is_live and frame.letterbox != job.calibration.letterbox:
+                # The exit status is 1, so the service manager starts the device again, which then checks its masks.
+                raise DpsplitError(f"{job.source} has changed its frame size; the device must start again")
             job.calibration.check_geometry(frame.letterbox)
             pixels = frame.letterbox.resize_image(frame.image, INPUT_SCALE)
             # Only a live source's annotated video needs the image at its full size.
