@@ -19,8 +19,7 @@ SATURATED_BATCH_DURATION_S = 0.035
 # Fractions of the capacity. A worker offers to take devices up to one margin below its target. From one margin above,
 # it asks devices to move until it is at the target.
 _MIN_TARGET_UTILIZATION, MAX_TARGET_UTILIZATION, _UTILIZATION_MARGIN = 0.68, 0.85, 0.05
-# Of a worker's devices at a time. A lower load does not end stalls, so a stalling worker asks more of them to move.
-_SATURATED_MOVE_FRACTION, _STALLING_MOVE_FRACTION = 0.05, 0.5
+_SATURATED_MOVE_FRACTION = 0.05  # of a worker's devices at a time
 # A worker is stalling from this many stalls within the window, until at most one is left in it.
 MIN_STALL_DURATION_S, _MIN_STALL_COUNT, _STALL_WINDOW_S = 0.04, 8, 3.0
 # A worker is missing deadlines once it has missed this fraction in several consecutive rate windows.
@@ -128,7 +127,7 @@ class LoadEstimator:
         excess_rate = frame_rate - self.target_utilization / self.frame_duration_s
         margin_rate = _UTILIZATION_MARGIN / self.frame_duration_s
         if now_s < self._stalling_until_s:
-            return -max(excess_rate, _STALLING_MOVE_FRACTION * frame_rate)
+            return -frame_rate  # a lower load does not end the stalls
         if self.is_saturated(now_s) or self.describe_slowness(now_s) or excess_rate > margin_rate:
             return -max(excess_rate, _SATURATED_MOVE_FRACTION * frame_rate)
         return max(0.0, -excess_rate - margin_rate)
