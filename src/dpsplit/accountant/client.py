@@ -115,14 +115,6 @@ class OperatorClient:
         deployment_id = self.runtime.credentials.trust.deployment_id
         append_change(self.runtime, {}, Confirmation(log_key, deployment_id, self.restore_version))
 
-    async def copy_model_action(self, version: int) -> None:
-        """Copy the coordinator's log entry for the import or rollback `version` to the change log."""
-        entries = await retry_unavailable(lambda: self.store.scan_prefix(records.MODEL_ACTION_PREFIX))
-        for key, entry in entries.items():
-            if records.decode_record(key, entry.value, OperatorAction).changes["model"]["version"] == version:
-                append_change(self.runtime, {key: entry.value})
-                self.confirm_change(key)
-
     async def read_accounts(self, device_ids: Collection[str] | None = None) -> dict[str, Account]:
         """Return the accounts of `device_ids`, which must be enrolled, or all accounts."""
         if device_ids is None:

@@ -22,6 +22,7 @@ from dpsplit.cli.output import ConfigurationOption, JsonOption, format_time, pri
 from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
+    from dpsplit.accountant.client import OperatorClient
     from dpsplit.approval.approver import Verdict
     from dpsplit.approval.inspection import Inspector
     from dpsplit.detector.model import Model
@@ -230,6 +231,7 @@ def _commit_model(
     options: ApprovalOptions, model: "Model", name: str, reason: str, as_json: bool, **source: Any
 ) -> None:
     from dpsplit.approval.approver import Approver, load_reference_model
+    from dpsplit.backup.model_changes import log_model_change
     from dpsplit.pki.approval_key import KEY_FILE_NAME
 
     runtime = options.runtime
@@ -238,9 +240,11 @@ def _commit_model(
     if model != reference and (faults := options.inspector.list_faults(model, reference)):
         raise DpsplitError(f"refused {name}: {'; '.join(faults)}")
     statement = _run_with_registry(runtime, lambda registry: registry.commit_model(reason=reason, **source), reason)
-    run_with_client(runtime, lambda client: client.copy_model_action(statement.version))
-    if approver:
-        _run_with_registry(runtime, lambda _: approver.approve_version(statement.version, options.inspector))
+    try:
+        if approver:
+            _run_with_registry(runtime, lambda _: approver.approve_version(statement.version, options.inspector))
+    finally:
+        run_with_client(runtime, lambda client: log_model_change(client, statement.version))
     serving = _run_with_registry(runtime, lambda registry: registry.get_serving_version())
     state = "it serves" if serving.version >= statement.version else "it serves after `dpsplit models approve`"
     _print_result(statement, f"committed {name} as version {statement.version}; {state}", as_json)
@@ -260,6 +264,7 @@ def approve_version(
     withdraws_earlier: Annotated[
         bool, typer.Option("--withdraw-earlier", help="Stop every camera from releasing under an earlier approval.")
     ] = False,
+    reason: ReasonOption = "",
     options: ApprovalOptions,
     as_json: JsonOption = False,
 ) -> None:
@@ -283,17 +288,20 @@ def approve_version(
     if watch:
         stderr_console.print(f"signing changes in the trainable basis, up to a norm of {max_norm:g}", soft_wrap=True)
         _run_with_registry(runtime, lambda _: watch_versions())
-    verdict = _run_with_registry(runtime, lambda _: approver.approve_version(version or 0, inspector))
+    verdict = _run_with_registry(runtime, lambda _: approver.approve_version(version or 0, inspector), reason)
     _print_verdict(verdict, as_json)
     if verdict.faults:
         raise typer.Exit(1)
-    if withdraws_earlier:
-        run_with_client(
-            runtime,
-            lambda client: client.change_statement(
-                client.build_action("withdraw_approvals", ""), min_approval_serial=verdict.serial
-            ),
-        )
+
+    async def log_approval(client: "OperatorClient") -> None:
+        action = client.build_action("approve_model", reason)
+        action.changes["model"] = {"version": verdict.version, "serial": verdict.serial}
+        if withdraws_earlier:
+            await client.change_statement(action, min_approval_serial=verdict.serial)
+        else:
+            await client.log_action(action)
+
+    run_with_client(runtime, log_approval)
 
 
 def _print_verdict(verdict: "Verdict", as_json: bool) -> None:

@@ -87,7 +87,9 @@ def _print_tables(status: dict[str, Any]) -> None:
                 f"at most {totals['max_spent_fraction']:.2%}, {totals['exhausted_count']:,} exhausted"
             )
     if rounds := status["rounds"]:
-        print(f"Model version: {rounds['latest_version']}")
+        print(f"Model version: {rounds['serving_version'] or 'none'}")
+        if rounds["latest_version"] > rounds["serving_version"]:
+            print(f"Version {rounds['latest_version']} waits for `dpsplit models approve`")
         for outcome in rounds["recent_outcomes"][-_SHOWN_OUTCOME_COUNT:]:
             detail = outcome["reason"] or f"version {outcome['version']}, {outcome['contributor_count']:,} devices"
             print(f"Round {outcome['round_number']} {outcome['state']}: {detail}")

@@ -179,7 +179,10 @@ class _Coordinator:
             warnings += leader.list_warnings()
         elif configuration.rounds.enabled and configuration.aggregation_helper and configuration.rounds_disabled_reason:
             warnings.append(idle_reason)
-        return CoordinatorStatus(leader is not None, latest_version, open_round, idle_reason, outcomes, tuple(warnings))
+        serving_version = (await self._registry.read_serving_version()).version
+        return CoordinatorStatus(
+            leader is not None, latest_version, open_round, idle_reason, outcomes, tuple(warnings), serving_version
+        )
 
     async def _list_outcomes(self, caller: Identity, request: PageRequest) -> list[RoundOutcome]:
         current = await self._log.read_round()

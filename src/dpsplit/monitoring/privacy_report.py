@@ -10,7 +10,7 @@ import msgspec
 from dpsplit.accountant.client import OperatorClient, retry_unavailable
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.summary import build_device_record, summarize_fleet
-from dpsplit.detector.model import Model, parse_model
+from dpsplit.detector.model import Model, load_packaged_model, parse_model
 from dpsplit.feed.camera_setups import list_actions
 from dpsplit.monitoring import camera_guarantees
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_epsilon, convert_cost_to_rho
@@ -81,8 +81,9 @@ async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], 
     accounts = list((await client.read_accounts()).values())
     records = [build_device_record(account, configuration) for account in accounts]
     versions = await registry.list_versions()
-    latest_version = await registry.get_version()
-    model = parse_model(await registry.get_content(latest_version))
+    model = load_packaged_model()  # which cameras run while no version serves
+    if serving_version := (await registry.get_serving_version()).version:
+        model = parse_model(await registry.get_content(await registry.get_version(serving_version)))
     configured_guarantees = compute_guarantees(
         compute_limits(configuration.privacy.build_profile(), fps=configuration.fleet.fps),
         feature_budget=max((account.feature_budget for account in accounts), default=0),
@@ -106,7 +107,7 @@ async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], 
         "profile": groups[0]["profile"] if groups else configuration.privacy.profile,
         "configured_profile": configuration.privacy.profile,
         "fps": configuration.fleet.fps,
-        "model_version": latest_version.version,
+        "model_version": serving_version,
         "delta": DEFAULT_DELTA,
         "warnings": warnings,
         "claims": CLAIMS,

@@ -167,6 +167,7 @@ class CoordinatorStatus(Struct, frozen=True):
     idle_reason: str
     recent_outcomes: list[RoundOutcome]
     warnings: tuple[str, ...] = ()
+    serving_version: Count = 0
 
 
 class PageRequest(Struct, frozen=True):

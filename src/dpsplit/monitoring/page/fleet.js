@@ -81,7 +81,7 @@ function listTiles(status, alerted) {
       tone: failedCount ? "bad" : "",
       href: "#/outages",
     },
-    { label: "Model version", value: formatCount(status?.rounds?.latest_version) },
+    { label: "Model version", value: formatCount(status?.rounds?.serving_version) },
   ];
 }
 
