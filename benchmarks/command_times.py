@@ -20,10 +20,9 @@ from typing import Any
 
 from dpsplit.cli.main import app
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.feed.database import get_database_path
+from dpsplit.feed.database import FILE_NAME
 from dpsplit.pki.authority import generate_tls_key
 from dpsplit.protocol.identity import Role, build_subject
-from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.feed_observer import LAYOUT
 
 import msgspec
@@ -113,16 +112,19 @@ def time_page(timer: Timer, port: int, device_id: str) -> None:
 def time_fleet(timer: Timer, device_count: int) -> None:
     timer.time_commands("init .", "init-helper helper", "feed init", "budget plan", "epsilon --rho 1")
     configuration = load_configuration(timer.directory)
-    device_id = min(write_fleet_files(timer.directory, device_count))  # `fill_history` gives it a month of counts.
+    database_path = configuration.get_data_directory(Role.FEED, configuration.feed_services[0].name) / FILE_NAME
+    device_id = min(
+        device_ids := write_fleet_files(timer.directory, device_count)
+    )  # `fill_history` gives it a month of counts.
     with timer.run_servers("up .", "the page is at"):
         timer.time_commands("enroll local --csv devices.csv", "enroll renew", "lines import lines.json")
-    fill_history(get_database_path(configuration), CLASS_NAMES)
+    fill_history(database_path, device_ids)
     with timer.run_servers("up .", "the page is at"):
         timer.time_commands("budget show", "budget show --json", f"budget show {device_id}", "status")
         timer.time_commands("budget raise --all --lifetime-years 20 --reason test -y", "lines export", "sign-in")
         timer.time_commands("privacy-report", "privacy-report --output report.html", f"acknowledge {device_id}")
         timer.time_commands("devices", "devices --json", "devices --alerts", "devices --search depot3")
-        time_page(timer, configuration.feed_service.page_port, device_id)
+        time_page(timer, configuration.feed_services[0].page_port, device_id)
         timer.time_commands(
             f"counts --device {device_id} --since 30d", "counts --since 3h --interval 1h --csv counts.csv"
         )
@@ -135,7 +137,7 @@ def time_fleet(timer: Timer, device_count: int) -> None:
         timer.time_commands(
             "backup store.backup", "feed backup feed.backup", "revoke --csv devices.csv", "rotate start"
         )
-    get_database_path(configuration).parent.rename(timer.directory / "old-feed")
+    database_path.parent.rename(timer.directory / "old-feed")
     timer.time_commands("feed restore feed.backup", f"reset-store {configuration.store.members[0].name}")
     with timer.run_servers("serve store", "ready"):
         timer.time_commands("restore store.backup")
@@ -145,11 +147,9 @@ def time_files(timer: Timer, size: str, duration_s: int, clip_count: int) -> Non
     write_test_pattern(timer.directory / "video.mp4", size=size, duration_s=duration_s)
     write_synthetic_yolo_dataset(timer.directory / "data", clip_count=clip_count, frame_count=32)
     timer.time_commands(
-        "calibrate video.mp4 --fixed --face-size 40 --yes --output calibration",
-        "detect video.mp4 --calibration calibration --output fixed.jsonl",
-        "detect video.mp4 --face-size 40 --output moving.jsonl",
-        "detect video.mp4 --face-size 40 --output annotated.jsonl --annotated-video annotated.mp4",
-        "evaluate --data data/data.yaml --face-size 26",
+        "detect video.mp4 --output results.jsonl",
+        "detect video.mp4 --output annotated.jsonl --annotated-video annotated.mp4",
+        "evaluate --data data/data.yaml",
     )
 
 

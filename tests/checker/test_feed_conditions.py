@@ -1,5 +1,7 @@
 """Each way to break F2 makes the checker fail."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -12,7 +14,8 @@ from dpsplit.protocol.count_messages import ShapeNames
 from dpsplit.protocol.feed_messages import Crossing, ReportPart
 from dpsplit.simulation.checker import feed
 from dpsplit.simulation.checker.summary import Summary
-from dpsplit.simulation.feed_observer import DeviceObservations
+from dpsplit.simulation.feed_observer import Answer, DeviceObservations
+from dpsplit.simulation.history import FaultRecord
 from dpsplit.simulation.history_events import EventLog, EventWriter
 
 
@@ -24,17 +27,24 @@ CROSSINGS = (build_crossing(1, 10, 20), build_crossing(2, 30, 40))
 QUERIES = (([20, 0], [1, None]), ([30, 0], [2, None]))
 
 
-def find_violations(directory, *, found=CROSSINGS, stored=CROSSINGS, queries=QUERIES):
-    summary = Summary()
+def build_answer(time_s, count, name="feed-0", *, is_final=False):
+    return Answer(
+        time_s, name, [CountSeries("camera", "line", "gate", "cyclist", "forward", [20], [count], None)], is_final
+    )
+
+
+def find_violations(directory, *, found=CROSSINGS, stored=CROSSINGS, queries=QUERIES, answers=None, faults=()):
+    summary, record = Summary(), SimpleNamespace(start_monotonic_s=0, faults=faults)
     series = [[CountSeries("camera", "line", "gate", "cyclist", "forward", *query, None)] for query in queries]
-    feed.check_counts("camera", DeviceObservations([], series), np.arange(0, 30, 0.1), 10, summary)
+    answers = answers or [Answer(index, "feed-0", items) for index, items in enumerate(series)]
+    feed.check_counts("camera", DeviceObservations([], answers), np.arange(0, 30, 0.1), 10, record, summary)
     writer = EventWriter(directory / "events")
     writer.append_event(0, CrossingsFound([encode_message(ReportPart({}, found))]))
     builder = ReportBuilder({1: ShapeNames(("gate",), ())})
     for crossing in stored:
         builder.add_crossing(crossing, {1: ("cyclist",)})
     writer.append_event(0, CrossingsStored(builder.take_report().streams))
-    feed.summarize_server_events([EventLog(directory / "events")], summary)
+    feed.summarize_server_runs("feed-0", [EventLog(directory / "events")], record, summary)
     feed.check_fleet_feed(summary)
     return summary.violations.get("F2", [])
 
@@ -49,7 +59,7 @@ def test_a_correct_history_passes(tmp_path):
         ({"stored": (*CROSSINGS, CROSSINGS[0])}, "stored twice"),
         ({"stored": (CROSSINGS[0], build_crossing(2, 15, 21))}, "two edges supplied"),
         ({"queries": (*QUERIES, ([30, 0], [3, None]))}, "more crossings than the edges found"),
-        ({"queries": (*QUERIES, ([30, 0], [1, None]))}, "returned as 2, and later as 1"),
+        ({"queries": (*QUERIES, ([30, 0], [1, None]))}, "returned as 2 by feed-0, and later as 1"),
         ({"queries": (([30, 0], [2, 0]),)}, "without a feed as zero"),
         ({"queries": (([30, 60], [2, 0]),)}, "claims 90 observed seconds"),
     ],
@@ -57,3 +67,34 @@ def test_a_correct_history_passes(tmp_path):
 def test_a_broken_history_fails(tmp_path, history, expected):
     (violation,) = find_violations(tmp_path, **history)
     assert expected in violation
+
+
+WIPE, ROLLBACK = (FaultRecord(action, "feed", ["feed-0"], 12, 14) for action in ("wipe_disk", "rollback_disk"))
+EDGE_KILL = FaultRecord("kill", "edge", ["edge-0"], 11, 25)
+EDGE_WIPE = FaultRecord("wipe_disk", "edge", ["edge-0"], 11, 12)
+
+
+@pytest.mark.parametrize(
+    ("faults", "later", "is_violation"),
+    [
+        ([WIPE], build_answer(15, 1), True),
+        ([ROLLBACK], build_answer(15, 1), True),
+        ([WIPE], build_answer(13, 1, "feed-1"), True),
+        ([FaultRecord("pause", "feed", ["feed-0"], 12, 20)], build_answer(13, 1, "feed-1"), True),
+        ([EDGE_KILL, FaultRecord("kill", "feed", ["feed-0"], 12, 14)], build_answer(15, 1), True),
+        ([EDGE_WIPE], build_answer(15, 1), True),
+        ([WIPE, EDGE_KILL], build_answer(15, 1), False),  # the only other copy cannot be reached yet
+        ([WIPE, EDGE_KILL], build_answer(31, 1), True),
+        ([WIPE, EDGE_KILL], build_answer(26, 1, is_final=True), True),
+        ([WIPE, EDGE_WIPE], build_answer(60, 1, is_final=True), False),  # two disks are lost
+    ],
+)
+def test_a_returned_count_must_outlive_any_one_disk(tmp_path, faults, later, is_violation):
+    violations = find_violations(tmp_path, answers=[build_answer(10, 2), later], faults=faults)
+    assert len(violations) == is_violation
+
+
+def test_a_count_that_was_missing_during_faults_must_return(tmp_path):
+    answers = [build_answer(10, 2), build_answer(15, 1), build_answer(60, 1, is_final=True)]
+    (violation,) = find_violations(tmp_path, answers=answers, faults=[WIPE, EDGE_KILL])
+    assert "at 60.0 s" in violation

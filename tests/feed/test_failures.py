@@ -6,9 +6,11 @@ import shutil
 import subprocess
 import time
 
+import msgspec
 import pytest
 
 from dpsplit.common.errors import PermissionDeniedError, UnavailableError
+from dpsplit.feed.server import run_feed_service
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
@@ -20,7 +22,7 @@ from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_
 from tests.support.command import COMMAND
 from tests.support.control_room import ControlRoom, poll_until, run_in_background
 from tests.support.deployment import wait_until
-from tests.support.feed import WALK
+from tests.support.feed import FIXED_CAMERA, WALK, ScriptedWorker
 
 
 class LossyHandler:
@@ -91,6 +93,51 @@ async def test_a_full_disk_delays_counts_and_loses_none(room):
         resource.prlimit(process_id, resource.RLIMIT_FSIZE, limits)
         await poll_until(room.count_crossings, lambda count: count == 2)
     assert (await room.call_method(GET_HEALTH, Empty())).problem is None
+
+
+async def test_an_edge_without_a_working_disk_counts_on_and_stores_its_reports_later(room):
+    (obstacle := room.directory / "data" / "edge" / "edge-0" / "reports.sqlite").mkdir(parents=True)
+    async with room.run_scripted_edge() as worker:
+        for expected_count in (1, 2):
+            worker.add_frames(WALK)
+            await poll_until(room.count_crossings, expected_count.__eq__)
+        obstacle.rmdir()
+        worker.add_frames(WALK)
+        await poll_until(room.count_crossings, lambda count: count == 3)
+        await asyncio.sleep(2)
+    await room.kill_server()
+    shutil.rmtree(room.directory / "data" / "feed")
+    async with room.run_scripted_edge():
+        await room.start_server()
+        assert await room.count_crossings() == 3
+
+
+async def test_a_recording_is_tracked_but_not_counted(room):
+    recorded = ScriptedWorker(camera=msgspec.structs.replace(FIXED_CAMERA, is_recorded=True))
+    async with (
+        room.run_scripted_edge(worker=recorded),
+        room.run_scripted_edge("edge-1", ScriptedWorker(sequence=9000)) as live,
+    ):
+        recorded.add_frames(3 * WALK)
+        await asyncio.sleep(2)
+        live.add_frames(WALK)
+        assert await poll_until(room.count_crossings) == 1
+
+
+async def test_a_service_whose_clock_is_a_year_ahead_deletes_nothing_and_counts_at_the_right_time(room):
+    offset_s, start_minute = 365 * 86400, int(time.time() // 60)
+    async with room.run_scripted_edge() as worker:
+        worker.add_frames(WALK)
+        await poll_until(room.count_crossings)
+        await room.kill_server()
+        async with run_in_background(
+            run_feed_service(room.build_runtime(Role.FEED, get_wall_time_s=lambda: time.time() + offset_s))
+        ):
+            await asyncio.sleep(3)
+            worker.add_frames(WALK)
+            await poll_until(room.count_crossings, lambda count: count == 2)
+            request = messages.CountsRequest([start_minute, int(time.time() // 60) + 1], "camera")
+            assert (await room.call_method(messages.QUERY_COUNTS, request)).series[0].values == [2]
 
 
 async def test_a_start_on_a_full_disk_exits_with_status_1_and_a_damaged_file_with_2(room):

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import functools
+import time
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +12,7 @@ from dpsplit.accountant.client import retry_unavailable
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.tasks import run_concurrently
+from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -19,7 +20,7 @@ from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountSeries, Co
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest, TrackedFrame
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.fleet import DevicePlan
-from dpsplit.transport.feed_client import call_feed_service
+from dpsplit.transport.feed_client import call_any_service, call_feed_service
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.runtime import Runtime
 
@@ -33,11 +34,21 @@ _MAX_FLEET_SAMPLE_SIZE = 128  # below the number of cameras that the feed servic
 _FRAME_POLL_INTERVAL_S = 0.5
 _QUERY_INTERVAL_S = 2
 _MAX_QUERY_COUNT = 100
+_SETTLING_DURATION_S = DEFAULT_TIMEOUT_S + 2  # a service's call that a fault swallowed times out, and is repeated
+
+
+class Answer(Struct):
+    """One service's answer to a query. The last ones come from each service, after every server has recovered."""
+
+    time_s: float  # monotonic
+    service_name: str
+    series: list[CountSeries]
+    is_final: bool = False
 
 
 class DeviceObservations(Struct):
     frames: list[tuple[int, int]] = []  # (incarnation, sequence) of each frame that the service returned
-    queries: list[list[CountSeries]] = []  # in time order, all for the same minutes
+    answers: list[Answer] = []  # in time order, all for the same minutes
     tracks: list[tuple[int, int, bytes]] = []  # the same keys, and float32 rows of (x0, y0, x1, y1, score, class index)
 
     def add_frame(self, frame: TrackedFrame) -> None:
@@ -71,9 +82,9 @@ class FeedObserver:
             *map(self._follow_frames, self._observations), *map(self._follow_counts, self._observations)
         )
 
-    async def write_observations(self, history_directory: Path) -> None:
-        for device_id in self._observations:
-            await retry_unavailable(functools.partial(self._query_counts, device_id))
+    async def write_observations(self, history_directory: Path, *, had_faults: bool) -> None:
+        await asyncio.sleep(_SETTLING_DURATION_S * had_faults)
+        await run_concurrently(*map(self._query_final_counts, self._operator.configuration.feed_services))
         write_file_atomically(history_directory / FILE_NAME, encode_message(self._observations))
 
     async def _follow_frames(self, device_id: str) -> None:
@@ -94,8 +105,18 @@ class FeedObserver:
 
     async def _query_counts(self, device_id: str) -> None:
         request = CountsRequest(self._boundaries, device_id)
-        response = await call_feed_service(self._operator, QUERY_COUNTS, request, timeout_s=DEFAULT_TIMEOUT_S)
-        self._observations[device_id].queries.append(response.series)
+        service, response = await call_any_service(self._operator, QUERY_COUNTS, request, timeout_s=DEFAULT_TIMEOUT_S)
+        self._observations[device_id].answers.append(Answer(time.monotonic(), service.name, response.series))
+
+    async def _query_final_counts(self, service: Endpoint) -> None:
+        async def query_device(device_id: str) -> None:
+            request = CountsRequest(self._boundaries, device_id)
+            response = await retry_unavailable(
+                lambda: self._operator.client.call_method(service, QUERY_COUNTS, request)
+            )
+            self._observations[device_id].answers.append(Answer(time.monotonic(), service.name, response.series, True))
+
+        await run_concurrently(*map(query_device, self._observations))
 
 
 def load_feed_observations(history_directory: Path) -> dict[str, DeviceObservations]:

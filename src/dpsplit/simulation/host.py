@@ -202,7 +202,8 @@ class Host:
         record = msgspec.structs.replace(record, device_process_count=self._device_process_count)
         write_run_record(self._layout.history_directory, record)
         await record_final_state(self._layout.history_directory, self._operator)
-        await self._feed_observer.write_observations(self._layout.history_directory)
+        had_faults = any(fault.role in (Role.EDGE, Role.FEED) for fault in record.faults)
+        await self._feed_observer.write_observations(self._layout.history_directory, had_faults=had_faults)
         await self._hosts.synchronize_hosts("final state read")
 
     async def _find_leader_name(self, role: Role) -> str:

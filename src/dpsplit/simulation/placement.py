@@ -88,7 +88,7 @@ def build_cluster_table(scenario: Scenario, placement: Placement) -> dict[str, A
     if cluster.store == "etcd" and any(f.role is Role.STORE and f.action is Action.PARTITION for f in scenario.faults):
         for member in table["store"]["members"]:
             member["peer_listen_port"] = 0
-    table["feed_service"] = build_feed_service_table()
+    table["feed_services"] = [build_feed_service_table(f"feed-{index}") for index in range(cluster.feed_service_count)]
     _assign_addresses(table, placement)
     return table | {
         "privacy": {"profile": scenario.privacy.profile},
@@ -106,7 +106,7 @@ def _assign_addresses(table: dict[str, Any], placement: Placement) -> None:
         Role.COORDINATOR: table["coordinators"],
         Role.AGGREGATION_HELPER: [table["aggregation_helper"]],
         Role.EDGE: table["edges"],
-        Role.FEED: [table["feed_service"]],
+        Role.FEED: table["feed_services"],
     }
     ports = placement.ports
     if ports is not None:

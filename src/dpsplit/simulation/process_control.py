@@ -114,14 +114,14 @@ class ProcessController:
             await asyncio.sleep(0.05)
 
     async def copy_disk(self, snapshot_directory: Path) -> None:
-        """Copy the data directories. A store member is paused meanwhile, so that its files agree with each other."""
+        """Copy the data directories. A database's server is paused meanwhile, so that its files agree."""
 
         def copy_directories() -> None:
             for directory in filter(Path.exists, self._data_directories):
                 with contextlib.suppress(shutil.Error):  # It lists sockets, and files that vanished.
                     shutil.copytree(directory, snapshot_directory / directory.name, dirs_exist_ok=True)
 
-        async with self.hold_state("paused") if self.role is Role.STORE else contextlib.nullcontext():
+        async with self.hold_state("paused") if self.role in (Role.STORE, Role.FEED) else contextlib.nullcontext():
             await self._run_exclusively(copy_directories)
 
     async def replace_disk(self, snapshot_directory: Path | None) -> None:

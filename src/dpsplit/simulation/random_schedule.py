@@ -24,7 +24,7 @@ _PEER_ROLES = {
     Role.COORDINATOR: (Role.STORE, Role.EDGE, Role.AGGREGATION_HELPER),
     Role.AGGREGATION_HELPER: (Role.COORDINATOR,),
     Role.STORE: (Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR),
-    Role.FEED: (Role.EDGE,),
+    Role.FEED: (Role.EDGE, Role.FEED, Role.STORE),
 }
 
 

@@ -135,6 +135,7 @@ class ClusterSettings(Settings):
     edge_count: Integer = Field(default=2, ge=1, le=64)
     edge_worker_count: Integer | None = Field(default=None, ge=1, le=64)  # default: from load and core count
     accountant_count: Integer = Field(default=1, ge=1, le=64)
+    feed_service_count: Integer = Field(default=1, ge=1, le=8)
     store: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
     round_interval_s: Number = Field(default=600, ge=5)
 
@@ -145,6 +146,7 @@ class ClusterSettings(Settings):
             Role.ACCOUNTANT: self.accountant_count,
             Role.COORDINATOR: 2 if is_replicated else 1,
             Role.EDGE: self.edge_count,
+            Role.FEED: self.feed_service_count,
         }.get(role, 1)
 
 
@@ -244,8 +246,6 @@ class Scenario(Settings):
             return f"on_event = {fault.on_event!r}: only an etcd member has events"
         if fault.is_store_disk_fault and self.cluster.store == "sqlite":
             return f"action = {fault.action.value!r}: the SQLite store holds the only copy of every write"
-        if fault.role is Role.FEED and fault.action in DISK_ACTIONS:
-            return f"action = {fault.action.value!r}: the feed service holds the only copy of the counts"
         if fault.role is Role.AGGREGATION_HELPER and fault.action is Action.WIPE_DISK:
             return f"action = {fault.action.value!r}: the aggregation helper does not start without its store"
         return None

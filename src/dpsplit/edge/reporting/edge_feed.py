@@ -5,14 +5,10 @@ to every service at once, so no backlog of counts delays them.
 """
 
 import asyncio
-import collections
 import contextlib
-import itertools
 import logging
-import secrets
 import time
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -26,15 +22,12 @@ from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput
 from dpsplit.edge.feed_mqtt import DetectionPublisher
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.edge.reporting.report_log import ReportLog
+from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import (
     COUNT_REPORT_INTERVAL_S,
-    NumberedReport,
-    ReadReportsRequest,
-    ReadReportsResponse,
     ShapeNames,
 )
 from dpsplit.protocol.feed_messages import (
@@ -48,7 +41,7 @@ from dpsplit.protocol.feed_messages import (
     StreamLiveness,
     StreamSummary,
 )
-from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.transport.rpc_server import Handlers
@@ -56,7 +49,6 @@ from dpsplit.transport.runtime import Runtime
 
 _MIN_CLOCK_CORRECTION_S = 0.25
 _REPORT_PHASE_S = REPORT_INTERVAL_S + 0.05  # the summaries of a second have arrived by then
-_MAX_UNWRITTEN_REPORT_COUNT = 900  # held in memory while the disk fails
 _STREAM_TIMEOUT_S = 3600  # outlasts a paused worker
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
@@ -78,18 +70,12 @@ class _Stream:
 
 
 class EdgeFeed:
-    """`problem` says why counts do not reach the disk."""
-
     def __init__(self, runtime: Runtime) -> None:
-        self._runtime, self._run_id = runtime, secrets.randbits(52)
-        self._log, self._log_thread = ReportLog(runtime.data_directory), ThreadPoolExecutor(1)
-        self.handlers: Handlers = {count_messages.READ_REPORTS: self._read_reports}
-        self.problem: str | None = None
+        self._runtime, self._outbox = runtime, ReportOutbox(runtime.data_directory)
+        self.handlers: Handlers = {count_messages.READ_REPORTS: lambda _, request: self._outbox.read_reports(request)}
         self._queues: dict[Endpoint, LivenessQueue] = {}
         self._streams: dict[int, _Stream] = {}
         self._layouts = LayoutTable()
-        self._layouts.apply_buckets(self._log.layout_buckets)
-        self._unwritten_buckets: dict[int, bytes] = {}
         self._unsent_layout_ids: set[str] = set()
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
@@ -97,6 +83,11 @@ class EdgeFeed:
         # One service at a time supplies the layouts and the time, so that a lagging one cannot undo another's.
         self._source: Endpoint | None = None
         self._clock_offset_s, self._is_synchronized = runtime.get_wall_time_s() - time.monotonic(), False
+
+    @property
+    def problem(self) -> str | None:
+        """Why counts do not reach this edge's disk. They still reach the feed services."""
+        return self._outbox.problem
 
     async def run_forever(self, exchange: Callable[[bytes], Awaitable[list[bytes]]]) -> None:
         """`exchange` passes a command to every live worker's WorkerFeed, and returns the answers."""
@@ -115,7 +106,8 @@ class EdgeFeed:
                     publisher.add_snapshot(outputs)
                 await asyncio.sleep(interval_s - (time.monotonic() - start_s + 0.005) % interval_s + 0.005)
 
-        with contextlib.closing(self._log), self._log_thread:
+        with contextlib.closing(self._outbox):
+            self._layouts.apply_buckets(await self._outbox.read_layout_buckets())
             await run_concurrently(
                 collect_outputs(),
                 self._write_reports(),
@@ -186,32 +178,10 @@ class EdgeFeed:
             queue.add_stream(liveness)
 
     async def _write_reports(self) -> NoReturn:
-        """A report that memory cannot hold leaves a gap in the numbers, by which a service marks its time missing."""
-        reports: collections.deque[NumberedReport] = collections.deque(maxlen=_MAX_UNWRITTEN_REPORT_COUNT)
-        numbers = itertools.count(1)
         while True:
             await asyncio.sleep((_REPORT_PHASE_S - time.monotonic() - self._clock_offset_s) % COUNT_REPORT_INTERVAL_S)
-            report, tail = self._builder.take_report(), self._builder.build_tail()
-            if report.streams or tail.streams:
-                reports.append(NumberedReport(self._run_id, next(numbers), count_messages.compress_report(report)))
-            content = count_messages.compress_report(tail) if tail.streams else b""
-            buckets, self._unwritten_buckets = self._unwritten_buckets, {}
-            try:
-                await asyncio.wrap_future(self._log_thread.submit(self._log.write_changes, reports, content, buckets))
-            except DpsplitError as error:
-                if self.problem is None:
-                    _logger.error("counts cannot be stored: %s", error)
-                self.problem, self._unwritten_buckets = (
-                    f"counts cannot be stored: {error}",
-                    buckets | self._unwritten_buckets,
-                )
-            else:
-                self.problem = None
-                reports.clear()
+            await self._outbox.add_report(self._builder.take_report(), self._builder.build_tail())
             await asyncio.sleep(COUNT_REPORT_INTERVAL_S / 2)
-
-    async def _read_reports(self, caller: Identity, request: ReadReportsRequest) -> ReadReportsResponse:
-        return await asyncio.wrap_future(self._log_thread.submit(self._log.read_reports, request))
 
     async def _forget_streams(self) -> NoReturn:
         """A dead worker's streams end without a last summary."""
@@ -232,7 +202,7 @@ class EdgeFeed:
         while True:
             sent_at_s = time.monotonic()
             report = LivenessReport(
-                run_id=self._run_id,
+                run_id=self._outbox.run_id,
                 wall_time_s=self._runtime.get_wall_time_s(),
                 feed_time_s=sent_at_s + self._clock_offset_s if self._is_synchronized else None,
                 layout_digests=self._layouts.get_digests() if self._source in (None, endpoint) else None,
@@ -264,4 +234,4 @@ class EdgeFeed:
         self._is_synchronized, self._source = True, None if response.layout_buckets is None else endpoint
         if response.layout_buckets:
             self._unsent_layout_ids |= self._layouts.apply_buckets(response.layout_buckets)
-            self._unwritten_buckets |= response.layout_buckets
+            self._outbox.add_layout_buckets(response.layout_buckets)

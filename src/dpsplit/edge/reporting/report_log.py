@@ -45,8 +45,9 @@ class ReportLog:
         create_private_directory(directory)
         self._path, self._get_monotonic_time_s = directory / FILE_NAME, get_monotonic_time_s
         self._path.touch(0o600)
-        with sqlite_files.translate_errors(self._path):
+        with sqlite_files.translate_errors(self._path), contextlib.ExitStack() as stack:
             self._connection = connection = sqlite_files.connect_file(self._path)
+            stack.callback(connection.close)
             is_empty = not sqlite_files.read_format_version(connection, self._path, _APPLICATION_ID, FORMAT_VERSION)
             sqlite_files.prepare_writes(connection)
             if is_empty:
@@ -55,6 +56,7 @@ class ReportLog:
             (uptime_s,) = connection.execute(query).fetchone() or (0,)
             self._published_position, tail = connection.execute("SELECT * FROM state").fetchone()
             self.layout_buckets: dict[int, bytes] = dict(connection.execute("SELECT * FROM layout_buckets"))
+            stack.pop_all()
         self._uptime_offset_s = uptime_s - get_monotonic_time_s()
         self._tail = b""
         if tail:  # of the previous process; it has no totals, so it is harmless in a run of its own

@@ -17,20 +17,23 @@ from dpsplit.protocol.datagrams import Status
 from dpsplit.protocol.feed_messages import ReportPart
 from dpsplit.simulation.checker.device_history import DeviceHistory
 from dpsplit.simulation.checker.summary import Summary
-from dpsplit.simulation.feed_observer import DeviceObservations
+from dpsplit.simulation.feed_observer import Answer, DeviceObservations
+from dpsplit.simulation.history import RunRecord
 from dpsplit.simulation.history_events import EventLog
 
 _BUCKET_COUNT = 2**16  # crossings are compared across hosts by a hash of the device's name
 _MAX_BRIDGED_GAP_S = 3.0
 _MAX_FEED_DELAY_S = 4.0  # beside the lag
 _MAX_LAG_FRAME_COUNT = 15
+_FAULT_MARGIN_S = 5.0
+_DISK_ACTIONS = ("wipe_disk", "rollback_disk")
 
 
 def check_device_feed(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
     if observations is None:
         return
     send_times_s = np.concatenate([[], *(run.transmissions["time_s"] for run in history.runs)])
-    check_counts(history.device.device_id, observations, send_times_s, history.fps, summary)
+    check_counts(history.device.device_id, observations, send_times_s, history.fps, history.run_record, summary)
     summary.add_evidence("F1", len(observations.frames))
     summary.add_total("feed/repeated_count", len(observations.frames) - len(set(observations.frames)))
     if len(history.runs) == 1:  # sequences identify releases
@@ -47,14 +50,19 @@ def check_device_feed(history: DeviceHistory, observations: DeviceObservations |
 
 
 def check_counts(
-    device_id: str, observations: DeviceObservations, send_times_s: NDArray[np.float64], fps: float, summary: Summary
+    device_id: str,
+    observations: DeviceObservations,
+    send_times_s: NDArray[np.float64],
+    fps: float,
+    record: RunRecord,
+    summary: Summary,
 ) -> None:
     gaps_s, max_gap_s = np.diff(np.sort(send_times_s), prepend=-np.inf), _MAX_BRIDGED_GAP_S * max(1, 1 / fps)
     max_observed_s = np.where(gaps_s <= max_gap_s, gaps_s, max_gap_s + _MAX_FEED_DELAY_S).sum()
-    returned: dict[tuple[object, ...], float] = {}
-    for query in observations.queries:
+    returned: dict[tuple[object, ...], tuple[float, Answer]] = {}  # the highest value so far, and its latest answer
+    for answer in observations.answers:
         current: dict[tuple[object, ...], float] = {}
-        for series in query:
+        for series in answer.series:
             label = f"{device_id} {series.kind} {series.name}"
             detail = (
                 f"{label} claims {sum(series.observed_s)} observed seconds, but releases covered {max_observed_s:.0f}"
@@ -65,19 +73,55 @@ def check_counts(
                 key = series.name, series.class_name, series.direction, index
                 current["observed_s", *key] = observed_s
                 current["count", *key] = (value or 0) if series.kind == "line" else 0
-        for entry, earlier in returned.items():
+        for entry, (value, earlier) in returned.items():
             later = current.get(entry, 0)
             summary.check_item(
-                "F2", later >= earlier, f"{device_id}: {entry} was returned as {earlier}, and later as {later}"
+                "F2",
+                later >= value or _may_lack_counts(earlier, answer, record),
+                f"{device_id}: {entry} was returned as {value} by {earlier.service_name}, and later as {later} by "
+                f"{answer.service_name} at {answer.time_s - record.start_monotonic_s:.1f} s",
             )
-        returned = current
-    _add_crossings(
-        summary, "feed/returned", {device_id: sum(value for key, value in returned.items() if key[0] == "count")}
+        returned |= {
+            entry: (value, answer) for entry, value in current.items() if value >= returned.get(entry, (0,))[0]
+        }
+    count = sum(value for key, (value, _) in returned.items() if key[0] == "count")
+    _add_crossings(summary, "feed/returned", {device_id: count})
+
+
+def _may_lack_counts(earlier: Answer, later: Answer, record: RunRecord) -> bool:
+    """Return whether `later` may report as missing what `earlier` returned.
+
+    That takes two faults: a change of service or of its disk, and a source that is lost too or cannot be reached yet.
+    """
+    start_s, end_s = (answer.time_s - record.start_monotonic_s for answer in (earlier, later))
+    faults = [fault for fault in record.faults if fault.role in ("edge", "feed") and fault.start_s <= end_s]
+    own_losses = [fault for fault in faults if fault.action in _DISK_ACTIONS and later.service_name in fault.names]
+    if later.service_name == earlier.service_name and not any(
+        fault.start_s > start_s - _FAULT_MARGIN_S for fault in own_losses
+    ):
+        return False
+    if {fault.role for fault in faults if fault.action in _DISK_ACTIONS} == {"edge", "feed"}:
+        return True
+    # A feed service's own kill or lost disk keeps no edge from it once it answers.
+    blocking = [fault for fault in faults if fault.role == "edge" or fault.action not in ("kill", *_DISK_ACTIONS)]
+    if any(fault.role == "edge" and fault.action in _DISK_ACTIONS for fault in faults):
+        blocking = faults  # a peer may hold the only copy
+    else:
+        blocking = [fault for fault in blocking if fault.role == "edge" or later.service_name in fault.names]
+    return not later.is_final and any(
+        fault.end_s is None or fault.end_s + _FAULT_MARGIN_S > end_s for fault in blocking
     )
 
 
-def summarize_server_events(runs: Iterable[EventLog], summary: Summary) -> None:
-    """Check the events of all runs of one server."""
+def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, summary: Summary) -> None:
+    """A service that has lost its disk stores its crossings again, so each of its runs is then checked alone."""
+    has_lost_disk = any(fault.action in _DISK_ACTIONS and name in fault.names for fault in record.faults)
+    for group in [[events] for events in runs] if has_lost_disk else [runs]:
+        _summarize_events(group, summary)
+
+
+def _summarize_events(runs: Iterable[EventLog], summary: Summary) -> None:
+    """Check the events of the runs of one server that shared a disk."""
     found: collections.Counter[str] = collections.Counter()
     stored: dict[tuple[object, ...], list[tuple[StreamCounts, CrossingEvent]]] = collections.defaultdict(list)
     for events in runs:

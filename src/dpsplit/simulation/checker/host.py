@@ -113,7 +113,7 @@ def _check_servers(history_directory: Path, run_record: RunRecord, state: FinalS
         for process_directory in (history_directory / role.value).glob("*"):
             label, runs = f"{role} {process_directory.name}", [*map(EventLog, list_process_runs(process_directory))]
             if role in (Role.EDGE, Role.FEED):
-                feed.summarize_server_events(runs, summary)
+                feed.summarize_server_runs(process_directory.name, runs, run_record, summary)
             for events in runs:
                 traffic.check_canaries(events, label, summary)
                 rounds.summarize_round_events(events, label, summary)
