@@ -212,7 +212,7 @@ def test_mechanism_with_less_noise_than_its_charge_is_caught_in_the_pooled_sampl
     script, assert_violation, monkeypatch, sample_every_release, factors, fragment
 ):
     weaken_sampler(monkeypatch, **factors)
-    record_frames(script, frame_count=70, names=[f"camera-{index}" for index in range(12)])
+    record_frames(script, frame_count=70, names=[f"camera-{index}" for index in range(36)])
     for condition in ("P3", "B9"):
         assert_violation(condition, fragment)
 

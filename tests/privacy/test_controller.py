@@ -3,12 +3,17 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from dpsplit.privacy.controller import NoiseController
+from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_default_budget, compute_limits
+from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.profiles import get_profile
+from dpsplit.privacy.release import create_release
 from dpsplit.privacy.spending import TokenBucket
+from tests.support.noise import seed_noise
+from tests.support.tracking import SPEC, build_boxes
 
 PROFILE = get_profile("balanced")
-LIMITS = compute_limits(PROFILE, "fixed", fps=15)
+LIMITS = compute_limits(PROFILE, fps=15)
 
 
 def run_controller(scores, *, budget, planned_frame_count):
@@ -22,7 +27,7 @@ def run_controller(scores, *, budget, planned_frame_count):
         bucket.spend_tokens(cost)
         budget -= cost
         costs.append(cost)
-        controller.observe_scores(priority_score=score, object_score=score)
+        controller.observe_scores(object_score=score)
     return costs
 
 
@@ -46,3 +51,20 @@ def test_cost_is_a_level_that_fits(max_cost, budget, frame_count):
         max_cost=max_cost, remaining_budget=budget, remaining_frame_count=frame_count
     )
     assert (cost in LIMITS.levels and cost <= max_cost) or (cost == 0 and max_cost < LIMITS.levels[0])
+
+
+def test_crowd_that_forms_no_tracks_at_the_idle_level_gets_the_cap():
+    controller, layout, costs = NoiseController(LIMITS), SPEC.layout, []
+    crowd = Observation(build_boxes([(16 + 32 * (index % 8), 20 + 38 * (index // 8)) for index in range(30)]))
+    with seed_noise("crowd"):
+        for sequence in range(600):
+            costs.append(
+                controller.choose_cost(max_cost=LIMITS.cap, remaining_budget=10**12, remaining_frame_count=10**6)
+            )
+            if sequence % STATUS_INTERVAL == 0:
+                observation = crowd if sequence >= 200 else Observation(crowd.candidates[:0])
+                cells = select_cells(observation, layout=layout, sequence=sequence)
+                payload = create_release(cells, cost=costs[-1], layout=layout).payload
+                controller.observe_status(statuses=layout.read_status(payload))
+    assert sum(costs[50:200]) / 150 < LIMITS.cap / 2
+    assert sum(costs[250:]) / 350 > 0.95 * LIMITS.cap

@@ -68,6 +68,12 @@ class Letterbox:
         width, height = self.content_size
         return (FRAME_WIDTH - width) // 2, (FRAME_HEIGHT - height) // 2
 
+    @property
+    def picture_box(self) -> tuple[int, int, int, int]:
+        """(x0, y0, x1, y1) of the scaled image, in input pixels."""
+        (left, top), (width, height) = self.offset, self.content_size
+        return left, top, left + width, top + height
+
     def resize_image(self, image: Pixels | Image.Image, input_scale: int = 1) -> Pixels:
         """Return the input frame of an RGB `image`. An input pixel reads only source pixels that overlap it."""
         width, height, left, top = (size * input_scale for size in (*self.content_size, *self.offset))

@@ -17,45 +17,57 @@ class HeadSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     """
 
     # The detector's errors: of x and y relative to the width and height, of the log extent and the log aspect ratio.
-    detector_deviations: tuple[Magnitude, Magnitude, Magnitude, Magnitude] = (0.08, 0.06, 0.1, 0.18)
-    class_confusion: Fraction = 0.1
-    class_memory: Fraction = 0.95  # the weight that a track's class votes keep at each new vote
+    detector_deviations: tuple[Magnitude, Magnitude, Magnitude, Magnitude] = (0.05, 0.0307, 0.0362, 0.11)
+    class_confusion: Fraction = 0.0544
+    class_memory: Fraction = 0.99  # the weight that a track's class votes keep at each new vote
 
-    birth_rate_hz: Magnitude = 0.3
-    birth_rate_per_object_hz: Magnitude = 0.5
-    false_cells_per_object: Magnitude = 0.05
-    birth_log_extent: Magnitude = 3.0
-    birth_log_extent_deviation: Magnitude = 1.0
-    candidate_speed: Magnitude = 2.0
-    candidate_hit_rate: Fraction = 0.6
+    birth_rate_hz: Magnitude = 0.15
+    birth_rate_per_object_hz: Magnitude = 0.883
+    false_cells_per_object: Magnitude = 0.159
+    birth_log_extent: Magnitude = 3.54
+    birth_log_extent_deviation: Magnitude = 1.85
+    candidate_speed: Magnitude = 0.775
+    candidate_hit_rate: Fraction = 0.898
     min_candidate_weight: Fraction = 0.0002
     min_birth_weight: Fraction = 0.01
     min_existence: Fraction = 0.004
     confirmation_log_odds: Magnitude = 7.0
 
-    model_priors: ByMotionModel = (0.2, 0.5, 0.3)
-    model_switch_rate_hz: Magnitude = 0.3
-    initial_speeds: ByMotionModel = (0.1, 1.2, 3.5)
-    initial_growth_rates: ByMotionModel = (0.02, 0.15, 0.7)
-    damping_rates_hz: ByMotionModel = (3.0, 0.02, 0.05)
-    accelerations: ByMotionModel = (0.05, 0.3, 1.0)
-    speed_accelerations: ByMotionModel = (0.05, 0.2, 0.5)  # relative to the speed
-    growth_accelerations: ByMotionModel = (0.01, 0.05, 0.4)
-    position_drifts: ByMotionModel = (0.04, 0.08, 0.2)
-    extent_drifts: ByMotionModel = (0.04, 0.08, 0.15)
-    aspect_drifts: ByMotionModel = (0.08, 0.2, 0.3)
-    vertical_factor: Magnitude = 0.7  # of speeds and accelerations
+    model_priors: ByMotionModel = (0.0856, 0.601, 0.267)
+    model_switch_rate_hz: Magnitude = 0.12
+    initial_speeds: ByMotionModel = (0.0669, 1.12, 6.12)
+    initial_growth_rates: ByMotionModel = (0.104, 0.0551, 2.16)
+    damping_rates_hz: ByMotionModel = (0.879, 0.0556, 0.0671)
+    accelerations: ByMotionModel = (0.123, 0.0561, 0.851)
+    speed_accelerations: ByMotionModel = (0.0927, 0.102, 0.221)  # relative to the speed
+    growth_accelerations: ByMotionModel = (0.00247, 0.0228, 0.295)
+    position_drifts: ByMotionModel = (0.0614, 0.0724, 0.205)
+    extent_drifts: ByMotionModel = (0.16, 0.0739, 0.0716)
+    aspect_drifts: ByMotionModel = (0.135, 0.0644, 0.151)
+    vertical_factor: Magnitude = 0.415  # of speeds and accelerations
     perspective_factor: Magnitude = 0.9  # 1 is a constant velocity in space
-    border_drift: Magnitude = 0.3  # of a moving box that the picture's border cuts
+    border_clipping: Fraction = 0.7
+    border_drift: Magnitude = 0.198  # of a moving box that the picture's border cuts
 
-    hit_rates: tuple[Fraction, Fraction, Fraction] = (0.02, 0.45, 0.95)  # by visibility
-    initial_strong_fraction: Fraction = 0.4
-    death_rates_hz: ByVisibility = (1.0, 0.4, 0.05)
-    fading_rates_hz: ByVisibility = (0.1, 0.6, 0.5)  # strong to hidden, weak to hidden, strong to weak
-    rising_rates_hz: ByVisibility = (0.4, 1.0, 0.2)  # hidden to weak, weak to strong, hidden to strong
-    duplicate_rate_hz: Magnitude = 3.0
-    duplicate_distance: Magnitude = 0.3
+    # What a session learns about its scene. Weights and memories are distances that its tracks have travelled.
+    max_region_trust: Fraction = 0.9
+    picture_trust: Fraction = 0.6
+    region_half_weight: Magnitude = 0.7
+    region_memory: Magnitude = 30.0
+    picture_memory: Magnitude = 30.0
+    region_variance_floor: Magnitude = 0.1
+    region_extent_deviation: Magnitude = 0.3
+    region_birth_gain: Magnitude = 0.8
+    region_birth_share: Fraction = 0.7
 
-    visibility_scores: tuple[Fraction, Fraction, Fraction] = (0.2, 0.7, 0.99)
-    deviation_penalty: Magnitude = 3.0
-    backfill_rate_hz: Magnitude = 2.0  # at which a score falls for frames before a track's first cell
+    hit_rates: tuple[Fraction, Fraction, Fraction] = (0.0119, 0.763, 0.904)  # by visibility
+    initial_strong_fraction: Fraction = 0.533
+    death_rates_hz: ByVisibility = (1.68, 0.279, 0.0635)
+    fading_rates_hz: ByVisibility = (0.117, 0.143, 0.355)  # strong to hidden, weak to hidden, strong to weak
+    rising_rates_hz: ByVisibility = (0.614, 0.0198, 0.212)  # hidden to weak, weak to strong, hidden to strong
+    duplicate_rate_hz: Magnitude = 5.42
+    duplicate_distance: Magnitude = 0.0765
+
+    visibility_scores: tuple[Fraction, Fraction, Fraction] = (0.0563, 0.594, 0.99)
+    deviation_penalty: Magnitude = 2.61
+    backfill_rate_hz: Magnitude = 2.64  # at which a score falls for frames before a track's first cell

@@ -45,10 +45,13 @@ def decode_reply(reply: bytes) -> Reply:
     content = reply[1:MAX_REPLY_SIZE_BYTES]
     records = np.frombuffer(content + bytes(-len(content) % RECORD_SIZE_BYTES), _RECORD_DTYPE)
     records = records[records["fields"][:, 0] > 0]
-    fields = records["fields"] * FIELD_STEPS
+    return Reply(decode_fields(records["fields"]), records["track_id"].astype(np.int64), get_object_count(reply))
+
+
+def decode_fields(codes: NDArray[np.uint8]) -> Boxes:
+    fields = codes * FIELD_STEPS
     centers, half_sizes = fields[:, 2:4], np.exp(fields[:, 4:]) / 2
-    boxes = np.concatenate([centers - half_sizes, centers + half_sizes, fields[:, :2]], 1, dtype=np.float32)
-    return Reply(boxes, records["track_id"].astype(np.int64), get_object_count(reply))
+    return np.concatenate([centers - half_sizes, centers + half_sizes, fields[:, :2]], 1, dtype=np.float32)
 
 
 def get_object_count(reply: bytes) -> float:

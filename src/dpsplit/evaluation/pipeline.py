@@ -73,4 +73,4 @@ def track_payloads(payloads: Payloads, *, spec: ModelSpec, view: CameraView) -> 
     costs, timestamps_ms = np.full_like(sequences, payloads.cost), np.rint(sequences * 1000 / view.fps)
     output = head.process_releases(np.zeros_like(sequences), sequences, timestamps_ms, costs, payloads.rows, spec=spec)
     replies = [row[:size].tobytes() for row, size in zip(output.replies, output.reply_sizes.tolist(), strict=True)]
-    return EdgeResults(replies, output.tracked.append_frames(head.flush_sessions([0])))
+    return EdgeResults(replies, TrackedFrames.join([output.tracked, head.flush_sessions([0])]))

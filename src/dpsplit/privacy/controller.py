@@ -11,12 +11,18 @@ from dpsplit.privacy.layout import COVERED_STATUS, STATUS_INTERVAL
 from dpsplit.privacy.spending import SpendingLimits
 
 _MAX_SAVED_FRAME_COUNT = 150
+# journal/noise-controller.md compares other values.
 _MIN_OBJECT_SCORE = 0.3
-_ALERT_DURATION_S = 1.5
+_ALERT_DURATION_S = 1.0
+_IDLE_CAP_DIVISOR = 4
 
 
 class NoiseController:
-    """Spends the cap while objects may be in view, and half of it otherwise."""
+    """Spends the cap while objects may be in view, and a quarter of it otherwise.
+
+    The lowest level carries one object as well as the cap does. It forms no tracks in a crowd, which only the status
+    cells then tell from an empty street.
+    """
 
     def __init__(self, limits: SpendingLimits) -> None:
         self._levels = limits.levels
@@ -39,7 +45,7 @@ class NoiseController:
 
         Spending is paced so that `remaining_budget` lasts for `remaining_frame_count` frames.
         """
-        desired_cost = self._levels[-1] if self._remaining_alert_count > 0 else self._levels[-1] // 2
+        desired_cost = self._levels[-1] if self._remaining_alert_count > 0 else self._levels[-1] // _IDLE_CAP_DIVISOR
         self._remaining_alert_count -= 1
         if remaining_frame_count <= 0:
             # The planned lifetime is over, so there is nothing to save for.

@@ -88,7 +88,7 @@ def select_cells(observation: Observation, *, layout: ReleaseLayout, sequence: i
 
 
 def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
-    """Return the emitted candidates, in a random order that favours the more probable ones."""
+    """Return the emitted candidates, in a random order that favours the more probable and the larger ones."""
     if not (count := len(emissions.weights)):
         return np.zeros(0, np.intp)
     uniforms = draw_uniforms(2 * count + 1)
@@ -96,7 +96,10 @@ def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
     times = -np.log(uniforms[:count]) / emissions.weights
     is_suppressed = ((emissions.rivalries > uniforms[-1]) & (times < times[:, None])).any(1)
     keys = uniforms[count:-1] / (emissions.probabilities + 1e-12) + is_suppressed
-    return keys.argsort()[: np.count_nonzero(keys < 1)]
+    (indexes,) = (keys < 1).nonzero()
+    # An emitted candidate's key is uniform. In a crowd, this order leaves the near objects enough cells for tracks.
+    rates = emissions.probabilities[indexes] * np.exp(emissions.states[indexes, 2])
+    return indexes[(-np.log(keys[indexes]) / (rates + 1e-30)).argsort()]
 
 
 def _draw_status(observation: Observation, *, object_count: int) -> int:

@@ -20,9 +20,9 @@ import numpy as np
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 
 PROBABILITY_STEPS = 2**16
-MAX_CELL_COUNT = 12
-# By epsilon: m for a grid of ordinary size, and g.
-_PARAMETERS = {8: (1, 0.2), 16: (2, 0.1), 32: (5, 0.1), 64: (MAX_CELL_COUNT, 0.05)}
+MAX_CELL_COUNT = 10
+# By epsilon: m for a grid of ordinary size, and g. journal/release-levels.md compares other values.
+_PARAMETERS = {8: (1, 0.2), 16: (2, 0.1), 32: (4, 0.03), 64: (MAX_CELL_COUNT, 0.03)}
 LEVEL_COSTS = tuple(epsilon * COST_PER_EPSILON for epsilon in _PARAMETERS)
 # A larger grid lowers m, and thereby q, until a release has at most this many decoys on average.
 _MAX_MEAN_DECOY_COUNT = 240

@@ -2,7 +2,7 @@
 
 import math
 
-from dpsplit.tracking import motion
+from dpsplit.tracking import motion, scene_prior
 from dpsplit.tracking.cells import (
     WORD_BITS,
     GridTables,
@@ -12,7 +12,7 @@ from dpsplit.tracking.cells import (
     select_cells,
 )
 from dpsplit.tracking.compilation import Array, Record, compile_inline
-from dpsplit.tracking.records import CLASS_SLOT_COUNT, MAX_TRACK_COUNT, NO_TRACK_ID
+from dpsplit.tracking.records import CLASS_SLOT_COUNT, MAX_TRACK_COUNT, NO_TRACK_ID, SessionArrays
 from dpsplit.tracking.tracks import add_class_vote, correct_models, evaluate_pair, find_lowest_bit
 from dpsplit.tracking.vector import create_vector, load_vector, store_vector
 
@@ -23,7 +23,7 @@ _MAX_CANDIDATE_AGE_S = 1.1
 
 @compile_inline
 def start_densities(
-    session: Record,
+    camera: SessionArrays,
     cells: Array,
     level: Record,
     frame: Record,
@@ -31,6 +31,7 @@ def start_densities(
     grid: GridTables,
     settings: Record,
 ) -> None:
+    session = camera.sessions[0]
     birth_rate_hz = settings.birth_rate_hz + settings.birth_rate_per_object_hz * session.object_count
     # Every object of a session's first frames is new.
     birth_count = birth_rate_hz * frame.interval_s + session.object_count / (1 + session.frame_count) ** 2
@@ -38,13 +39,14 @@ def start_densities(
     for cell in cells:
         probability = grid.anchors[cell.anchor_index].birth_probability
         cell.clutter_density = level.decoy_probability + false_count * probability
+        probability *= scene_prior.compute_birth_factor(camera.regions, load_vector(cell.mean), settings)
         cell.birth_density = cell.parent_density = birth_count * probability
         cell.track_density, cell.parent_index = 0, NO_PARENT
 
 
 @compile_inline
 def advance_candidates(
-    candidates: Array,
+    camera: SessionArrays,
     cells: Array,
     masks: Array,
     interval_s: float,
@@ -55,13 +57,15 @@ def advance_candidates(
     """Add each candidate's density to the cells that it can have reached, and discount it by a miss."""
     hit_probability = send_probability * settings.candidate_hit_rate
     confusion = settings.class_confusion / (1 + settings.class_confusion)
-    for index in range(len(candidates)):
-        candidate = candidates[index]
+    for index in range(camera.sessions[0].candidate_count):
+        candidate = camera.candidates[index]
         anchor, mean = grid.anchors[candidate.anchor_index], load_vector(candidate.mean)
         candidate.age_s += interval_s
-        travel = settings.candidate_speed * candidate.age_s
-        deviations = create_vector(anchor.extent, anchor.extent * settings.vertical_factor, 0.15, 0.15) * travel
-        variance = load_vector(anchor.variance) + deviations * deviations
+        deviations = create_vector(anchor.extent, anchor.extent * settings.vertical_factor, 0.15, 0.15)
+        velocity, variance = scene_prior.predict_velocity(
+            camera.regions, mean, deviations * settings.candidate_speed, settings
+        )
+        mean, variance = mean + velocity * candidate.age_s, load_vector(anchor.variance) + variance * candidate.age_s**2
         radii = compute_radii(variance + load_vector(anchor.variance), _GATE_DEVIATION_COUNT)
         for word in range(count_words(len(cells))):
             bits = select_cells(masks, word, mean, radii)
@@ -102,7 +106,13 @@ def find_slot(session: Record, tracks: Array, weight: float) -> int:
 
 @compile_inline
 def start_track(
-    track: Record, cell_index: int, cells: Array, candidates: Array, pairs: Array, grid: GridTables, settings: Record
+    track: Record,
+    cell_index: int,
+    cells: Array,
+    camera: SessionArrays,
+    pairs: Array,
+    grid: GridTables,
+    settings: Record,
 ) -> None:
     """Start at the cell's parent, if it has one, and follow it to the cell. `pairs` is scratch space for one pair."""
     cell = cells[cell_index]
@@ -116,13 +126,14 @@ def start_track(
         track.class_votes[index], track.class_indexes[index] = 0, -1
     mean, anchor, track.parent_age_s = load_vector(cell.mean), grid.anchors[cell.anchor_index], 0
     if cell.parent_index != NO_PARENT:
-        parent = candidates[cell.parent_index]
+        parent = camera.candidates[cell.parent_index]
         mean, anchor, track.parent_age_s = load_vector(parent.mean), grid.anchors[parent.anchor_index], parent.age_s
-    motion.start_models(track, mean, anchor, settings)
+    motion.start_models(track, mean, anchor, camera.regions, settings)
     add_class_vote(track, anchor.class_index, 1.0, settings)
     store_vector(track.origin, mean)
     if cell.parent_index != NO_PARENT:
         motion.store_gaussian(track.combined, motion.combine_models(track))
+        store_vector(track.shift, create_vector(0, 0, 0, 0))
         motion.predict_models(track, motion.compute_size(mean), False, track.parent_age_s, settings)
         pairs[0].cell_index, pairs[0].weight = cell_index, 1
         evaluate_pair(pairs[0], track, cell, grid, settings)

@@ -17,7 +17,10 @@ from dpsplit.tracking.tracks import find_lowest_bit
 # and it has come `_MIN_TRAVEL` across the line. A box that jitters on a line does neither.
 _MARGIN, _MIN_TRAVEL = 0.2, 0.6
 _MIN_COUNTED_SCORE = 0.25
-_MAX_ABSENT_FRAME_COUNT = 30
+# A path ends when its track has had no counted box for some frames. It continues if the track returns.
+_ENDED_FRAME_COUNT, _MAX_ABSENT_FRAME_COUNT = 4, 120
+# A box is at the border within this fraction of its size and this time, if it moves at least these sizes per second.
+_BORDER_MARGIN, _BORDER_TIME_S, _MIN_BORDER_SPEED = 0.25, 0.2, 0.3
 # Boxes are clipped to the picture, so a position can lie exactly on its border. Points on the border move outwards.
 _OUTSIDE_FRACTIONS = {0.0: -0.002, 1.0: 1.002}
 
@@ -25,6 +28,7 @@ _LAYOUT_DTYPE = build_dtype(
     line_count=np.int64,
     side_count=np.int64,
     slot_bits=np.int64,  # the slots that hold a path
+    picture=(np.float32, 4),
     lines=(np.float32, (MAX_LINE_COUNT, 5)),  # the first point, the unit direction and the length
     # Each side of a zone that is not horizontal: x0, y0, y1, dx/dy and the zone's index.
     sides=(np.float32, (MAX_ZONE_COUNT * MAX_ZONE_POINT_COUNT, 5)),
@@ -34,6 +38,8 @@ _PATH_DTYPE = build_dtype(
     first_sequence=np.int64,
     x=np.float32,
     y=np.float32,
+    exit_x=np.float32,
+    exit_y=np.float32,
     extent=np.float32,
     absent_count=np.int16,
     passed_bits=np.uint16,  # by line: its latest change of side was between the line's ends
@@ -74,6 +80,7 @@ class TrackCounter:
             for (x0, y0), (x1, y1) in zip(points, points[1:] + points[:1], strict=True):
                 if y0 != y1:
                     sides.append((x0, y0, y1, (x1 - x0) / (y1 - y0), index))
+        record["picture"] = letterbox.picture_box
         record["sides"][: len(sides)] = np.reshape(sides, (-1, 5))
         record["line_count"], record["side_count"], record["slot_bits"] = len(layout.lines), len(sides), 0
 
@@ -101,24 +108,50 @@ def _compute_distance(line: Array, x: float, y: float) -> float:
 
 
 @compile_inline
-def _move_path(path: Record, layout: Record, track: Record, is_new: bool) -> None:
-    box = track.box
-    x, y = (box[0] + box[2]) / 2, box[3]
+def _move_path(path: Record, layout: Record, x: float, y: float) -> None:
     for index in range(layout.line_count):
         line = layout.lines[index]
         distance, previous_distance = _compute_distance(line, x, y), _compute_distance(line, path.x, path.y)
-        if is_new or distance * path.distances[index] >= path.distances[index] ** 2:
+        if distance * path.distances[index] >= path.distances[index] ** 2:
             path.distances[index] = distance
-        if not is_new and (distance > 0) != (previous_distance > 0):
+        if (distance > 0) != (previous_distance > 0):
             fraction = distance / (distance - previous_distance)
-            offset = line[2] * (x + fraction * (path.x - x) - line[0]) + line[3] * (
-                y + fraction * (path.y - y) - line[1]
-            )
+            offset = line[2] * (x + fraction * (path.x - x) - line[0])
+            offset += line[3] * (y + fraction * (path.y - y) - line[1])
             path.passed_bits = path.passed_bits & ~(1 << index) | (0 <= offset <= line[4]) << index
-    path.x, path.y, path.extent = x, y, math.sqrt((box[2] - box[0]) * (box[3] - box[1]))
+    path.x, path.y = x, y
+
+
+@compile_inline
+def _extend_to_border(track: Record, picture: Array, direction: int) -> tuple[float, float]:
+    """Return the position at which a box at the border leaves the picture, or (`direction` -1) at which it entered.
+
+    The detector misses an object that is mostly outside. For any other box, return its position.
+    """
+    box, velocity = track.box, (direction * track.velocity[0], direction * track.velocity[1])
+    position, speed, time_s = ((box[0] + box[2]) / 2, box[3] * 1.0), math.hypot(velocity[0], velocity[1]), math.inf
+    for axis in range(2):
+        side, size = axis + 2 * (velocity[axis] > 0), box[axis + 2] - box[axis]
+        is_at_border = abs(picture[side] - box[side]) < _BORDER_MARGIN * size + _BORDER_TIME_S * abs(velocity[axis])
+        if is_at_border and abs(velocity[axis]) > max(_MIN_BORDER_SPEED * size, speed / 3):
+            time_s = min(time_s, (picture[side] - position[axis]) / velocity[axis])
+    time_s = 0.0 if time_s == math.inf else time_s
+    return position[0] + time_s * velocity[0], position[1] + time_s * velocity[1]
+
+
+@compile_inline
+def _follow_track(path: Record, layout: Record, track: Record, is_new: bool) -> None:
+    if is_new:
+        path.x, path.y = _extend_to_border(track, layout.picture, -1)
+        path.passed_bits = 0
+        for index in range(layout.line_count):
+            path.distances[index] = _compute_distance(layout.lines[index], path.x, path.y)
+    box = track.box
+    _move_path(path, layout, (box[0] + box[2]) / 2, box[3])
+    path.exit_x, path.exit_y = _extend_to_border(track, layout.picture, 1)
+    path.extent = math.sqrt((box[2] - box[0]) * (box[3] - box[1]))
     path.track_id, path.first_sequence, path.class_index = track.track_id, track.first_sequence, track.class_index
     path.is_confirmed, path.absent_count = track.is_confirmed, 0
-    path.passed_bits *= not is_new
 
 
 @compile_inline
@@ -138,6 +171,12 @@ def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array
 
 
 @compile_inline
+def _end_path(path: Record, layout: Record, frames: Array, frame_index: int, rows: Array) -> int:
+    _move_path(path, layout, path.exit_x, path.exit_y)
+    return _settle_crossings(path, layout, 0.0, frames, frame_index, rows)
+
+
+@compile_inline
 def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_index: int, rows: Array) -> int:
     frame, count, absent_bits = tracked.frames[frame_index], 0, layout.slot_bits
     for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
@@ -145,16 +184,17 @@ def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_
             path, bit = paths[track.slot], 1 << track.slot
             is_new = not layout.slot_bits & bit or path.track_id != track.track_id
             if is_new and layout.slot_bits & bit:
-                count += _settle_crossings(path, layout, 0.0, tracked.frames, frame_index, rows[count:])
-            _move_path(path, layout, track, is_new)
+                count += _end_path(path, layout, tracked.frames, frame_index, rows[count:])
+            _follow_track(path, layout, track, is_new)
             count += _settle_crossings(path, layout, _MARGIN, tracked.frames, frame_index, rows[count:])
             layout.slot_bits, absent_bits = layout.slot_bits | bit, absent_bits & ~bit
     while absent_bits:
-        path = paths[find_lowest_bit(absent_bits)]
+        slot = find_lowest_bit(absent_bits)
         absent_bits &= absent_bits - 1
-        path.absent_count = min(path.absent_count + 1, _MAX_ABSENT_FRAME_COUNT)
-        if path.absent_count == 3:
-            count += _settle_crossings(path, layout, 0.0, tracked.frames, frame_index, rows[count:])
+        paths[slot].absent_count += 1
+        if paths[slot].absent_count == _ENDED_FRAME_COUNT:
+            count += _end_path(paths[slot], layout, tracked.frames, frame_index, rows[count:])
+        layout.slot_bits ^= (paths[slot].absent_count == _MAX_ABSENT_FRAME_COUNT) << slot
     return count
 
 

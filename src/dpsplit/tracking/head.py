@@ -16,6 +16,7 @@ from dpsplit.privacy.layout import ReleaseLayout
 from dpsplit.tracking import cells, kernel, records
 from dpsplit.tracking.compilation import Array, Record
 from dpsplit.tracking.records import TrackedFrames
+from dpsplit.tracking.scene_prior import REGION_COUNT
 from dpsplit.tracking.status import INITIAL_PROBABILITIES
 
 LAG_S = 0.55
@@ -36,12 +37,17 @@ class Head:
 
     def __init__(self, session_count: int) -> None:
         self.states = np.zeros(session_count, np.uint8)  # the latest index into SCENE_STATES
+        # With the frames outermost, no page holds the entries that a short lag leaves unused.
+        histories = np.zeros(
+            (records.MAX_HISTORY_LENGTH, session_count, records.MAX_TRACK_COUNT), records.HISTORY_DTYPE
+        )
         self._arrays = records.SessionArrays(
             np.zeros(session_count, records.SESSION_DTYPE),
-            np.zeros((session_count, records.HISTORY_LENGTH), records.PENDING_DTYPE),
+            np.zeros((session_count, records.MAX_HISTORY_LENGTH), records.PENDING_DTYPE),
             np.zeros((session_count, records.MAX_TRACK_COUNT), records.TRACK_DTYPE),
-            np.zeros((session_count, records.MAX_TRACK_COUNT, records.HISTORY_LENGTH), records.HISTORY_DTYPE),
+            histories.transpose(1, 2, 0),
             np.zeros((session_count, records.MAX_CANDIDATE_COUNT), records.CANDIDATE_DTYPE),
+            np.zeros((session_count, REGION_COUNT), records.REGION_DTYPE),
         )
         self._scratch = records.Scratch(
             np.zeros(cells.MAX_CELL_COUNT, cells.CELL_DTYPE),
@@ -52,11 +58,11 @@ class Head:
 
     def reset_session(self, session_id: int, *, fps: float, letterbox: Letterbox, first_track_id: int = 0) -> None:
         """Discard the session's tracks, and the frames that wait for the smoother."""
-        self._arrays.sessions[session_id] = self.states[session_id] = 0
+        self._arrays.sessions[session_id] = self._arrays.regions[session_id] = self.states[session_id] = 0
         session = self._arrays.sessions[session_id]
         lag_frame_count = max(round(LAG_S * fps), min(_MIN_LAG_FRAME_COUNT, int(fps)))
-        session["lag_frame_count"] = min(lag_frame_count, records.MAX_LAG_FRAME_COUNT)
-        session["picture"] = (*letterbox.offset, *np.add(letterbox.offset, letterbox.content_size))
+        session["history_length"] = min(max(lag_frame_count, 1), records.MAX_LAG_FRAME_COUNT) + 1
+        session["picture"] = letterbox.picture_box
         session["next_track_id"], session["mean_interval_s"] = first_track_id, 1 / fps
         session["status_probabilities"], session["object_count"] = INITIAL_PROBABILITIES, 1
 
@@ -110,8 +116,8 @@ class Head:
     def _check_session_ids(self, session_ids: ArrayLike) -> NDArray[np.int64]:
         """Compiled code checks no bounds."""
         session_ids = np.array(session_ids, np.int64)
-        if (session_ids.view(np.uint64) >= len(self.states)).any():
-            raise ValueError(f"session_ids must be between 0 and {len(self.states) - 1}, got {session_ids}")
+        if (session_ids < 0).any() or not self._arrays.sessions["history_length"][session_ids].all():
+            raise ValueError(f"session_ids must be of sessions that reset_session has started, got {session_ids}")
         return session_ids
 
 

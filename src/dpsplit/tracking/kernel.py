@@ -5,12 +5,12 @@ from typing import NamedTuple
 
 from dpsplit.detector import replies
 from dpsplit.privacy.layout import STATUS_INTERVAL
-from dpsplit.tracking import births, smoothing, status
+from dpsplit.tracking import births, scene_prior, smoothing, status
 from dpsplit.tracking import tracks as steps
 from dpsplit.tracking.cells import GridTables, decode_payload, index_cells
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
 from dpsplit.tracking.motion import compute_size
-from dpsplit.tracking.records import HISTORY_LENGTH, NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
+from dpsplit.tracking.records import NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
 from dpsplit.tracking.tracks import find_lowest_bit
 from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector, sum_lanes
 
@@ -19,6 +19,7 @@ _MAX_GAP_S = 3.0  # a longer gap, or a step back in time, ends every track
 _MIN_INTERVAL_S = 0.005
 _TIMESTAMP_MASK = 2**32 - 1
 _MIN_SENIOR_PROBABILITY = 0.5
+_MIN_LEARNED_SCORE = 0.3
 
 
 class ReleaseBatch(NamedTuple):
@@ -40,6 +41,7 @@ def _select_session(arrays: SessionArrays, index: int) -> SessionArrays:
         arrays.tracks[index],
         arrays.histories[index],
         arrays.candidates[index],
+        arrays.regions[index],
     )
 
 
@@ -47,7 +49,7 @@ def _select_session(arrays: SessionArrays, index: int) -> SessionArrays:
 def _predict_tracks(camera: SessionArrays, is_continuous: bool, settings: Record) -> int:
     """Advance the tracks that go on to the session's current frame, and return their slots as bits."""
     session, tracks = camera.sessions[0], camera.tracks
-    frame, live_bits, senior_bits = camera.pending[session.frame_count % HISTORY_LENGTH], 0, 0
+    frame, live_bits, senior_bits = camera.pending[session.frame_count % session.history_length], 0, 0
     bits = session.slot_bits
     while bits:
         slot = find_lowest_bit(bits)
@@ -68,7 +70,9 @@ def _predict_tracks(camera: SessionArrays, is_continuous: bool, settings: Record
         rate_hz = steps.compute_death_rate(track, tracks, senior_bits, session.picture, settings)
         track.survival = 1 / (1 + rate_hz * frame.interval_s)
         steps.predict_track(track, session.picture, frame, settings)
-        smoothing.record_step(track, camera.histories[slot, track.last_frame % HISTORY_LENGTH], frame.interval_s)
+        smoothing.record_step(
+            track, camera.histories[slot, track.last_frame % session.history_length], frame.interval_s
+        )
     return live_bits
 
 
@@ -95,9 +99,9 @@ def _update_tracks(
         weight = births.compute_birth_weight(cells[index])
         slot = births.find_slot(session, tracks, weight) if weight > settings.min_birth_weight else births.NO_SLOT
         if slot != births.NO_SLOT:
-            births.start_track(tracks[slot], index, cells, camera.candidates, pairs[:1], grid, settings)
+            births.start_track(tracks[slot], index, cells, camera, pairs[:1], grid, settings)
             tracks[slot].first_frame = session.frame_count
-            tracks[slot].first_sequence = camera.pending[session.frame_count % HISTORY_LENGTH].sequence
+            tracks[slot].first_sequence = camera.pending[session.frame_count % session.history_length].sequence
             cells[index].birth_density = 0
             session.slot_bits |= 1 << slot
             live_bits |= 1 << slot
@@ -133,7 +137,7 @@ def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings:
     while live_bits:
         slot = find_lowest_bit(live_bits)
         live_bits &= live_bits - 1
-        track, entry = camera.tracks[slot], camera.histories[slot, session.frame_count % HISTORY_LENGTH]
+        track, entry = camera.tracks[slot], camera.histories[slot, session.frame_count % session.history_length]
         smoothing.record_frame(track, entry)
         mean, size = load_vector(entry.mean), load_vector(track.size)
         score = smoothing.compute_score(load_vector(entry.visibility), entry.relative_variance, settings)
@@ -166,9 +170,9 @@ def _process_release(
     settings: Record,
 ) -> int:
     session, level = camera.sessions[0], batch.levels[row]
-    frame, interval_s = camera.pending[session.frame_count % HISTORY_LENGTH], session.mean_interval_s
+    frame, interval_s = camera.pending[session.frame_count % session.history_length], session.mean_interval_s
     if session.frame_count:
-        previous = camera.pending[(session.frame_count - 1) % HISTORY_LENGTH]
+        previous = camera.pending[(session.frame_count - 1) % session.history_length]
         interval_s = max((batch.timestamps_ms[row] - previous.timestamp_ms & _TIMESTAMP_MASK) / 1000, _MIN_INTERVAL_S)
     is_continuous = interval_s <= _MAX_GAP_S
     frame.sequence, frame.timestamp_ms, frame.cost = batch.sequences[row], batch.timestamps_ms[row], level.cost
@@ -182,11 +186,10 @@ def _process_release(
     frame.state = session.state = status.judge_scene(session, level, frame.interval_s)
     send_probability = status.compute_send_probability(session, level.max_cell_count - has_status, level)
     index_cells(cells, scratch.masks)
-    births.start_densities(session, cells, level, frame, send_probability, grid, settings)
+    births.start_densities(camera, cells, level, frame, send_probability, grid, settings)
     session.candidate_count *= is_continuous and session.anchor_count == len(grid.anchors)
     session.anchor_count = len(grid.anchors)
-    candidates = camera.candidates[: session.candidate_count]
-    births.advance_candidates(candidates, cells, scratch.masks, frame.interval_s, send_probability, grid, settings)
+    births.advance_candidates(camera, cells, scratch.masks, frame.interval_s, send_probability, grid, settings)
     live_bits = _predict_tracks(camera, is_continuous, settings)
     live_bits = _update_tracks(
         camera, live_bits, Scratch(cells, scratch.masks, scratch.pairs), send_probability, grid, settings
@@ -200,7 +203,7 @@ def _output_frame(
 ) -> None:
     """Append the session's oldest waiting frame to `output`, whose numbers of frames and tracks are `counts`."""
     session, frame = camera.sessions[0], output.frames[counts[0]]
-    pending, bits = camera.pending[session.output_count % HISTORY_LENGTH], session.slot_bits
+    pending, bits = camera.pending[session.output_count % session.history_length], session.slot_bits
     frame.session_id, frame.sequence, frame.timestamp_ms = session_id, pending.sequence, pending.timestamp_ms
     frame.cost, frame.state, frame.track_start = pending.cost, pending.state, counts[1]
     while bits:
@@ -209,16 +212,18 @@ def _output_frame(
         track = camera.tracks[slot]
         if track.track_id == NO_TRACK_ID or track.last_frame < session.output_count:
             continue
-        mean, score = smoothing.smooth_track(
-            track, camera.histories[slot], camera.pending, session.output_count, settings
-        )
-        box = smoothing.compute_box(mean, compute_size(mean), session.picture)
+        mean, velocity, score = smoothing.smooth_track(track, camera.histories[slot], camera.pending, session, settings)
+        size = compute_size(mean)
+        if track.is_confirmed and score > _MIN_LEARNED_SCORE:
+            scene_prior.learn_track(camera.regions, mean, velocity, size, pending.interval_s, settings)
+        box = smoothing.compute_box(mean, size, session.picture)
         if score > MIN_TRACK_SCORE and _has_area(box):
             row = output.tracks[counts[1]]
             track.first_sequence = min(track.first_sequence, pending.sequence)
             row.frame_index, row.track_id, row.first_sequence = counts[0], track.track_id, track.first_sequence
             row.score, row.class_index, row.slot = score, track.class_indexes[0], slot
             row.is_confirmed, row.has_moved = track.is_confirmed, track.has_moved
+            row.velocity[0], row.velocity[1] = velocity[0], velocity[1]
             store_vector(row.box, box)
             counts[1] += 1
     frame.track_count = counts[1] - frame.track_start
@@ -241,7 +246,7 @@ def process_batch(
     for row in range(len(batch.session_ids)):
         camera = _select_session(arrays, batch.session_ids[row])
         reply_sizes[row] = _process_release(camera, batch, row, reply_rows[row], scratch, grid, settings)
-        if camera.sessions[0].frame_count - camera.sessions[0].output_count > camera.sessions[0].lag_frame_count:
+        if camera.sessions[0].frame_count - camera.sessions[0].output_count >= camera.sessions[0].history_length:
             _output_frame(camera, batch.session_ids[row], output, counts, settings)
 
 

@@ -6,9 +6,11 @@ from typing import NamedTuple
 import numpy as np
 
 from dpsplit.tracking.compilation import Array, Record, compile_inline
+from dpsplit.tracking.scene_prior import predict_velocity
 from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector
 
 MODEL_COUNT = 3
+_STILL_MODEL = 0
 _MAX_LOG_EXTENT, _MAX_LOG_ASPECT = 5.7, 3.0
 _MAX_GROWTH = 0.3  # of the log extent in one step, as far as it changes velocities
 
@@ -72,14 +74,15 @@ def combine_models(track: Record) -> Gaussian:
 
 
 @compile_inline
-def start_models(track: Record, mean: Vector, anchor: Record, settings: Record) -> None:
+def start_models(track: Record, mean: Vector, anchor: Record, regions: Array, settings: Record) -> None:
     zeros = create_vector(0, 0, 0, 0)
     for index in range(MODEL_COUNT):
         speed, growth_rate = settings.initial_speeds[index] * anchor.extent, settings.initial_growth_rates[index]
         deviations = create_vector(speed, speed * settings.vertical_factor, growth_rate, 0.1 * growth_rate)
-        store_gaussian(
-            track.models[index], Gaussian(mean, zeros, load_vector(anchor.variance), zeros, deviations * deviations)
-        )
+        velocity, variance = zeros, deviations * deviations
+        if index != _STILL_MODEL:
+            velocity, variance = predict_velocity(regions, mean, deviations, settings)
+        store_gaussian(track.models[index], Gaussian(mean, velocity, load_vector(anchor.variance), zeros, variance))
         track.model_weights[index] = settings.model_priors[index]
 
 
@@ -94,6 +97,18 @@ def advance_mean(mean: Vector, velocity: Vector, interval_s: float, settings: Re
     factor = 1 / (1 - growth)
     step = velocity * create_vector(factor, factor, 1, 1) * interval_s
     return mean + step, create_vector(factor * factor, factor * factor, factor, 1)
+
+
+@compile_inline
+def compute_border_shift(mean: Vector, size: Vector, picture: Array) -> Vector:
+    """Return the change of `mean` that clips its box to the picture, as the detector does, but by at most half."""
+    low, high = mean - 0.5 * size, mean + 0.5 * size
+    left, top = max(picture[0] - low[0], 0), max(picture[1] - low[1], 0)
+    right, bottom = max(high[0] - picture[2], 0), max(high[1] - picture[3], 0)
+    width_loss, height_loss = min((left + right) / size[0], 0.5), min((top + bottom) / size[1], 0.5)
+    x_shift = min(max(left - right, -size[0] / 2), size[0] / 2) / 2
+    y_shift = min(max(top - bottom, -size[1] / 2), size[1] / 2) / 2
+    return create_vector(x_shift, y_shift, -(width_loss + height_loss) / 2, height_loss - width_loss)
 
 
 @compile_inline
@@ -112,7 +127,7 @@ def propagate_gaussian(state: Gaussian, interval_s: float, drift: Vector, noise:
 
 @compile_inline
 def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float, settings: Record) -> None:
-    """Mix and advance the models, and record their mean process noise. `is_cut`: the box touches the border."""
+    """Mix, advance and shift the models, and record their mean process noise. `is_cut`: the box touches the border."""
     combined, extent = load_gaussian(track.combined), math.sqrt(size[0] * size[1])
     switch_probability = 1 - 1 / (1 + settings.model_switch_rate_hz * interval_s)
     speed = math.sqrt(combined.velocity[0] ** 2 + combined.velocity[1] ** 2)
@@ -136,7 +151,7 @@ def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float,
         store_gaussian(
             track.models[index],
             Gaussian(
-                mean,
+                mean + load_vector(track.shift),
                 state.velocity * factors,
                 state.variance,
                 state.covariance * factors,

@@ -1,5 +1,6 @@
 """The head's state, scratch space and output, as rows of structured arrays."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,8 +13,8 @@ from dpsplit.tracking.motion import GAUSSIAN_DTYPE, MODEL_COUNT
 MAX_TRACK_COUNT = 40  # per session, and at most the bits of `slot_bits`
 MAX_CANDIDATE_COUNT = 192
 MAX_PAIR_COUNT = 1024
-MAX_LAG_FRAME_COUNT = 12
-HISTORY_LENGTH = MAX_LAG_FRAME_COUNT + 1
+MAX_LAG_FRAME_COUNT = 16
+MAX_HISTORY_LENGTH = MAX_LAG_FRAME_COUNT + 1
 CLASS_SLOT_COUNT = 3
 NO_TRACK_ID = -1
 
@@ -25,7 +26,7 @@ def build_dtype(**fields: object) -> np.dtype[np.void]:
 SESSION_DTYPE = build_dtype(
     frame_count=np.int64,  # a frame's number is the count before it
     output_count=np.int64,
-    lag_frame_count=np.int64,
+    history_length=np.int64,  # the lag in frames, plus one
     next_track_id=np.int64,
     slot_bits=np.int64,  # the slots that hold a track
     candidate_count=np.int64,
@@ -53,6 +54,7 @@ TRACK_DTYPE = build_dtype(
     combined=GAUSSIAN_DTYPE,
     drift=VECTOR_DTYPE,
     noise=VECTOR_DTYPE,
+    shift=VECTOR_DTYPE,  # of the mean by the picture's border, in the latest step
     visibility=VECTOR_DTYPE,  # the probabilities of absent, hidden, weak and strong
     size=VECTOR_DTYPE,
     origin=VECTOR_DTYPE,
@@ -73,18 +75,19 @@ TRACK_DTYPE = build_dtype(
     first_sequence=np.int64,
     track_id=np.int64,
 )
-# One frame of a track. `gains` and `survival` belong to the step to the next frame.
+# One frame of a track. `gains`, `shift` and `survival` belong to the step to the next frame.
 HISTORY_DTYPE = build_dtype(
     mean=VECTOR_DTYPE,
     velocity=VECTOR_DTYPE,
     visibility=VECTOR_DTYPE,
     gains=(np.float32, (4, 4)),
+    shift=VECTOR_DTYPE,
     survival=np.float32,
     relative_variance=np.float32,
-    padding=(np.float32, 2),
 )
 # A recent cell that no track explains. `weight` is the probability that it is an object that has had no cell since.
 CANDIDATE_DTYPE = build_dtype(mean=VECTOR_DTYPE, weight=np.float32, age_s=np.float32, anchor_index=np.int32)
+REGION_DTYPE = build_dtype(mean=VECTOR_DTYPE, variance=VECTOR_DTYPE, weight=np.float32, trust=np.float32)
 # A cell in a track's gate. `message` is the track's part of the cell's density.
 PAIR_DTYPE = build_dtype(
     model_likelihoods=(np.float32, MODEL_COUNT),
@@ -110,6 +113,7 @@ TRACK_ROW_DTYPE = build_dtype(
     track_id=np.int64,
     first_sequence=np.int64,
     box=VECTOR_DTYPE,  # x0, y0, x1, y1, clipped to the picture
+    velocity=(np.float32, 2),  # in pixels per second
     score=np.float32,
     class_index=np.uint8,
     slot=np.uint8,
@@ -124,8 +128,9 @@ class SessionArrays(NamedTuple):
     sessions: Array
     pending: Array
     tracks: Array
-    histories: Array
+    histories: Array  # by session, slot and frame number modulo `history_length`
     candidates: Array
+    regions: Array
 
 
 class Scratch(NamedTuple):
@@ -140,8 +145,9 @@ class TrackedFrames(NamedTuple):
     frames: Array
     tracks: Array
 
-    def append_frames(self, later: "TrackedFrames") -> "TrackedFrames":
-        frames, tracks = np.concatenate([self.frames, later.frames]), np.concatenate([self.tracks, later.tracks])
-        frames["track_start"][len(self.frames) :] += len(self.tracks)
-        tracks["frame_index"][len(self.tracks) :] += len(self.frames)
-        return TrackedFrames(frames, tracks)
+    @classmethod
+    def join(cls, parts: Sequence["TrackedFrames"]) -> "TrackedFrames":
+        frames, tracks = map(np.concatenate, zip(*parts, strict=True))
+        frames["track_start"] = frames["track_count"].cumsum() - frames["track_count"]
+        tracks["frame_index"] = np.arange(len(frames)).repeat(frames["track_count"])
+        return cls(frames, tracks)

@@ -4,7 +4,6 @@ import math
 
 from dpsplit.tracking import motion
 from dpsplit.tracking.compilation import Array, Record, compile_inline
-from dpsplit.tracking.records import HISTORY_LENGTH
 from dpsplit.tracking.tracks import predict_visibility
 from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector, sum_lanes
 
@@ -26,6 +25,7 @@ def record_step(track: Record, entry: Record, interval_s: float) -> None:
         store_vector(entry.gains[2 * index], position_gain * factor)
         store_vector(entry.gains[2 * index + 1], velocity_gain * factor)
     entry.survival = track.survival
+    store_vector(entry.shift, load_vector(track.shift))
 
 
 @compile_inline
@@ -50,22 +50,23 @@ def compute_score(visibility: Vector, relative_variance: float, settings: Record
 
 @compile_inline
 def smooth_track(
-    track: Record, history: Array, pending: Array, frame_number: int, settings: Record
-) -> tuple[Vector, float]:
-    """Return the track's mean and score at a frame up to `track.last_frame`. Before its first frame, extrapolate."""
-    entry = history[track.last_frame % HISTORY_LENGTH]
+    track: Record, history: Array, pending: Array, session: Record, settings: Record
+) -> tuple[Vector, Vector, float]:
+    """Return the track's mean, velocity and score at the session's oldest waiting frame, or extrapolate them to it."""
+    index = track.last_frame % session.history_length
+    entry = history[index]
     mean, velocity, visibility = load_vector(entry.mean), load_vector(entry.velocity), load_vector(entry.visibility)
     min_variance, backfill_s = entry.relative_variance, 0.0
-    for number in range(track.last_frame - 1, frame_number - 1, -1):
-        later = pending[(number + 1) % HISTORY_LENGTH]
+    for number in range(track.last_frame - 1, session.output_count - 1, -1):
+        later, index = pending[index], (index or session.history_length) - 1
         if number < track.first_frame:
             mean, factors = motion.advance_mean(mean, velocity, -later.interval_s, settings)
             velocity, backfill_s = velocity * factors, backfill_s + later.interval_s
             continue
-        entry = history[number % HISTORY_LENGTH]
+        entry = history[index]
         filtered_mean, filtered_velocity = load_vector(entry.mean), load_vector(entry.velocity)
         predicted_mean, factors = motion.advance_mean(filtered_mean, filtered_velocity, later.interval_s, settings)
-        shift, velocity_shift = mean - predicted_mean, velocity - filtered_velocity * factors
+        shift, velocity_shift = mean - predicted_mean - load_vector(entry.shift), velocity - filtered_velocity * factors
         mean = filtered_mean + load_vector(entry.gains[0]) * shift + load_vector(entry.gains[1]) * velocity_shift
         velocity = (
             filtered_velocity + load_vector(entry.gains[2]) * shift + load_vector(entry.gains[3]) * velocity_shift
@@ -81,7 +82,7 @@ def smooth_track(
         visibility = filtered * (supports * entry.survival + ratios[0] * (1 - entry.survival))
         min_variance = min(min_variance, entry.relative_variance)
     score = compute_score(visibility, math.sqrt(min_variance * entry.relative_variance), settings)
-    return mean, score / (1 + settings.backfill_rate_hz * max(backfill_s - track.parent_age_s, 0)) ** 2
+    return mean, velocity, score / (1 + settings.backfill_rate_hz * max(backfill_s - track.parent_age_s, 0)) ** 2
 
 
 @compile_inline

@@ -16,9 +16,11 @@ INITIAL_PROBABILITIES = np.array([0.4, 0.2, 0.15, 0.1, 0.07, 0.04, 0.02, 0.0198,
 _NEIGHBOR_PROBABILITY, _JUMP_PROBABILITY = 0.12, 0.02  # from one status release to the next
 _VIEW_MEMORY, _MIN_VIEW_SHARE = 0.6, 0.7  # three statuses in a row set a view state, and one ends it
 _LOAD_TIME_CONSTANT_S = 3.0
-# Tracks break once an object gets less than this share of the releases, or fewer cells than this per second.
-_MIN_SEND_PROBABILITY, _MIN_FRAME_RATE_HZ = 0.42, 3.5
-_MIN_CARRYING_CAPACITY = 3  # cells; the lower levels are for empty streets
+# Counts fail once an object is in a smaller share of the releases than this, divided by the root of the frame rate.
+_MIN_SEND_PROBABILITY_AT_1_HZ = 1.0
+_MIN_FRAME_RATE_HZ = 3.5
+# A level of fewer cells is the cause of such a failure, unless there are more objects than the default cap carries.
+_MIN_CARRYING_CAPACITY, _MAX_CARRIED_COUNT = 3, 14
 
 
 @compile_inline
@@ -66,6 +68,7 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
         return MOVED
     if session.mean_interval_s * _MIN_FRAME_RATE_HZ > 1:
         return LOW_FRAME_RATE
-    if session.mean_load * _MIN_SEND_PROBABILITY > 1:
-        return CROWDED if level.max_cell_count >= _MIN_CARRYING_CAPACITY else LOW_LEVEL
+    if session.mean_load * _MIN_SEND_PROBABILITY_AT_1_HZ * math.sqrt(session.mean_interval_s) > 1:
+        is_level_low = level.max_cell_count < _MIN_CARRYING_CAPACITY and session.object_count < _MAX_CARRIED_COUNT
+        return LOW_LEVEL if is_level_low else CROWDED
     return CLEAR

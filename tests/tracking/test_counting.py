@@ -1,0 +1,103 @@
+import numpy as np
+import pytest
+
+from dpsplit.detector.frames import Letterbox
+from dpsplit.privacy.emission import Observation
+from dpsplit.protocol.camera_layout import DIRECTIONS, CameraLayout, Line, Zone
+from dpsplit.tracking.counting import TrackCounter
+from dpsplit.tracking.scene_states import CLEAR
+from tests.support.noise import seed_noise
+from tests.support.tracking import FULL_PICTURE, build_trajectory, observe_trajectories, track_observations
+
+UPWARD_LINE = Line("upward", ((0.5, 0.75), (0.5, 0.25)))  # from (128, 144) to (128, 48); feet are 14 below a centre
+OSCILLATION = [(4 + index / 2, 127 + 2 * (index % 2), 90) for index in range(10)]
+CAR = {"class_index": 2, "size": (50, 25)}
+WIDE_PICTURE = Letterbox(1280, 720)  # its rows are 24 to 168
+
+
+@pytest.fixture(autouse=True)
+def _seed_noise(request):
+    with seed_noise(request.node.name):
+        yield
+
+
+def count_trajectories(trajectories, duration_s, layout, **options):
+    counter = TrackCounter(1)
+    counter.set_layout(0, layout, options.get("letterbox", FULL_PICTURE))
+    tracked = track_observations(observe_trajectories(trajectories, duration_s, **options), **options).tracked
+    return counter.count_frames(tracked)
+
+
+@pytest.mark.parametrize("fps", [5, 15])
+@pytest.mark.parametrize(
+    ("waypoints", "expected"),
+    [
+        pytest.param([(0, 60, 90), (7, 200, 90)], ["forward"], id="left to right"),
+        pytest.param([(0, 200, 90), (5, 100, 90), (6, 100, 90), (11, 200, 90)], ["backward", "forward"], id="and back"),
+        pytest.param([(0, 60, 150), (7, 200, 150)], [], id="past the end"),
+        pytest.param([(0, 90, 150), (4, 160, 150), (8, 160, 90), (12, 90, 90)], ["backward"], id="around the end"),
+        pytest.param([(0, 70, 90), *OSCILLATION, (13, 200, 90)], ["forward"], id="stopping on the line"),
+        pytest.param([(0, 128, 90), (14, 128, 90)], [], id="a still detection on the line"),
+    ],
+)
+def test_crossings(waypoints, expected, fps):
+    layout = CameraLayout((Line("elsewhere", ((0, 0.05), (1, 0.05))), UPWARD_LINE))
+    crossings = count_trajectories([build_trajectory(*waypoints)], 14, layout, fps=fps).crossings
+    assert (crossings["line_index"] == 1).all()
+    assert [DIRECTIONS[index] for index in crossings["direction_index"]] == expected
+
+
+@pytest.mark.parametrize(
+    "trajectory",
+    [
+        pytest.param(build_trajectory((0, 40, 90), (36, 220, 90), **CAR), id="a car at 0.1 lengths per second"),
+        pytest.param(build_trajectory((0, 40, 90), (3, 128, 90), (63, 128, 90), (66, 220, 90), **CAR), id="car waits"),
+        pytest.param(build_trajectory((0, 40, 90), (4, 128, 90), (64, 128, 90), (68, 220, 90)), id="person waits"),
+    ],
+)
+def test_slow_object_or_a_pause_on_the_line_is_one_crossing(trajectory):
+    crossings = count_trajectories([trajectory], 70, CameraLayout((UPWARD_LINE,))).crossings
+    assert crossings["direction_index"].tolist() == [0]
+
+
+@pytest.mark.parametrize("margin", [0.05, 0.1, 0.15])
+@pytest.mark.parametrize("side", ["right", "top", "bottom"])
+@pytest.mark.parametrize("box_options", [{}, CAR], ids=["person", "car"])
+def test_every_exit_past_a_line_near_the_border_is_counted(side, margin, box_options):
+    end, points = {
+        "right": ((290, 96), ((1 - margin, 1), (1 - margin, 0))),
+        "top": ((128, 0), ((1, margin), (0, margin))),
+        "bottom": ((128, 192), ((0, 1 - margin), (1, 1 - margin))),
+    }[side]
+    paths = [build_trajectory((4 * index, 128, 96), (4 * index + 3, *end), **box_options) for index in range(15)]
+    counts = count_trajectories(paths, 62, CameraLayout((Line("exit", points),)), letterbox=WIDE_PICTURE)
+    assert counts.crossings["direction_index"].tolist() == [0] * 15
+
+
+@pytest.mark.parametrize("cost", [8000, 32000])
+def test_empty_hour_has_no_crossing_and_no_alert(cost):
+    counter, lines = TrackCounter(1), [Line(f"line {x}", ((x / 8, 0), (x / 8, 1))) for x in range(1, 8)]
+    counter.set_layout(0, CameraLayout(tuple(lines)), FULL_PICTURE)
+    results = track_observations([Observation(np.empty((0, 6), np.float32))] * (3600 * 15), cost=cost)
+    assert len(counter.count_frames(results.tracked).crossings) == 0
+    assert (results.tracked.frames["state"] == CLEAR).all()
+    assert np.mean([len(reply) for reply in results.replies]) < 2
+
+
+def test_covered_camera_counts_nothing():
+    counter, observations = TrackCounter(1), observe_trajectories([build_trajectory((0, 20, 90), (10, 180, 90))], 10)
+    counter.set_layout(0, CameraLayout((UPWARD_LINE,)), FULL_PICTURE)
+    tracked = track_observations([Observation(entry.candidates, 1) for entry in observations]).tracked
+    assert tracked.tracks["is_confirmed"].any()
+    assert len(counter.count_frames(tracked).crossings) == 0
+
+
+def test_zones_follow_the_letterbox_and_may_be_concave():
+    u_shape = Zone("u", ((0, 0), (0.25, 0), (0.25, 0.5), (0.75, 0.5), (0.75, 0), (1, 0), (1, 1), (0, 1)))
+    layout = CameraLayout(zones=(u_shape, Zone("left", ((0, 0), (0.25, 0), (0.25, 1), (0, 1)))))
+    centers = (30, 50), (128, 50), (128, 160)  # the last one's feet are below the picture
+    paths = [build_trajectory((0, *center), (200, *center), class_index=index) for index, center in enumerate(centers)]
+    occupants = count_trajectories(paths, 200, layout, letterbox=WIDE_PICTURE).occupants
+    pairs, counts = np.unique(occupants[["zone_index", "class_index"]], return_counts=True)
+    assert pairs.tolist() == [(0, 0), (0, 2), (1, 0)]
+    assert counts == pytest.approx(3000, abs=30)

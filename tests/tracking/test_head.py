@@ -1,0 +1,207 @@
+"""Scripted objects through the production mechanism and the head."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from dpsplit.detector.frames import Letterbox
+from dpsplit.detector.overlap import compute_iou
+from dpsplit.detector.replies import decode_reply, encode_reply
+from dpsplit.evaluation.pipeline import release_observations
+from dpsplit.privacy.emission import Observation
+from dpsplit.privacy.levels import LEVEL_COSTS
+from dpsplit.tracking.head import Head
+from dpsplit.tracking.records import TrackedFrames
+from dpsplit.tracking.scene_states import SCENE_STATES
+from tests.support.noise import seed_noise
+from tests.support.tracking import (
+    FULL_PICTURE,
+    SPEC,
+    build_boxes,
+    build_trajectory,
+    observe_trajectories,
+    track_observations,
+)
+
+WALKERS = [build_trajectory((0, 30, 60), (10, 220, 70)), build_trajectory((0, 230, 150), (10, 40, 120))]
+
+
+@pytest.fixture(autouse=True)
+def _seed_noise(request):
+    with seed_noise(request.node.name):
+        yield
+
+
+def compute_recall(observations, get_boxes, min_score=0.3):
+    """Return the fraction of the objects that a box of their class overlaps by half."""
+    hits = []
+    for index, observation in enumerate(observations):
+        boxes, objects = get_boxes(index), observation.candidates
+        overlaps = compute_iou(objects[:, None], boxes) * (objects[:, 5:] == boxes[:, 5]) * (boxes[:, 4] > min_score)
+        hits += (overlaps.max(1, initial=0) >= 0.5).tolist()
+    return np.mean(hits)
+
+
+def list_confirmed_ids(tracked):
+    return set(tracked.tracks["track_id"][tracked.tracks["is_confirmed"]].tolist())
+
+
+def start_head(session_count=1):
+    head = Head(session_count)
+    for session_id in range(session_count):
+        head.reset_session(session_id, fps=15, letterbox=FULL_PICTURE, first_track_id=1000)
+    return head
+
+
+def send_releases(head, payloads, indexes, *, session_ids=0, first_timestamp_ms=0):
+    session_ids, timestamps_ms = np.broadcast_to(session_ids, len(indexes)), first_timestamp_ms + indexes * 1000 // 15
+    costs = np.full(len(indexes), payloads.cost)
+    return head.process_releases(session_ids, indexes, timestamps_ms % 2**32, costs, payloads.rows[indexes], spec=SPEC)
+
+
+@pytest.fixture
+def payloads():
+    return release_observations(observe_trajectories(WALKERS, 10), layout=SPEC.layout, cost=32000)
+
+
+@pytest.mark.parametrize(("fps", "cost"), [(5, 32000), (15, 32000), (15, 64000), (30, 16000), (60, 8000)])
+def test_each_walker_has_one_track_at_each_rate_that_the_budget_allows(fps, cost):
+    observations = observe_trajectories(WALKERS, 10, fps=fps)
+    results = track_observations(observations, fps=fps, cost=cost)
+    assert len(list_confirmed_ids(results.tracked)) == 2
+    assert compute_recall(observations, results.get_tracks) > 0.8
+    assert compute_recall(observations, lambda index: decode_reply(results.replies[index]).boxes) > 0.5
+
+
+def test_reply_has_the_bytes_of_its_decoded_form_and_the_identifiers_of_the_tracks():
+    results = track_observations(observe_trajectories(WALKERS, 10))
+    assert all(encode_reply(decode_reply(reply)) == reply for reply in results.replies)
+    assert list_confirmed_ids(results.tracked) <= set(decode_reply(results.replies[75]).track_ids.tolist())
+    assert 1.5 < decode_reply(results.replies[75]).object_count < 3.5
+
+
+@pytest.mark.parametrize("class_count", [1, 12, 128])
+def test_tracks_keep_their_class_with_any_class_count(class_count):
+    names = tuple(f"class {index}" for index in range(class_count))
+    spec = msgspec.structs.replace(SPEC, class_names=names, log_aspects=(-0.7,) * class_count)
+    observations = observe_trajectories([build_trajectory((0, 30, 60), (6, 200, 70), class_index=class_count - 1)], 6)
+    assert compute_recall(observations, track_observations(observations, spec=spec).get_tracks) > 0.85
+
+
+def test_approaching_cars_are_followed_while_they_grow_fivefold():
+    def build_car(start_s):
+        def get_box(time_s):
+            distance_m = 50 - 20 * (time_s - start_s)
+            if not 9 < distance_m < 50:
+                return None
+            center, size = (128 + 700 / distance_m, 20 + 1500 / distance_m), np.divide((560, 480), distance_m)
+            return build_boxes([center], class_index=2, size=size)[0]
+
+        return get_box
+
+    observations = observe_trajectories([build_car(start_s) for start_s in range(0, 60, 3)], 60)
+    results = track_observations(observations)
+    assert compute_recall(observations, results.get_tracks) > 0.8
+    assert 20 <= len(list_confirmed_ids(results.tracked)) <= 22
+
+
+def test_person_who_waits_90_s_keeps_one_track_while_others_pass():
+    waiting = build_trajectory((0, 20, 100), (5, 128, 100), (95, 128, 100), (100, 240, 100))
+    passers = [build_trajectory((start_s, 250, 116), (start_s + 10, 5, 116)) for start_s in range(8, 90, 12)]
+    results = track_observations(observe_trajectories([waiting, *passers], 100))
+    identifiers = set()
+    for index in range(30, 1470, 15):
+        tracks = results.get_tracks(index)
+        identifiers.add(tracks[(compute_iou(waiting(index / 15), tracks) * tracks[:, 4]).argmax(), 6])
+    assert len(identifiers) == 1
+
+
+def test_tracks_survive_lost_releases_and_the_wrap_of_the_timestamp(payloads):
+    indexes = np.array([index for index in range(150) if index % 5 and not 60 < index < 72])
+    output = send_releases(start_head(), payloads, indexes, first_timestamp_ms=2**32 - 5000)
+    assert len(list_confirmed_ids(output.tracked)) == 2
+
+
+@pytest.mark.parametrize("jump_ms", [60_000, -4000])
+def test_jump_of_the_timestamp_ends_every_track(payloads, jump_ms):
+    head = start_head()
+    before = send_releases(head, payloads, np.arange(75)).tracked
+    after = send_releases(head, payloads, np.arange(75, 150), first_timestamp_ms=jump_ms).tracked
+    assert len(list_confirmed_ids(TrackedFrames.join([before, after]))) == 4
+
+
+def test_each_release_is_output_once_whatever_the_batches_and_flushes(payloads):
+    head, alone = start_head(3), send_releases(start_head(), payloads, np.arange(100))
+    interleaved = send_releases(head, payloads, np.arange(100).repeat(3), session_ids=np.tile([2, 0, 1], 100))
+    np.testing.assert_array_equal(interleaved.replies[2::3], alone.replies)
+    flushed = head.flush_sessions([1, 1])
+    later = send_releases(head, payloads, np.arange(100, 150), session_ids=1)
+    tracked = TrackedFrames.join([interleaved.tracked, flushed, later.tracked, head.flush_sessions([1])])
+    frames = tracked.frames[tracked.frames["session_id"] == 1]
+    assert frames["sequence"].tolist() == list(range(150))
+    assert tracked.tracks[frames["track_start"][-1] :]["is_confirmed"].sum() == 2
+    assert tracked.tracks["track_id"].min() >= 1000
+
+
+def test_reset_session_forgets_everything(payloads):
+    head = start_head()
+    first = send_releases(head, payloads, np.arange(150))
+    head.reset_session(0, fps=15, letterbox=FULL_PICTURE, first_track_id=1000)
+    np.testing.assert_array_equal(send_releases(head, payloads, np.arange(150)).replies, first.replies)
+
+
+def test_boxes_are_clipped_to_the_picture_and_not_to_its_padding():
+    letterbox = Letterbox(1280, 720)  # its rows are 24 to 168
+    paths = [build_trajectory((start_s, 100, 10), (start_s + 2, 100, 182)) for start_s in range(0, 20, 2)]
+    results = track_observations(observe_trajectories(paths, 20, letterbox=letterbox), letterbox=letterbox)
+    boxes = results.tracked.tracks["box"]
+    assert (boxes[:, 1].min(), boxes[:, 3].max()) == (24, 168)
+
+
+@pytest.mark.parametrize("cost", LEVEL_COSTS)
+@pytest.mark.parametrize("cell_range", [(0, 2**16), (0, 1), (20_000, 20_040)], ids=["any", "one", "adjacent"])
+def test_any_payload_gives_finite_boxes(cost, cell_range):
+    generator, slot_count = np.random.default_rng(0), SPEC.layout.get_level(cost).slot_count
+    rows = generator.integers(*cell_range, (600, slot_count), np.uint16).view(np.uint8)
+    timestamps_ms = generator.choice([0, 16, 66, 2900], 600).cumsum()
+    output = start_head().process_releases([0] * 600, range(600), timestamps_ms, [cost] * 600, rows, spec=SPEC)
+    tracks = output.tracked.tracks
+    assert ((tracks["box"] >= 0) & (tracks["box"] <= 256)).all()
+    assert ((tracks["score"] > 0) & (tracks["score"] <= 1)).all()
+
+
+@pytest.mark.parametrize(
+    ("session_id", "cost", "size_bytes", "message"),
+    [(1, 8000, 600, "session_ids"), (-2, 8000, 600, "session_ids"), (0, 9000, 600, "costs"), (0, 32000, 20, "fit 20")],
+)
+def test_invalid_arguments_never_reach_compiled_code(session_id, cost, size_bytes, message):
+    head = Head(2)
+    head.reset_session(0, fps=15, letterbox=FULL_PICTURE)
+    with pytest.raises(ValueError, match=message):
+        head.process_releases([session_id], [0], [0], [cost], np.zeros((1, size_bytes), np.uint8), spec=SPEC)
+
+
+def observe_group(object_count, **probabilities):
+    centers = [(16 + 32 * (index % 8), 20 + 38 * (index // 8)) for index in range(object_count)]
+    return Observation(build_boxes(centers), **probabilities)
+
+
+@pytest.mark.parametrize(
+    ("observation", "options", "expected"),
+    [
+        (observe_group(0), {"cost": 8000}, "clear"),
+        (observe_group(8), {}, "clear"),
+        (observe_group(30), {}, "crowded"),
+        (observe_group(16), {"cost": 64000}, "clear"),
+        (observe_group(8), {"cost": 8000}, "low_level"),
+        (observe_group(2), {"fps": 1}, "low_frame_rate"),
+        (observe_group(0, covered_probability=1), {"cost": 8000}, "covered"),
+        (observe_group(2, moved_probability=1), {}, "moved"),
+    ],
+)
+def test_scene_state_follows_the_status_cells(observation, options, expected):
+    observations = [observe_group(0)] * 150 + [observation] * 300 + [observe_group(0)] * 300
+    states = np.take(SCENE_STATES, track_observations(observations, **options).tracked.frames["state"])
+    assert set(states[270:450]) == {expected}
+    if "fps" not in options:
+        assert set(states[:150]) == set(states[620:]) == {"clear"}
