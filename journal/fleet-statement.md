@@ -1,0 +1,46 @@
+# One signed statement in place of six revocation paths
+
+**Problem.** Revocations travelled unsigned: two key prefixes in the store, the accountants' policy call, their list of revoked
+credentials, every grant's reply, and the trust file. Each receiver added whatever it heard to a set. So a compromised accountant
+could list its honest peer, after which an edge refused the only server that knew the truth. A revoked accountant that still ran
+passed the store's refusal on to its devices, of which 7 of 24 took it for their own revocation.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where do device revocations go? | In the signed body, so that every camera downloads 1.3 MB for 40,000; only their digest in the body | The digest. A device's copy omits the list, and `device_number` spares it statements that do not concern it. |
+| How is 1.3 MB stored? | Keep one key per revocation and sign afterwards, which is not atomic; parts of one value | Parts, in one transaction. That limits the list to 200,000 keys. |
+| How does a restore keep the number rising? | Wall time, which one wrong clock ruins; a new statement at each restore, which overrides revocations that only stopped edges still hold | The restore writes the highest logged statement and signs nothing. The next number is above `restore_version` times a million, and builds on the highest statement of any server that answers. |
+| Does a configured address or a published one win? | Either rule alone breaks something: a moved server, or a camera behind port forwarding | The statement lists retired addresses, and only those are replaced. |
+| What applies after an upgrade, before any operator has signed? | Nothing, which admits revoked keys; refuse all service, which blocks `up` | The old records travel as an unsigned number 0, only along the old path and only to servers with old credentials. |
+| Pull or push? | Polling alone needs an accountant, and grants now outlast one | Both. A server that is not yet current takes no push, because it may not know that the signer is revoked. |
+
+Fetching a statement ignores revocations in both directions. Without that, a false revocation could never be corrected, and a
+revoked edge would not learn that it should close its sessions.
+
+A server's own refusal has its own error code, which a server's client turns into an outage. That covers every nested call. The
+first attempt did the same for "this role may not call that procedure", which hid programming errors, and was undone.
+
+## Holes in the first version, found by reading it as each compromised role
+
+- `revoke` took the keys of a name from the action log, including the part that coordinators write. A coordinator could have had an
+  honest key revoked under its own name, or broken the log. That part is no longer read, and the authority records what it certifies.
+- An accountant could report a rollback after each `reconcile`, and `revoke` refused to run on a rolled-back store.
+- An accountant could set `is_revoked` in an account, and the next `budget raise` would have signed it.
+- An unsigned number 0 could retire every honest address, or reach an operator and be signed.
+- A store could have reported a `restore_version` that used up the numbers.
+
+Each has a test, except the last. Still open: a revoked etcd member keeps its peer port until a rotation, and whoever holds an
+operator's key that is not yet revoked can sign the highest number.
+
+## Measurements
+
+`benchmarks/statement_latency.py`, ten runs each, etcd, three edges, load average 48 to 56. The command's time includes starting Python.
+
+| Revoked devices | Command with its push | Polling alone |
+| --- | --- | --- |
+| 1 | 1.01 to 1.56 s | 0.14 to 1.01 s |
+| 40,000 | 1.39 to 1.77 s | 0.43 to 0.92 s |
+
+Two polls of 1 s in series bound the second column at about 2 s.
