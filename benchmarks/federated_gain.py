@@ -19,6 +19,7 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
+from dpsplit.approval.inspection import Inspector
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.planning import plan_round
@@ -30,8 +31,8 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_class_ap50
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
-from dpsplit.detector.teacher import build_self_labelled_examples
-from dpsplit.detector.training_sample import FramePair
+from dpsplit.detector.teacher import label_frames
+from dpsplit.detector.training_sample import FramePair, TrainingSample
 from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
@@ -77,7 +78,7 @@ def prepare_camera(name, data_directory, capture_count):
     stride, teacher, examples = int(min(CAPTURE_S * fps, 0.8 * end_index) / PAIR_COUNT), Network(graphs, model), []
     for start in generator.integers(1, end_index - (PAIR_COUNT - 1) * stride, capture_count):
         pairs = [FramePair(frames[index - 1], frames[index]) for index in start + stride * np.arange(PAIR_COUNT)]
-        examples.append(build_self_labelled_examples(teacher, pairs))
+        examples.append(build_examples(teacher, TrainingSample(pairs, label_frames(teacher, pairs))))
     return CameraData(examples, scored_frames)
 
 
@@ -157,14 +158,16 @@ def measure_gains(cameras, options):
         model, rho, step_fractions = run_rounds(run_name, examples, options)
         details = {"rho": rho, "mean_step_fraction": float(np.mean(step_fractions))}
         details["norm"] = float(np.linalg.norm(model.get_trainable_vector()))
+        details["approval_faults"] = inspector.list_faults(model, load_packaged_model())
         return {name: score_camera(model, camera) for name, camera in cameras.items()}, details
 
+    (inspector := Inspector(load_graphs())).measure_model(load_packaged_model())
     base_scores = {name: score_camera(load_packaged_model(), camera) for name, camera in cameras.items()}
     jobs = list(itertools.product(options.runs, GROUPS))
     results, runs = dict(zip(jobs, map_in_processes(run_job, jobs), strict=True)), {}
     for run_name in options.runs:
-        (first_scores, details), (second_scores, _) = (results[run_name, group] for group in GROUPS)
-        runs[run_name] = details | {
+        (first_scores, second_scores), details = zip(*(results[run_name, group] for group in GROUPS), strict=True)
+        runs[run_name] = {"groups": details} | {
             role: summarize_changes({name: scores[name] for scores, group in pairs for name in group}, base_scores)
             for role, pairs in (
                 ("participants", zip((first_scores, second_scores), GROUPS, strict=True)),

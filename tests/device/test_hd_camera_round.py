@@ -46,7 +46,7 @@ async def test_1080p_camera_contributes_a_nonzero_update_to_a_committed_version(
 
     monkeypatch.setattr(EdgeFederation, "__init__", add_scripted_devices)
     monkeypatch.setattr(model_builder, "VALIDATION_CLIP_COUNT", 1)
-    monkeypatch.setattr(model_builder, "MAX_ANCHOR_CLIP_COUNT", 2)
+    monkeypatch.setattr(model_builder, "ANCHOR_CLIP_COUNT", 1)
     monkeypatch.setattr(
         OpenRound, "remaining_s", property(lambda self: REMAINING_S * (self.round.round_number > rounds.closed_round))
     )

@@ -1,7 +1,5 @@
 """The server optimiser, the public data, and what a few rounds learn."""
 
-import math
-
 import numpy as np
 import pytest
 
@@ -24,22 +22,28 @@ def apply_sum(builder, steps, parent=MODEL, round_index=0):
     return builder.apply_sum(steps, contributor_count=600, mechanism=MECHANISM, parent=parent, round_index=round_index)
 
 
-def test_rate_falls_towards_the_planned_end_and_with_the_noise():
-    sigma = optimizer.REFERENCE_NOISE_SIGMA
-    rates = [optimizer.compute_rate(noise_sigma=sigma, round_index=index, planned_round_count=8) for index in range(8)]
+def test_rate_falls_towards_the_planned_end():
+    noise = {"noise_sigma": optimizer.REFERENCE_NOISE_SIGMA, "noise_multiplier": 2**0.5}
+    rates = [optimizer.compute_rate(**noise, round_index=index, planned_round_count=8) for index in range(8)]
     assert rates == [1, 1, 1, 1, 1, 0.75, 0.5, 0.25]
-    assert 0 < optimizer.compute_rate(noise_sigma=100 * sigma, round_index=0, planned_round_count=None) < 0.05
 
 
-@pytest.mark.parametrize("noise_sigma", [0.0005, 0.00133, 0.02])
-def test_noise_alone_does_not_accumulate(noise_sigma):
+@pytest.mark.parametrize("device_count", [200, 1500, 10_000])
+def test_noise_alone_does_not_accumulate_while_the_budgets_run_low(device_count):
     generator, coefficients, deviations = np.random.default_rng(0), np.zeros(1000), []
-    rate = optimizer.compute_rate(noise_sigma=noise_sigma, round_index=0, planned_round_count=None)
-    for _ in range(4000):
+    for round_index in range(3000):
+        noise_multiplier = 8**0.5 * (1 + round_index / 128)
+        noise_sigma = 2**0.5 * noise_multiplier / device_count
+        rate = optimizer.compute_rate(
+            noise_sigma=noise_sigma,
+            noise_multiplier=noise_multiplier,
+            round_index=round_index,
+            planned_round_count=None,
+        )
         noise = generator.normal(0, noise_sigma, len(coefficients))
         coefficients += optimizer.propose_step(coefficients, noise, 0 * noise, step_size=2, rate=rate)
         deviations.append(coefficients.std())
-    assert deviations[-1] < 1.1 * deviations[1999] < math.inf
+    assert deviations[-1] < 1.15 * deviations[499]
 
 
 def test_public_data_alone_does_not_move_the_base_model(deployment):

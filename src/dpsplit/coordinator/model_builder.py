@@ -85,6 +85,7 @@ class ModelBuilder:
         steps_per_unit, coefficients = contributor_count * mechanism.clip_steps, parent.get_trainable_vector()
         rate = compute_rate(
             noise_sigma=math.sqrt(2) * FULL_SIGMA_STEPS / steps_per_unit,
+            noise_multiplier=mechanism.noise_multiplier,
             round_index=round_index,
             planned_round_count=self._settings.planned_round_count,
         )

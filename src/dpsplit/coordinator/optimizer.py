@@ -11,11 +11,19 @@ REFERENCE_NOISE_SIGMA = 0.00133
 _STEP_SCALE = 50.0  # the change of the coefficients per clip norm, at a `rounds.step_size` of 1
 _NOISE_EXPONENT = 0.75
 _MAX_NOISE_FACTOR = 3.0
+_FIRST_NOISE_MULTIPLIER = 8**0.5  # of the default schedule
 
 
-def compute_rate(*, noise_sigma: float, round_index: int, planned_round_count: int | None) -> float:
-    """Return the fraction of `rounds.step_size` to apply. It falls to zero in the second half of a planned schedule."""
+def compute_rate(
+    *, noise_sigma: float, noise_multiplier: float, round_index: int, planned_round_count: int | None
+) -> float:
+    """Return the fraction of `rounds.step_size` to apply. It falls to zero in the second half of a planned schedule.
+
+    As budgets run low and `noise_multiplier` grows, the rate falls with its square. Late rounds then add little noise
+    to what the early ones have learned.
+    """
     rate = min((REFERENCE_NOISE_SIGMA / noise_sigma) ** _NOISE_EXPONENT, _MAX_NOISE_FACTOR)
+    rate *= min(1, _FIRST_NOISE_MULTIPLIER / noise_multiplier) ** (2 - _NOISE_EXPONENT)
     if planned_round_count is None or round_index >= planned_round_count:
         return rate
     return rate * min(1, 2 * (1 - round_index / planned_round_count))

@@ -8,19 +8,15 @@ from numpy.typing import NDArray
 
 from dpsplit.detector.boxes import merge_candidates
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, PADDING_VALUE, Boxes, Pixels, get_planes
-from dpsplit.detector.gradients import build_examples, compute_inputs
-from dpsplit.detector.network import Arrays, Network
-from dpsplit.detector.training_sample import FrameLabels, FramePair, TrainingSample
+from dpsplit.detector.gradients import compute_inputs
+from dpsplit.detector.network import Network
+from dpsplit.detector.training_sample import FrameLabels, FramePair
 
 MIN_LABEL_SCORE, MIN_IGNORED_SCORE = 0.5, 0.3
 # Sizes are the square root of a box's area. The second scale is 2 if the median box is small, and 0.5 otherwise.
 _SMALL_MEDIAN_SIZE, _MAX_ENLARGED_SIZE, _MIN_REDUCED_SIZE = 20, 24, 40
 _MAX_CONTAINED_FRACTION = 0.7
 _HALF_SIZE = np.array([FRAME_WIDTH, FRAME_HEIGHT]) // 2
-
-
-def build_self_labelled_examples(teacher: Network, pairs: Sequence[FramePair]) -> list[Arrays]:
-    return build_examples(teacher, TrainingSample(pairs, label_frames(teacher, pairs)))
 
 
 def label_frames(teacher: Network, pairs: Sequence[FramePair]) -> list[FrameLabels]:
