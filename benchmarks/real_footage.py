@@ -1,11 +1,12 @@
-"""Scores `dpsplit detect` on real fixed cameras, with the default profile, budget, controller and minimum score.
+"""Scores `dpsplit detect VIDEO --output R --feed-output F`, with no other option, on real cameras.
 
-Every figure is mAP50 from 30 s after the start: `device` of the results, and `boxes` and `tracks` of the feed. A frame
-that the feed lacks counts as one without boxes. PETS is scored from frame 300. The other videos are short, so each is
-preceded by its own last 30 s and scored whole. docs/accuracy.md lists the files that the data directory must hold.
+`device` is the mAP50 of the results, and `boxes` and `tracks` are those of the feed. A frame that the feed lacks counts
+as one without boxes. `count_error` compares the labelled crossings with those of the feed's tracks, counted alike: a
+recording's crossings are not stored. `mean_epsilon` is per frame. docs/accuracy.md lists the data directory's files.
 """
 
 import argparse
+import collections
 import json
 import subprocess
 import sys
@@ -22,123 +23,127 @@ from dpsplit.scenes.sprites import CLASS_NAMES
 import av
 import numpy as np
 
-from real_cameras import CAMERAS, FrameLabels, load_labels, read_frame_rate, read_frames
+import real_cameras
+from real_cameras import CAMERAS, FrameLabels, load_labels
 
-WARM_UP_S = 30
-START_UP_INTERVAL_S = (5, 10)
 FADE_TIMES_S, FADE_BRIGHTNESS = (30, 60), (1.0, 0.6)
-VIEW_SHIFT_PIXELS = (15, 10)
+SHAKE_FRACTION = 0.01  # the deviation of a shift, relative to the picture's height
+SHAKE_MEMORY = 0.7  # from one frame to the next
+MIN_COUNTED_SCORE = 0.25
+# `full_rate` plays every frame of a file that is faster than 15 frames/s.
+VARIANTS = {
+    "plain": list(CAMERAS),
+    "fade": ["pets"],
+    "shaking": ["pets", "freeway"],
+    "half_rate": ["pets"],
+    "full_rate": ["motorway", "aisle"],
+}
 
 
 class Case(NamedTuple):
     camera_name: str
-    variant: str  # given_sizes, proposed_sizes, fade, shifted_view, or N_fps
+    variant: str
 
 
-CASES = [Case(name, variant) for name in CAMERAS for variant in ("proposed_sizes", "given_sizes")]
-CASES += [Case("pets", variant) for variant in ("fade", "shifted_view", "5_fps", "2_fps", "1_fps")]
+class Video(NamedTuple):
+    """`source_indexes` has each frame's index in `read_frames`, or a fraction for a frame between two of them."""
+
+    source_indexes: np.ndarray
+    first_index: int
+    size: tuple[int, int]
 
 
-def write_video(case: Case, source_path: Path, output_path: Path) -> int:
-    """Write the case's video without loss, and return the number of frames before the source's first."""
-    frame_step = CAMERAS[case.camera_name].frame_step
-    frames, fps = list(read_frames(source_path, frame_step)), read_frame_rate(source_path) / frame_step
-    prefix_count = 0 if case.variant == "fade" else round(WARM_UP_S * fps)
+def write_video(case: Case, source_path: Path, output_path: Path) -> Video:
+    """Write the case's video without loss."""
+    camera_step = CAMERAS[case.camera_name].frame_step
+    step = {"full_rate": 1, "half_rate": 2 * camera_step}.get(case.variant, camera_step)
+    frames, fps = list(real_cameras.read_frames(source_path, step)), real_cameras.read_frame_rate(source_path) / step
+    indexes, first_index = real_cameras.list_frame_indexes(case.camera_name, len(frames), fps)
+    generator, shift, size = np.random.default_rng(0), np.zeros(2), (frames[0].width, frames[0].height)
     with av.open(output_path, "w") as container:
         stream = container.add_stream(
             "libx264", Fraction(fps).limit_denominator(1001), {"qp": "0", "preset": "ultrafast"}
         )
-        stream.codec_context.width, stream.codec_context.height = frames[0].width, frames[0].height
-        for index in range(-prefix_count, len(frames)):
+        stream.codec_context.width, stream.codec_context.height = size
+        for number, index in enumerate(indexes):
             pixels = frames[index].to_ndarray(format="rgb24")
             if case.variant == "fade":
-                pixels = (pixels * np.float32(np.interp(index / fps, FADE_TIMES_S, FADE_BRIGHTNESS))).astype(np.uint8)
-            if case.variant == "shifted_view" and index < 0:  # The labels are those of the view after the shift.
-                pixels = np.roll(pixels, VIEW_SHIFT_PIXELS, (1, 0))
+                pixels = (pixels * np.float32(np.interp(number / fps, FADE_TIMES_S, FADE_BRIGHTNESS))).astype(np.uint8)
+            if case.variant == "shaking":
+                shift = SHAKE_MEMORY * shift + generator.normal(0, (1 - SHAKE_MEMORY**2) ** 0.5, 2)
+                for axis, offset in enumerate(np.rint(shift * SHAKE_FRACTION * size[1]).astype(int)):
+                    pixels = pixels.take(np.arange(pixels.shape[axis]) + offset, axis, mode="clip")
             container.mux(stream.encode(av.VideoFrame.from_ndarray(pixels)))
         container.mux(stream.encode())
-    return prefix_count
+    return Video(np.array(indexes) * step / camera_step, first_index, size)
 
 
-def run_command(*arguments: object) -> dict:
-    command = [sys.executable, "-m", "dpsplit", *map(str, arguments), "--json"]
-    return json.loads(subprocess.run(command, capture_output=True, text=True, check=True, timeout=1800).stdout)
+def read_lines(path: Path) -> dict[int, dict]:
+    return {line["frame_index"]: line for line in map(json.loads, path.read_text().splitlines())}
 
 
-def read_detections(path: Path, key: str) -> dict[int, list[list[float]]]:
-    return {
-        line["frame_index"]: [
-            [box["x0"], box["y0"], box["x1"], box["y1"], box["score"], CLASS_NAMES.index(box["class_name"])]
-            for box in line[key]
-        ]
-        for line in map(json.loads, path.read_text().splitlines())
-    }
-
-
-def compute_class_scores(detections: dict[int, list], labels: dict[int, FrameLabels]) -> dict[str, float]:
+def compute_class_scores(
+    lines: dict[int, dict], key: str, labels: dict[int, FrameLabels], min_height: float
+) -> dict[str, float]:
     """Return the AP50 of each class that has labels."""
-    boxes = [np.array(detections.get(index, []), np.float32).reshape(-1, 6) for index in labels]
-    ignore_regions, scores = [entry.ignore_regions for entry in labels.values()], {}
+    boxes, scores = [], {}
+    for index in labels:
+        rows = [
+            [box["x0"], box["y0"], box["x1"], box["y1"], box["score"], CLASS_NAMES.index(box["class_name"])]
+            for box in lines.get(index, {}).get(key, [])
+        ]
+        boxes.append(np.array(rows, np.float32).reshape(-1, 6))
+    ignore_regions = [entry.ignore_regions for entry in labels.values()]
     for class_index, name in enumerate(CLASS_NAMES):
         class_labels = [entry.labels[entry.labels[:, 0] == class_index] for entry in labels.values()]
-        if (score := compute_accuracy(boxes, class_labels, ignore_regions, CLASS_NAMES).map50) is not None:
+        score = compute_accuracy(boxes, class_labels, ignore_regions, CLASS_NAMES, min_height=min_height).map50
+        if score is not None:
             scores[name] = round(score, 3)
     return scores
 
 
+def list_trajectories(feed: dict[int, dict], video: Video) -> list[np.ndarray]:
+    trajectories = collections.defaultdict(list)
+    for index in sorted(index for index in feed if index >= video.first_index - 1):
+        for box in feed[index]["tracks"]:
+            if box["score"] >= MIN_COUNTED_SCORE:
+                trajectories[box["track_id"]].append(((box["x0"] + box["x1"]) / 2, box["y1"]))
+    return [np.divide(points, video.size) for points in trajectories.values()]
+
+
 def measure_case(case: Case, arguments: argparse.Namespace, output_directory: Path) -> dict:
     camera = CAMERAS[case.camera_name]
-    source_path = video_path = arguments.data_directory / camera.file_name
-    source_fps = fps = read_frame_rate(source_path) / camera.frame_step
-    results_path, feed_path = output_directory / "results.jsonl", output_directory / "feed.jsonl"
-    prefix_count, face_sizes = 0, camera.face_sizes
-    if case.camera_name != "pets" or case.variant in ("fade", "shifted_view"):
-        prefix_count = write_video(case, source_path, video_path := output_directory / "video.mp4")
-    options: list[object] = [f"--face-size={size}" for size in face_sizes]
-    if case.variant == "proposed_sizes":
-        calibration_path = output_directory / "calibration.toml"
-        face_sizes = run_command("calibrate", video_path, "--yes", "--output", calibration_path)["face_sizes"]
-        options = ["--calibration", calibration_path]
-    if case.variant.endswith("_fps"):
-        options += ["--fps", fps := int(case.variant.removesuffix("_fps"))]
-    if arguments.model:
-        options += ["--model", arguments.model]
-    run_command("detect", video_path, *options, "--output", results_path, "--feed-output", feed_path)
-
-    results = [json.loads(line) for line in results_path.read_text().splitlines()]
-    source_labels = load_labels(arguments.data_directory, case.camera_name)
-
-    def select_labels(start_s: float, end_s: float = np.inf) -> dict[int, FrameLabels]:
-        indexes = {result["frame_index"]: round(result["timestamp"] * source_fps) for result in results}
-        return {
-            frame_index: source_labels[index - prefix_count]
-            for frame_index, index in indexes.items()
-            if start_s <= index / source_fps < end_s and index - prefix_count in source_labels
-        }
-
-    start_s = 2 * WARM_UP_S if case.variant == "shifted_view" else WARM_UP_S  # 30 s after the shift
-    labels, device_boxes = select_labels(start_s), read_detections(results_path, "boxes")
-    outputs = {"device": device_boxes} | {key: read_detections(feed_path, key) for key in ("boxes", "tracks")}
-    class_scores = {name: compute_class_scores(detections, labels) for name, detections in outputs.items()}
-    if not prefix_count:
-        class_scores["device_from_5_to_10_s"] = compute_class_scores(device_boxes, select_labels(*START_UP_INTERVAL_S))
-    return {name: round(float(np.mean(list(scores.values()))), 3) for name, scores in class_scores.items()} | {
-        "by_class": class_scores,
-        "face_sizes": list(face_sizes),
-        "fps": round(fps, 1),
-        "label_count": sum(len(entry.labels) for entry in labels.values()),
-        "offloaded_fraction": round(float(np.mean([result["source"] == "offloaded" for result in results])), 3),
-        "feed_fraction": round(len(outputs["tracks"]) / len(results), 3),
-        "is_held_out": camera.is_held_out,
+    video_path, results_path, feed_path = (output_directory / name for name in ("video.mp4", "r.jsonl", "f.jsonl"))
+    video = write_video(case, arguments.data_directory / camera.file_name, video_path)
+    command = [sys.executable, "-m", "dpsplit", "detect", video_path, "--output", results_path]
+    command += ["--feed-output", feed_path, *(["--model", arguments.model] if arguments.model else [])]
+    subprocess.run(command, capture_output=True, text=True, check=True, timeout=1800)
+    results, feed = read_lines(results_path), read_lines(feed_path)
+    scored_indexes = range(video.first_index, len(results))
+    metrics = {
+        "mean_epsilon": np.mean([feed.get(index, {}).get("epsilon", 0) for index in scored_indexes]),
+        "offloaded_fraction": np.mean([result["source"] == "offloaded" for result in results.values()]),
+        "feed_fraction": len(feed) / len(results),
     }
+    source_labels, class_scores = load_labels(arguments.data_directory, case.camera_name), {}
+    labels = {index: source_labels.get(video.source_indexes[index]) for index in scored_indexes}
+    if labels := {index: entry for index, entry in labels.items() if entry}:
+        for name, lines, key in (("device", results, "boxes"), ("boxes", feed, "boxes"), ("tracks", feed, "tracks")):
+            class_scores[name] = compute_class_scores(lines, key, labels, camera.min_height * video.size[1])
+            metrics[name] = np.mean(list(class_scores[name].values()))
+    first_source_index = round(video.source_indexes[video.first_index])
+    if expected := real_cameras.load_crossings(arguments.data_directory, case.camera_name, first_source_index):
+        counted = real_cameras.count_crossings(list_trajectories(feed, video), camera.lines)
+        metrics["count_error"] = real_cameras.compute_count_error(counted, expected)
+        metrics["counted"], metrics["expected"] = counted.total(), expected.total()
+    return {name: round(float(value), 3) for name, value in metrics.items()} | {"by_class": class_scores}
 
 
 def main() -> None:
-    variants = sorted({case.variant for case in CASES})
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data-directory", type=Path, default=Path("data"))
     parser.add_argument("--camera", action="append", choices=CAMERAS, help="default: each one whose video exists")
-    parser.add_argument("--variant", action="append", choices=variants)
+    parser.add_argument("--variant", action="append", choices=VARIANTS, help="default: all")
     parser.add_argument("--model", type=Path, help="default: the packaged model")
     parser.add_argument("--jobs", type=int, default=max(1, count_cores() // 2), help="cases that run at a time")
     parser.add_argument("--json", action="store_true")
@@ -160,7 +165,9 @@ def main() -> None:
         print(*case, summary, file=sys.stderr if arguments.json else sys.stdout, flush=True)
         return metrics
 
-    cases = [case for case in CASES if case.camera_name in names and case.variant in (arguments.variant or variants)]
+    cases = [
+        Case(name, variant) for variant in arguments.variant or VARIANTS for name in VARIANTS[variant] if name in names
+    ]
     report: dict[str, dict] = {name: {} for name in names}
     with ThreadPoolExecutor(arguments.jobs) as executor:
         for case, metrics in zip(cases, executor.map(run_case, cases), strict=True):

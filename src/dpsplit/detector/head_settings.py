@@ -28,9 +28,9 @@ class HeadSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     birth_log_extent_deviation: Magnitude = 1.85
     candidate_speed: Magnitude = 0.775
     candidate_hit_rate: Fraction = 0.898
-    min_candidate_weight: Fraction = 0.0002
-    min_birth_weight: Fraction = 0.01
-    min_existence: Fraction = 0.004
+    min_candidate_weight: Fraction = 0.001
+    min_birth_weight: Fraction = 0.03
+    min_existence: Fraction = 0.012
     confirmation_log_odds: Magnitude = 7.0
 
     model_priors: ByMotionModel = (0.0856, 0.601, 0.267)
@@ -46,7 +46,6 @@ class HeadSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     aspect_drifts: ByMotionModel = (0.135, 0.0644, 0.151)
     vertical_factor: Magnitude = 0.415  # of speeds and accelerations
     perspective_factor: Magnitude = 0.9  # 1 is a constant velocity in space
-    border_clipping: Fraction = 0.7
     border_drift: Magnitude = 0.198  # of a moving box that the picture's border cuts
 
     # What a session learns about its scene. Weights and memories are distances that its tracks have travelled.

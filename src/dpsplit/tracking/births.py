@@ -133,7 +133,6 @@ def start_track(
     store_vector(track.origin, mean)
     if cell.parent_index != NO_PARENT:
         motion.store_gaussian(track.combined, motion.combine_models(track))
-        store_vector(track.shift, create_vector(0, 0, 0, 0))
         motion.predict_models(track, motion.compute_size(mean), False, track.parent_age_s, settings)
         pairs[0].cell_index, pairs[0].weight = cell_index, 1
         evaluate_pair(pairs[0], track, cell, grid, settings)

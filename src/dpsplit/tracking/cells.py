@@ -114,8 +114,10 @@ def index_cells(cells: Array, masks: Array) -> None:
                 bins[index] = 0
             for bit in range(min(WORD_BITS, len(cells) - WORD_BITS * word)):
                 bins[_find_bin(load_vector(cells[WORD_BITS * word + bit].mean), axis) + 1] |= 1 << bit
-            for index in range(_BIN_COUNT):
-                bins[index + 1] |= bins[index]
+            lower_bits = 0
+            for index in range(_BIN_COUNT + 1):
+                lower_bits |= bins[index]
+                bins[index] = lower_bits
 
 
 @compile_inline

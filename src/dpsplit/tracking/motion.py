@@ -100,18 +100,6 @@ def advance_mean(mean: Vector, velocity: Vector, interval_s: float, settings: Re
 
 
 @compile_inline
-def compute_border_shift(mean: Vector, size: Vector, picture: Array) -> Vector:
-    """Return the change of `mean` that clips its box to the picture, as the detector does, but by at most half."""
-    low, high = mean - 0.5 * size, mean + 0.5 * size
-    left, top = max(picture[0] - low[0], 0), max(picture[1] - low[1], 0)
-    right, bottom = max(high[0] - picture[2], 0), max(high[1] - picture[3], 0)
-    width_loss, height_loss = min((left + right) / size[0], 0.5), min((top + bottom) / size[1], 0.5)
-    x_shift = min(max(left - right, -size[0] / 2), size[0] / 2) / 2
-    y_shift = min(max(top - bottom, -size[1] / 2), size[1] / 2) / 2
-    return create_vector(x_shift, y_shift, -(width_loss + height_loss) / 2, height_loss - width_loss)
-
-
-@compile_inline
 def propagate_gaussian(state: Gaussian, interval_s: float, drift: Vector, noise: Vector) -> Gaussian:
     """Advance the covariance alone. `drift` and `noise` are the variances that position and velocity gain."""
     return Gaussian(
@@ -127,7 +115,7 @@ def propagate_gaussian(state: Gaussian, interval_s: float, drift: Vector, noise:
 
 @compile_inline
 def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float, settings: Record) -> None:
-    """Mix, advance and shift the models, and record their mean process noise. `is_cut`: the box touches the border."""
+    """Mix and advance the models, and record their mean process noise. `is_cut`: the box touches the border."""
     combined, extent = load_gaussian(track.combined), math.sqrt(size[0] * size[1])
     switch_probability = 1 - 1 / (1 + settings.model_switch_rate_hz * interval_s)
     speed = math.sqrt(combined.velocity[0] ** 2 + combined.velocity[1] ** 2)
@@ -151,7 +139,7 @@ def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float,
         store_gaussian(
             track.models[index],
             Gaussian(
-                mean + load_vector(track.shift),
+                mean,
                 state.velocity * factors,
                 state.variance,
                 state.covariance * factors,

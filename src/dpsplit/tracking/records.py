@@ -11,7 +11,7 @@ from dpsplit.tracking.compilation import Array
 from dpsplit.tracking.motion import GAUSSIAN_DTYPE, MODEL_COUNT
 
 MAX_TRACK_COUNT = 40  # per session, and at most the bits of `slot_bits`
-MAX_CANDIDATE_COUNT = 192
+MAX_CANDIDATE_COUNT = 128
 MAX_PAIR_COUNT = 1024
 MAX_LAG_FRAME_COUNT = 16
 MAX_HISTORY_LENGTH = MAX_LAG_FRAME_COUNT + 1
@@ -54,7 +54,6 @@ TRACK_DTYPE = build_dtype(
     combined=GAUSSIAN_DTYPE,
     drift=VECTOR_DTYPE,
     noise=VECTOR_DTYPE,
-    shift=VECTOR_DTYPE,  # of the mean by the picture's border, in the latest step
     visibility=VECTOR_DTYPE,  # the probabilities of absent, hidden, weak and strong
     size=VECTOR_DTYPE,
     origin=VECTOR_DTYPE,
@@ -75,15 +74,15 @@ TRACK_DTYPE = build_dtype(
     first_sequence=np.int64,
     track_id=np.int64,
 )
-# One frame of a track. `gains`, `shift` and `survival` belong to the step to the next frame.
+# One frame of a track. `gains` and `survival` belong to the step to the next frame.
 HISTORY_DTYPE = build_dtype(
     mean=VECTOR_DTYPE,
     velocity=VECTOR_DTYPE,
     visibility=VECTOR_DTYPE,
     gains=(np.float32, (4, 4)),
-    shift=VECTOR_DTYPE,
     survival=np.float32,
     relative_variance=np.float32,
+    padding=(np.float32, 2),  # to two cache lines
 )
 # A recent cell that no track explains. `weight` is the probability that it is an object that has had no cell since.
 CANDIDATE_DTYPE = build_dtype(mean=VECTOR_DTYPE, weight=np.float32, age_s=np.float32, anchor_index=np.int32)

@@ -25,7 +25,6 @@ def record_step(track: Record, entry: Record, interval_s: float) -> None:
         store_vector(entry.gains[2 * index], position_gain * factor)
         store_vector(entry.gains[2 * index + 1], velocity_gain * factor)
     entry.survival = track.survival
-    store_vector(entry.shift, load_vector(track.shift))
 
 
 @compile_inline
@@ -66,7 +65,7 @@ def smooth_track(
         entry = history[index]
         filtered_mean, filtered_velocity = load_vector(entry.mean), load_vector(entry.velocity)
         predicted_mean, factors = motion.advance_mean(filtered_mean, filtered_velocity, later.interval_s, settings)
-        shift, velocity_shift = mean - predicted_mean - load_vector(entry.shift), velocity - filtered_velocity * factors
+        shift, velocity_shift = mean - predicted_mean, velocity - filtered_velocity * factors
         mean = filtered_mean + load_vector(entry.gains[0]) * shift + load_vector(entry.gains[1]) * velocity_shift
         velocity = (
             filtered_velocity + load_vector(entry.gains[2]) * shift + load_vector(entry.gains[3]) * velocity_shift

@@ -86,8 +86,6 @@ def predict_track(track: Record, picture: Array, frame: Record, settings: Record
     mean, size = load_vector(track.combined[0]), load_vector(track.size)
     low, high = mean - 0.6 * size, mean + 0.6 * size
     is_cut = low[0] < picture[0] or low[1] < picture[1] or high[0] > picture[2] or high[1] > picture[3]
-    advanced = mean + load_vector(track.combined[1]) * frame.interval_s
-    store_vector(track.shift, motion.compute_border_shift(advanced, size, picture) * settings.border_clipping)
     motion.predict_models(track, size, is_cut, frame.interval_s, settings)
     store_vector(track.visibility, predict_visibility(load_vector(track.visibility), frame.transitions, track.survival))
 
