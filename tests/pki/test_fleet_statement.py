@@ -210,6 +210,17 @@ async def test_restarted_edge_answers_only_after_a_current_server_has_replied(tm
         await cluster.open_session(honest_device)
 
 
+async def test_edge_that_restarts_without_a_control_plane_serves_a_running_device(fleet):
+    async with fleet.run_device() as device:
+        await device.detect_until_offloaded()
+        for name in "edge-0", "coordinator-0", "accountant-0", "store-0":
+            await fleet.stop_server(name)
+        await fleet.start_server(Role.EDGE, "edge-0")
+        await fleet.stop_server("edge-1")
+        await device.detect_until_offloaded()
+        assert device.network.transmissions[-1][0] == "edge-0"
+
+
 @pytest.mark.parametrize("is_change_log_lost", [False, True])
 async def test_restore_lowers_no_number_and_undoes_no_revocation(fleet, is_change_log_lost):
     device = await fleet.enroll_device()
