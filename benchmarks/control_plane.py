@@ -61,6 +61,18 @@ STORE_PAUSE_S = 8
 QUOTA_INTERVAL_S, MAX_CREDIT_S = 0.005, 0.01
 START_RATE_PER_S = 1000  # of devices, before the measurement
 
+# `dpsplit serve`, with an accountant's queues and its rate of store calls scaled like its CPU.
+SERVER_PROGRAM = """
+import runpy, sys
+from dpsplit.accountant import server
+from dpsplit.transport import datagram_server
+scale = float(sys.argv.pop(1))
+server._MIN_STORE_BATCH_INTERVAL_S /= scale
+datagram_server.RECEIVE_BUFFER_BYTES = round(datagram_server.RECEIVE_BUFFER_BYTES * scale)
+datagram_server.MAX_RUNNING_COUNT = round(datagram_server.MAX_RUNNING_COUNT * max(scale, 0.5))
+runpy.run_module("dpsplit", run_name="__main__")
+"""
+
 _devices = []
 _counts = collections.Counter()
 
@@ -107,6 +119,7 @@ class Device:
 
         if self.task:
             self.task.cancel()
+            self.runtime.client._datagrams._servers.clear()  # a new process fetches the certificates again
         self.budget, self.link = self.next_run
         self.task = asyncio.create_task(run_link())
 
@@ -187,16 +200,16 @@ def run_devices(options, barrier):
 class Servers:
     """The store members and the accountants, as processes of `dpsplit serve`."""
 
-    def __init__(self, directory):
-        self.directory, self.processes, self.core_fractions = directory, {}, {}
+    def __init__(self, directory, scale):
+        self.directory, self.scale, self.processes, self.core_fractions = directory, scale, {}, {}
         self._is_stopping = threading.Event()
         self._quota_thread = threading.Thread(target=self._enforce_quotas)
         self._quota_thread.start()
 
     def start_server(self, role, name):
-        command = [sys.executable, "-m", "dpsplit", "serve", role, "--name", name, "--config", self.directory]
+        command = [sys.executable, "-c", SERVER_PROGRAM, str(self.scale), "serve", role, "--name", name]
         with (self.directory / f"{name}.log").open("a") as log_file:
-            self.processes[name] = psutil.Popen(command, stdout=log_file, stderr=subprocess.STDOUT)
+            self.processes[name] = psutil.Popen(command, cwd=self.directory, stdout=log_file, stderr=subprocess.STDOUT)
 
     def list_processes(self, prefix):
         parents = [process for name, process in self.processes.items() if name.startswith(prefix)]
@@ -269,7 +282,7 @@ def run_scenario(directory, options):
             for _ in range(options.process_count)
         ]
         barrier = stack.enter_context(context.Manager()).Barrier(len(pools) + 1)
-        servers = stack.enter_context(contextlib.closing(Servers(directory)))
+        servers = stack.enter_context(contextlib.closing(Servers(directory, options.core_fraction)))
         for endpoint in (*configuration.store.members, *configuration.accountants):
             servers.start_server(endpoint.role, endpoint.name)
         futures = [pool.submit(prepare_devices, directory, device_ids[i :: len(pools)]) for i, pool in enumerate(pools)]
