@@ -11,10 +11,14 @@ import tempfile
 import time
 from pathlib import Path
 
-from dpsplit.accountant.client import Enrollment, open_operator_client
+from dpsplit.accountant.client import open_operator_client
+from dpsplit.accountant.frozen_ledger import FROZEN_CAPS
+from dpsplit.accountant.records import get_account_key
+from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.pki.enrollment import build_default_plan
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
+from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Transaction
 from dpsplit.transport.runtime import Runtime
 
 import uvloop
@@ -22,13 +26,25 @@ import uvloop
 COMMAND = (sys.executable, "-m", "dpsplit")
 
 
-async def enroll_devices(directory, account_count):
+async def write_earlier_accounts(directory, account_count):
+    """Write accounts of format version 2, each with a default budget and a frame count of its own."""
     runtime = Runtime(load_configuration(directory), Role.OPERATOR, "operator")
-    plan = build_default_plan(runtime.configuration)
+    frame_count = runtime.configuration.fleet.planned_frame_count
+    fields = {"format_version": 2, "training_budget": 8_000_000, "planned_frame_count": frame_count}
+    fields["feature_budget"] = 3 * FROZEN_CAPS["balanced"] * frame_count
+    starts = iter(range(0, account_count, MAX_TRANSACTION_KEY_COUNT))
+
+    async def write_batches():
+        for start in starts:
+            indexes = range(start, min(start + MAX_TRANSACTION_KEY_COUNT, account_count))
+            accounts = [
+                fields | {"device_id": f"bus-{i}", "key_digest": b"%32d" % i, "earlier_frame_count": i} for i in indexes
+            ]
+            puts = {get_account_key(account["device_id"]): encode_message(account) for account in accounts}
+            await client.store.commit_transaction(Transaction({}, puts))
+
     async with open_operator_client(runtime) as client:
-        await client.enroll_devices(
-            {f"bus-{index}": Enrollment(b"%32d" % index, plan) for index in range(account_count)}
-        )
+        await run_concurrently(*(write_batches() for _ in range(8)))
 
 
 def measure_commands(directory, store_kind, account_count):
@@ -36,8 +52,10 @@ def measure_commands(directory, store_kind, account_count):
 
     def run_command(name, *arguments):
         started_at_s = time.monotonic()
-        output = subprocess.run([*COMMAND, name, *arguments, "--json"], cwd=directory, stdout=subprocess.PIPE).stdout
-        durations_s.setdefault(f"{name}_s", []).append(round(time.monotonic() - started_at_s, 1))
+        output = subprocess.run(
+            [*COMMAND, *name.split(), *arguments, "--json"], cwd=directory, stdout=subprocess.PIPE
+        ).stdout
+        durations_s.setdefault(f"{name.replace(' ', '_')}_s", []).append(round(time.monotonic() - started_at_s, 1))
         print(durations_s, file=sys.stderr)
         return json.loads(output)
 
@@ -45,11 +63,14 @@ def measure_commands(directory, store_kind, account_count):
     with subprocess.Popen([*COMMAND, "up", directory], stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as servers:
         try:
             next(line for line in servers.stdout if b"are ready" in line)
-            uvloop.run(enroll_devices(directory, account_count))
+            uvloop.run(write_earlier_accounts(directory, account_count))
+            assert len(run_command("budget open", "--all", "--yes")["changed"]) == account_count
+            arguments = ("--all", "--lifetime-years", "7", "--reason", "benchmark", "--yes")
+            assert len(run_command("budget raise", *arguments)["changed"]) == account_count
             for index in range(3):
                 assert run_command("backup", f"{index}.backup")["key_count"] > account_count
             assert run_command("status")["budgets"]["device_count"] == account_count
-            assert len(run_command("budget", "show")["devices"]) == account_count
+            assert len(run_command("budget show")["devices"]) == account_count
         finally:
             servers.terminate()
     assert run_command("restore", "2.backup")["device_count"] == account_count

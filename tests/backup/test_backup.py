@@ -22,6 +22,7 @@ from dpsplit.backup.fenced_writer import FENCE_KEY
 from dpsplit.backup.model_changes import log_model_change
 from dpsplit.backup.restore import restore_backup
 from dpsplit.backup.restore_plan import RestoreOptions, plan_restore
+from dpsplit.backup.round_restoration import compute_max_planned_cost
 from dpsplit.common.errors import (
     ConflictError,
     FencedError,
@@ -32,11 +33,13 @@ from dpsplit.common.errors import (
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint, RoundSettings
+from dpsplit.coordinator.planning import plan_round
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.pki.helper_keys import HelperKeys
+from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.identity import Role
@@ -47,7 +50,8 @@ from dpsplit.transport.network import Network
 from dpsplit.transport.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
-from tests.support.command import run_command_async
+from tests.support.approval import build_trained_model
+from tests.support.command import run_command_async, start_command, wait_for_text
 from tests.support.deployment import Deployment, run_role
 from tests.support.detection import DetectionCluster
 from tests.support.rounds import UploadFactory
@@ -209,8 +213,48 @@ async def test_training_is_charged_only_if_a_round_could_open(
         path = await create_backup(deployment, tmp_path / "backup")
         await operator.enroll_devices({f"bus-{i}": Enrollment(b"%32d" % i, plan) for i in range(1, device_count)})
     deployment.configuration = deployment.configuration.model_copy(update={"aggregation_helper": helper})
-    result = await replace_store(deployment, path, delay_s=600)
-    assert (result.device_count, result.max_training_charge > 0) == (device_count, is_charged)
+    result = await replace_store(deployment, path, delay_s=5 * 3600)
+    budgets = dict.fromkeys(map(str, range(200)), DEFAULT_TRAINING_BUDGET)
+    first_plan = plan_round(budgets, settings=RoundSettings(), finished_round_count=0, max_update_cost=2**40)
+    expected_charge = 32 * compute_update_cost(noise_multiplier=first_plan.noise_multiplier) * is_charged
+    assert (result.device_count, result.max_training_charge) == (device_count, expected_charge)
+    assert result.training_exhausted_count == 0
+
+
+@pytest.mark.parametrize(
+    ("planned_round_count", "expected_cost"), [(None, 8_000 // 138), (110, 8_000 // 80), (25, 8_000)]
+)
+def test_charge_for_a_round_covers_the_end_of_a_planned_training(planned_round_count, expected_cost):
+    settings = RoundSettings(planned_round_count=planned_round_count)
+    assert compute_max_planned_cost(settings, [5, 8_000_000], range(10, 31)) // 1000 == expected_cost
+
+
+async def test_import_after_the_backup_is_served_after_a_restore(tmp_path):
+    initialize_deployment(tmp_path, build_deployment_table(is_detection_only=True))
+    (tmp_path / "model").write_bytes(content := build_trained_model().content)
+
+    @contextlib.contextmanager
+    def run_servers():
+        with start_command("up", tmp_path, log_path=tmp_path / "up.log"):
+            wait_for_text(tmp_path / "up.log", "are ready")
+            yield
+
+    with run_servers():
+        await run_command_async(tmp_path, "enroll", "local", "bus")
+        await run_command_async(tmp_path, "backup", "first.backup")
+        await run_command_async(tmp_path, "models", "import", "model")
+    assert "pass --yes" in await run_command_async(
+        tmp_path, "restore", "first.backup", "--change-log-lost", expected_status=2
+    )
+    result = await run_command_async(tmp_path, "restore", "first.backup", "--json")
+    with run_servers():
+        runtime = Runtime(load_configuration(tmp_path), Role.OPERATOR, "operator")
+        registry = RegistryClient(runtime)
+        serving = await registry.get_serving_version()
+        assert (serving.version, serving.approval is not None) == (result["first_version"], True)
+        assert await registry.get_content(await registry.get_version(serving.version)) == content
+        assert await registry.get_content(await registry.get_version(2)) == content
+        await runtime.client.close()
 
 
 async def test_log_keeps_later_model_actions_and_earlier_restores(deployment, backup_path):
@@ -383,7 +427,7 @@ async def test_commands_move_a_deployment_from_sqlite_to_etcd(tmp_path):
     log_directory = (tmp_path / "data/operator").rename(tmp_path / "moved_logs")
     assert "no change log" in await run_command_async(tmp_path, "restore", "first.backup", expected_status=2)
     assert "store-1" in await run_command_async(
-        tmp_path, "restore", "first.backup", "--change-log-lost", expected_status=2
+        tmp_path, "restore", "first.backup", "--change-log-lost", "--yes", expected_status=2
     )
     append_change(operator_runtime, {})  # a later command starts a new log
     assert "no change log" in await run_command_async(tmp_path, "restore", "first.backup", expected_status=2)

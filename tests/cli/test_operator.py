@@ -38,11 +38,11 @@ def serve_role(directory, role):
     return run_role(run_server, Runtime(load_configuration(directory), role, f"{role}-0"))
 
 
-async def reserve_budget(directory, device_id, total):
+async def reserve_budget(directory, device_id, total, **fields):
     run = DeviceRun(Runtime(load_configuration(directory), Role.DEVICE, device_id))
     try:
         await run.open_incarnation()
-        await run.reserve_budget(total)
+        await run.reserve_budget(total, **fields)
         return (await run.reserve_budget(total, spent_total=total))[0]
     finally:
         await run.runtime.client.close()
@@ -130,6 +130,25 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
     assert (status["is_training_paused"], status["is_offloading_stopped"]) == (True, False)
     rows = (await run_command_async(operator_directory, "budget", "show", "--json"))["devices"]
     assert [(row["device_id"], row["state"]) for row in rows] == [("bus-2", "exhausted"), ("bus-1", "active")]
+
+
+async def test_raise_and_replacement_change_nothing_until_their_previews_are_confirmed(operator_directory):
+    output = await run_command_async(operator_directory, "enroll", "local", "school", "--profile", "strict", "--fps", 5)
+    assert "at most epsilon 8" in output
+    arguments = ("budget", "raise", "--all", "--lifetime-years", 10, "--reason", "extended")
+    before = (await run_command_async(operator_directory, "budget", "show", "--json"))["devices"][0]
+    preview = await run_command_async(operator_directory, *arguments, expected_status=2)
+    assert "school: profile strict, 432,000 frames a day, 5 -> 10 years, feature epsilon times 2 " in preview
+    assert (await run_command_async(operator_directory, *arguments, "--yes", "--json"))["changed"] == ["school"]
+    after = (await run_command_async(operator_directory, "budget", "show", "--json"))["devices"][0]
+    assert (after["feature_epsilon"], after["planned_days_left"]) == (2 * before["feature_epsilon"], 3650)
+
+    async with serve_role(operator_directory, Role.ACCOUNTANT):
+        await reserve_budget(operator_directory, "school", 8000, source_id=bytes(32), frame_limit=5)
+    await run_command_async(board := create_host(operator_directory, "board"), "enroll", "request", "school")
+    arguments = ("enroll", "sign", board / "school.csr", "--replace")
+    assert "school: 1 files" in await run_command_async(operator_directory, *arguments, expected_status=2)
+    assert (await run_command_async(operator_directory, *arguments, "--yes", "--json"))["changed"] == ["school"]
 
 
 async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path):

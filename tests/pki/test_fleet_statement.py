@@ -236,7 +236,7 @@ async def test_restore_lowers_no_number_and_undoes_no_revocation(fleet, is_chang
         shutil.rmtree(fleet.directory / "data/operator")
     else:
         forget_statements(fleet.directory)
-    await fleet.run_command("restore", "first.backup", *["--change-log-lost"] * is_change_log_lost)
+    await fleet.run_command("restore", "first.backup", *["--change-log-lost", "--yes"] * is_change_log_lost)
     await fleet.start_servers()
     state = await poll_until(
         lambda: read_statement(fleet, "accountant-0"), lambda item: item.statement.number >= number

@@ -79,7 +79,8 @@ def build_plans(configuration: Configuration, options_by_device: dict[str, Budge
 
 def compute_planned_budget(privacy: PrivacySettings, usage: Usage, frame_count: int) -> int:
     """Return the budget for `frame_count` frames at the profile's rate, and for the grants that restarts forfeit."""
-    profile, fps = get_cached_profile(privacy, usage.profile), usage.fps or FleetSettings().fps
+    profile = get_cached_profile(privacy, usage.profile)
+    fps = usage.fps or usage.frames_per_day / 86400  # the lowest that fits, which has the smallest forfeits
     forfeited_fraction = min(1, _PLANNED_RESTARTS_PER_DAY * MAX_GRANT_S * fps / usage.frames_per_day)
     forfeited_budget = profile.cap * math.floor(frame_count * forfeited_fraction)
     return compute_default_budget(profile, fps=fps, frame_count=frame_count) + forfeited_budget

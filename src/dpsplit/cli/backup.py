@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from dpsplit.cli.confirmation import YesOption, confirm_changes
 from dpsplit.cli.control_room import run_calls
 from dpsplit.cli.operator import (
     ReasonOption,
@@ -72,9 +73,19 @@ def _build_restore_options(
         bool, typer.Option("--change-log-lost", help="Proceed although an operator's change log is missing.")
     ] = False,
     reason: ReasonOption = "",
+    is_confirmed: YesOption = False,
 ) -> "RestoreOptions":
     from dpsplit.backup.restore_plan import RestoreOptions
 
+    if is_change_log_lost:
+        changes = (
+            "A device that was revoked or replaced after the backup may be accepted again.",
+            "A device that is enrolled or opened again gets a full budget, whatever it has spent.",
+            "Later raises and model imports are lost, and `offloading stop` may be undone.",
+        )
+        confirm_changes(
+            "Without a change log, its actions since the backup are lost:", changes, is_confirmed=is_confirmed
+        )
     return RestoreOptions(max_fps=max_fps, is_change_log_lost=is_change_log_lost, reason=reason)
 
 

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from dpsplit.cli.confirmation import YesOption, confirm_changes
 from dpsplit.cli.operator import (
     CsvOption,
     DevicesArgument,
@@ -27,6 +28,8 @@ from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.accountant.budget_options import BudgetOptions
+    from dpsplit.accountant.client import Enrollment
+    from dpsplit.accountant.ledger import BudgetPlan
     from dpsplit.pki.authority import Authority
     from dpsplit.transport.runtime import Runtime
 
@@ -83,6 +86,7 @@ def sign_requests(
     output_directory: OutputDirectoryOption = Path(),
     options: "BudgetOptions",
     reason: ReasonOption = "",
+    is_confirmed: YesOption = False,
     authority_directory: AuthorityOption = None,
     configuration_path: Path,
     runtime: "Runtime",
@@ -111,9 +115,13 @@ def sign_requests(
             device_id: Enrollment(applicants[device_id].identity.key_digest, plan, expires_at_s)
             for device_id, plan in build_plans(runtime.configuration, devices).items()
         }
+        if is_replacement:
+            _confirm_replacements(runtime, enrollments, is_confirmed=is_confirmed)
         changed_ids = run_with_client(
             runtime, lambda client: client.enroll_devices(enrollments, replace_keys=is_replacement, reason=reason)
         )
+        if not is_replacement:
+            _print_caps([enrollments[device_id].plan for device_id in changed_ids])
     elif csv_path or is_replacement or options != BudgetOptions():
         raise InvalidInputError(f"--csv, --replace and budget options apply to devices, but --role is {role}")
     else:
@@ -123,6 +131,26 @@ def sign_requests(
     certificate_requests.write_bundles(runtime.configuration, authority, [*applicants.values()], output_directory)
     print_changes("replaced" if is_replacement else "enrolled", changed_ids, len(applicants), as_json=as_json)
     stderr_console.print(f"bundles are in {output_directory}; next, on each host: dpsplit enroll install NAME.bundle")
+
+
+def _confirm_replacements(runtime: "Runtime", enrollments: "dict[str, Enrollment]", *, is_confirmed: bool) -> None:
+    """A file's frame limit is stored under an identifier that only the old key can compute."""
+    accounts = run_with_client(runtime, lambda client: client.read_accounts(enrollments))
+    if changes := [
+        f"{device_id}: {len(account.frame_limits):,} files"
+        for device_id, account in accounts.items()
+        if account.frame_limits and account.key_digest != enrollments[device_id].key_digest
+    ]:
+        summary = "A new board can release the frames of these devices' video files a second time, at full charge:"
+        confirm_changes(summary, changes, is_confirmed=is_confirmed)
+
+
+def _print_caps(plans: "list[BudgetPlan]") -> None:
+    """A profile's name stood for another guarantee in earlier releases, so an enrolment states the present one."""
+    from dpsplit.privacy.profiles import PROFILE_EPSILONS
+
+    for name in sorted({plan.usage.profile for plan in plans if plan.usage}):
+        stderr_console.print(f"profile {name}: a release has at most epsilon {PROFILE_EPSILONS[name]}, faces included")
 
 
 @app.command("install")
@@ -166,6 +194,7 @@ def enroll_devices_locally(
     authority = open_authority(configuration_path, authority_directory)
     plans = build_plans(runtime.configuration, select_devices(device_ids, csv_path, options))
     changed_ids = uvloop.run(enroll_local_devices(runtime, authority, plans, reason=reason))
+    _print_caps([plans[device_id] for device_id in changed_ids])
     print_changes("enrolled", changed_ids, len(plans), as_json=as_json)
 
 
