@@ -15,6 +15,7 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.protocol import budget_messages, messages
+from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
@@ -87,6 +88,25 @@ async def test_open_incarnation_names_the_serving_version(deployment, device_run
     for min_version, expected_version in ((1, 2), (40, 40)):
         await operator.store.commit_transaction(Transaction({}, {MIN_VERSION_KEY: encode_message(min_version)}))
         assert (await device_run.open_incarnation()).latest_version == expected_version
+
+
+async def test_largest_request_fits_into_one_datagram(deployment, device_run):
+    name, digest, count = "n" * 63, bytes(32), 2**63 - 1
+    await enroll_devices(deployment, [name])
+    statements = (
+        budget_messages.Grant(name, *[count] * 4),
+        messages.ModelVersion(count, digest, count, "rollback", count, digest, count),
+    )
+    held_grant, held_version = (Signed(encode_message(statement), bytes(64)) for statement in statements)
+    response = await DeviceRun(deployment.build_runtime(Role.DEVICE, name)).open_incarnation(
+        digest,
+        **dict.fromkeys(["file_id", "board_id", "hardware_id"], digest),
+        settings=CameraSettings("accurate", count, count, 29.97, "v" * 64),
+        certificate_expires_at_s=2**35,
+        held_grant=held_grant,
+        held_version=held_version,
+    )
+    assert response.is_opened
 
 
 async def test_racing_replicas_charge_each_grant_once(device_run, operator):

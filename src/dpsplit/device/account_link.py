@@ -79,8 +79,9 @@ class AccountLink:
         self._held_grant: Signed | None = None  # shows an accountant that its store was rolled back
         self._held_incarnation = 0  # probably the account's, which saves a call
         with contextlib.suppress(OSError, ValueError, DpsplitError):
-            self._held_grant = decode_message(read_small_file(self._grant_path), Signed)
-            self._held_incarnation = decode_message(self._held_grant.body, budget_messages.Grant).incarnation
+            signed = decode_message(read_small_file(self._grant_path), Signed)
+            self._held_incarnation = decode_message(signed.body, budget_messages.Grant).incarnation
+            self._held_grant = signed
         # With this record, an accountant's false frame limit cannot make a file's frames leave twice.
         self._frame_limit_path = runtime.data_directory / _FRAME_LIMIT_FILE_NAME.format((self._source_id or b"").hex())
         self._frame_limit = 0

@@ -41,7 +41,9 @@ class Receipt(Statement, frozen=True):
     upload_digest: Digest
 
 
-class OpenIncarnationRequest(Struct, frozen=True):
+class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
+    """It has no field names on the wire, so that its largest form fits into one datagram."""
+
     expected_incarnation: Count
     nonce: Digest
     source_id: Digest | None = None  # the keyed identifier of a recorded source
