@@ -1,6 +1,6 @@
 """What rounds without labels teach the device's detector on real footage.
 
-The ten cameras of `real_cameras.py` form two groups, and each group in turn is the fleet. A device is one of its
+Ten fixed cameras of `real_cameras.py` form two groups, and each group in turn is the fleet. A device is one of its
 cameras at a random time in the first 60% of the video. Scores are the mAP50 of the device's own boxes in the last 35%.
 The planner, the teacher, the clipping, the noise and the optimiser are the production ones. Only the data is scaled:
 --gradient-count devices supply a round's mean, and its noise is that of --device-count devices.
@@ -48,6 +48,7 @@ GROUPS = (
     ("pets", "freeway", "car_park", "overhead", "aisle"),
     ("hall", "motorway", "warehouse", "shopfront", "bridge"),
 )
+CAMERA_NAMES = GROUPS[0] + GROUPS[1]
 RUN_NAMES = ("planned", "default", "server_only")
 TRAINING_FRACTION, LATER_FRACTION = 0.6, 0.65
 CAPTURE_S, PAIR_COUNT = 30, 4  # as in a round of ten minutes
@@ -174,6 +175,7 @@ def measure_gains(cameras, options):
                 ("others", zip((second_scores, first_scores), GROUPS, strict=True)),
             )
         }
+    classes = [int(row[0]) for camera in cameras.values() for _, labels, _ in camera.scored_frames for row in labels]
     first_run = runs[options.runs[0]]
     return {
         "packaged_map50": float(np.mean([np.mean(list(entry.values())) for entry in base_scores.values() if entry])),
@@ -181,6 +183,7 @@ def measure_gains(cameras, options):
         "other_map50_gain": first_run["others"]["map50_gain"],
         "worst_class_change": min(min(first_run[role]["by_class"].values()) for role in ("participants", "others")),
         **{f"{name}_map50_gain": runs[name]["participants"]["map50_gain"] for name in options.runs[1:]},
+        "label_counts": dict(zip(load_packaged_model().class_names, np.bincount(classes).tolist(), strict=True)),
         "runs": runs,
     }
 
@@ -200,20 +203,19 @@ def parse_options(arguments=None):
 
 def main():
     options = parse_options()
-    if missing := [
-        entry.file_name for entry in CAMERAS.values() if not (options.data_directory / entry.file_name).exists()
-    ]:
+    file_names = [CAMERAS[name].file_name for name in CAMERA_NAMES]
+    if missing := [name for name in file_names if not (options.data_directory / name).exists()]:
         sys.exit(f"{options.data_directory} lacks {', '.join(missing)}; see docs/accuracy.md")
-    for name in CAMERAS:
+    for name in CAMERA_NAMES:
         load_labels(options.data_directory, name)  # A missing label file is computed on all cores.
     prepared = map_in_processes(
-        lambda name: prepare_camera(name, options.data_directory, options.capture_count), list(CAMERAS)
+        lambda name: prepare_camera(name, options.data_directory, options.capture_count), CAMERA_NAMES
     )
-    report = measure_gains(dict(zip(CAMERAS, prepared, strict=True)), options)
+    report = measure_gains(dict(zip(CAMERA_NAMES, prepared, strict=True)), options)
     if options.json:
         print(json.dumps(report))
     else:
-        print("\n".join(f"{key}: {value:+.3f}" for key, value in report.items() if key != "runs"))
+        print("\n".join(f"{key}: {value:+.3f}" for key, value in report.items() if isinstance(value, float)))
 
 
 if __name__ == "__main__":
