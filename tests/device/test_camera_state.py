@@ -17,7 +17,7 @@ from dpsplit.device.frames import Frame, Reason
 from dpsplit.device.link_messages import TicksPaused
 from dpsplit.device.pacing import Pacing
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
-from dpsplit.privacy.emission import Observation
+from dpsplit.privacy.emission import Observation, draw_objects
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile
@@ -27,6 +27,8 @@ LIMITS = compute_limits(PROFILE, fps=15)
 
 
 class ConstantDetector:
+    draw_objects = staticmethod(draw_objects)
+
     def __init__(self, candidates):
         self.view = CameraView(fps=15, warp_secret=None, masks=((0, 0, 1, 1),))
         self.model, self.candidates = load_packaged_model(), np.array(candidates, np.float32)

@@ -31,12 +31,17 @@ def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):
     scene = FrameBank(tmp_path / "bank").open_camera(0, 0)
     arguments = (load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=b"a"))
     precomputed = PrecomputedDetector(observe_clip(CameraDetector(*arguments), scene), scene, *arguments)
-    full_masses, precomputed_masses = (
+    full_draws, precomputed_draws = (
         [
-            detector.observe_frame(scene.get_frame(index), timestamp_s=index / 15).emissions.probabilities.sum()
+            detector.draw_objects(detector.observe_frame(scene.get_frame(index), timestamp_s=index / 15)).states[:, :2]
             for index in range(300)
         ][150:]
         for detector in (CameraDetector(*arguments), precomputed)
     )
-    assert np.corrcoef(full_masses, precomputed_masses)[0, 1] > 0.8
-    assert sum(precomputed_masses) == pytest.approx(sum(full_masses), rel=0.2)
+    distances = [
+        np.linalg.norm(centers - center, axis=1).min(initial=np.inf)
+        for centers, other_centers in zip(full_draws, precomputed_draws, strict=True)
+        for center in other_centers
+    ]
+    assert np.mean(np.less(distances, 15)) > 0.8
+    assert len(distances) == pytest.approx(sum(map(len, full_draws)), rel=0.2)

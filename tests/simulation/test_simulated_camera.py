@@ -1,3 +1,4 @@
+import asyncio
 import time
 
 import numpy as np
@@ -6,6 +7,7 @@ import pytest
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.frame_bank import CameraKind, FrameBank, build_frame_bank
 from dpsplit.simulation.fault_table import FaultTable
+from dpsplit.simulation.monitor import follow_idle_time
 from dpsplit.simulation.scenario import NetworkSettings
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera
 
@@ -25,7 +27,9 @@ class ListRecorder:
 
 @pytest.fixture
 def shedder(tmp_path):
-    return LoadShedder(FaultTable.create(tmp_path / "table", [Role.DEVICE]), HOST_FRAME_RATE, NetworkSettings())
+    table = FaultTable.create(tmp_path / "table", [Role.DEVICE])
+    table.can_skipping_help = True
+    return LoadShedder(table, HOST_FRAME_RATE, NetworkSettings())
 
 
 def count_skips(shedder, *, delay_s, duration_s):
@@ -40,10 +44,21 @@ def test_only_sustained_delay_causes_skips(shedder):
     assert count_skips(shedder, delay_s=0.002, duration_s=5) == 0
 
 
-def test_no_frame_is_skipped_while_cores_are_idle(tmp_path):
-    table = FaultTable.create(tmp_path / "table", [Role.DEVICE])
-    table.idle_fraction = 0.5
-    assert count_skips(LoadShedder(table, HOST_FRAME_RATE, NetworkSettings()), delay_s=0.1, duration_s=5) == 0
+@pytest.mark.parametrize(
+    ("busy_percent", "frame_cpu_s", "is_skipping"), [(100, 1e6, True), (50, 1e6, False), (100, 0, False)]
+)
+async def test_frames_are_skipped_only_while_they_saturate_the_cores(
+    tmp_path, monkeypatch, busy_percent, frame_cpu_s, is_skipping
+):
+    table, has_sample = FaultTable.create(tmp_path / "table", [Role.DEVICE]), asyncio.Event()
+    monkeypatch.setattr("psutil.cpu_percent", lambda percpu: has_sample.set() or [busy_percent] * 4096)
+    task = asyncio.create_task(follow_idle_time(table))
+    await asyncio.sleep(0)
+    table.frame_cpu_s += frame_cpu_s
+    await has_sample.wait()
+    task.cancel()
+    shedder = LoadShedder(table, HOST_FRAME_RATE, NetworkSettings())
+    assert (count_skips(shedder, delay_s=0.1, duration_s=5) > 0) == is_skipping
 
 
 async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedder):

@@ -8,7 +8,7 @@ from dpsplit.detector.network import Network
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.detector.view_state import ViewMonitor
 from dpsplit.detector.warp import SecretWarp
-from dpsplit.privacy.emission import Observation
+from dpsplit.privacy.emission import EmittedObjects, Observation, draw_objects
 
 
 class CameraDetector:
@@ -41,6 +41,9 @@ class CameraDetector:
         monitor.observe_frame(pixels, timestamp_s)  # the gain pattern would give a covered camera edges
         candidates = self.network.compute_candidates(self.build_input(pixels), timestamp_s)
         return Observation(candidates, monitor.covered_probability, monitor.moved_probability)
+
+    def draw_objects(self, observation: Observation) -> EmittedObjects:
+        return draw_objects(observation)
 
     def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes:
         """Return the rows of `fuse_reply`."""

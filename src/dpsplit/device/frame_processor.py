@@ -13,7 +13,7 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
-from dpsplit.privacy.emission import Observation, select_cells
+from dpsplit.privacy.emission import EmittedObjects, Observation, encode_objects
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import Profile
 from dpsplit.privacy.spending import TokenBucket
@@ -33,6 +33,8 @@ class FrameDetector(Protocol):
     def load_model(self, model: Model) -> None: ...
 
     def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation: ...
+
+    def draw_objects(self, observation: Observation) -> EmittedObjects: ...
 
     def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes: ...
 
@@ -73,8 +75,8 @@ class FrameProcessor:
         if not (is_reserved and 0 < order.release_cost <= self._bucket.add_frame(self._timestamp_s)):
             return FrameEncoded(order.tick_number, None)
         self._bucket.spend_tokens(order.release_cost)
-        cells = select_cells(pending.observation, layout=pending.model.spec.layout, sequence=order.sequence)
-        return FrameEncoded(order.tick_number, cells)
+        objects, layout = self.detector.draw_objects(pending.observation), pending.model.spec.layout
+        return FrameEncoded(order.tick_number, encode_objects(objects, layout=layout, sequence=order.sequence))
 
     def add_local_frame(self, frame: Frame, reason: Reason) -> None:
         """Give a local result to a frame that has no tick."""

@@ -40,6 +40,14 @@ class Emissions(NamedTuple):
     probabilities: NDArray[np.float64]  # that a survivor is emitted
 
 
+class EmittedObjects(NamedTuple):
+    """One draw from `Emissions`: the status, and at most `MAX_CELL_COUNT` jittered boxes in the order of emission."""
+
+    status: int
+    states: States
+    class_indexes: NDArray[np.intp]
+
+
 @dataclass(frozen=True)
 class Observation:
     """All that the mechanism takes from one frame. `candidates` are rows of (x0, y0, x1, y1, score, class index)."""
@@ -72,18 +80,24 @@ def compute_emissions(candidates: NDArray[np.float32]) -> Emissions:
 
 def select_cells(observation: Observation, *, layout: ReleaseLayout, sequence: int) -> CleanCells:
     """Draw the clean value of the release with this `sequence` number. The status comes first, then boxes at random."""
-    cells, emissions = np.full(MAX_CELL_COUNT, NO_CELL, np.int32), observation.emissions
-    indexes = draw_emitted_indexes(emissions)
-    start = int(sequence % STATUS_INTERVAL == 0)
+    return encode_objects(draw_objects(observation), layout=layout, sequence=sequence)
+
+
+def draw_objects(observation: Observation) -> EmittedObjects:
+    indexes = draw_emitted_indexes(emissions := observation.emissions)
+    status, indexes = _draw_status(observation, object_count=len(indexes)), indexes[:MAX_CELL_COUNT]
+    radii, angles = draw_uniforms(2, len(indexes), 4)
+    jitter = np.sqrt(-2 * np.log(radii)) * np.cos(2 * np.pi * angles) * emissions.jitter_deviations[indexes]
+    return EmittedObjects(status, emissions.states[indexes] + jitter, emissions.class_indexes[indexes])
+
+
+def encode_objects(objects: EmittedObjects, *, layout: ReleaseLayout, sequence: int) -> CleanCells:
+    cells, start = np.full(MAX_CELL_COUNT, NO_CELL, np.int32), int(sequence % STATUS_INTERVAL == 0)
     if start:
-        cells[0] = layout.grid.cell_count + _draw_status(observation, object_count=len(indexes))
-    if len(indexes := indexes[: MAX_CELL_COUNT - start]):
-        radii, angles = draw_uniforms(2, len(indexes), 4)
-        jitter = np.sqrt(-2 * np.log(radii)) * np.cos(2 * np.pi * angles) * emissions.jitter_deviations[indexes]
-        class_indexes = np.minimum(emissions.class_indexes[indexes], layout.grid.class_count - 1)
-        cells[start : start + len(indexes)] = layout.grid.encode_states(
-            emissions.states[indexes] + jitter, class_indexes, sequence
-        )
+        cells[0] = layout.grid.cell_count + objects.status
+    if count := min(len(objects.states), MAX_CELL_COUNT - start):
+        class_indexes = np.minimum(objects.class_indexes[:count], layout.grid.class_count - 1)
+        cells[start : start + count] = layout.grid.encode_states(objects.states[:count], class_indexes, sequence)
     return cells
 
 

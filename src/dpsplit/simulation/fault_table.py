@@ -9,7 +9,7 @@ from pathlib import Path
 from dpsplit.protocol.identity import Role
 
 NO_TRIGGER = -1
-_HEADER_SIZE = 3
+_HEADER_SIZE = 4
 _COLUMN_COUNT = 11 + len(Role)
 _VALUE_BYTES = 8
 # The simulated wall time while time 0 is not yet chosen. It is negative, so the coordinator opens no round.
@@ -59,13 +59,22 @@ class FaultTable:
         self._values[1] = value
 
     @property
-    def idle_fraction(self) -> float:
-        """The recent idle share of the cores that the simulation may use."""
-        return self._values[2]
+    def can_skipping_help(self) -> bool:
+        """Whether the cores were recently saturated, and the devices' frames had a large part in that."""
+        return bool(self._values[2])
 
-    @idle_fraction.setter
-    def idle_fraction(self, value: float) -> None:
+    @can_skipping_help.setter
+    def can_skipping_help(self, value: bool) -> None:
         self._values[2] = value
+
+    @property
+    def frame_cpu_s(self) -> float:
+        """The total CPU time of the devices' event loops. An addition that another process overwrites is lost."""
+        return self._values[3]
+
+    @frame_cpu_s.setter
+    def frame_cpu_s(self, value: float) -> None:
+        self._values[3] = value
 
     def get_time_s(self) -> float:
         """Return the scenario's time, which no fault affects."""

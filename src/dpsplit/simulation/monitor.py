@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import os
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NoReturn, Protocol
@@ -11,6 +12,7 @@ from typing import NoReturn, Protocol
 import msgspec
 import psutil
 
+from dpsplit.common.parallel import count_cores
 from dpsplit.launcher.processes import Launcher
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
@@ -21,6 +23,8 @@ from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX
 
 _PROGRESS_INTERVAL_S = 1
 _IDLE_INTERVAL_S = 0.2
+# Skipping frames shortens no wait while cores are idle, or while other programs or the servers are what fills them.
+_MAX_IDLE_FRACTION, _MIN_FRAME_CPU_FRACTION = 0.15, 0.3
 _SAMPLE_INTERVAL_S = 10
 # Reading one process's PSS walks its page tables, so a sample covers evenly spaced devices and not all.
 _MAX_SAMPLED_PROCESS_COUNT = 48
@@ -59,11 +63,14 @@ async def follow_progress(
 
 
 async def follow_idle_time(table: FaultTable) -> NoReturn:
-    cores = os.sched_getaffinity(0)
+    cores, core_count = os.sched_getaffinity(0), count_cores()
     while True:
+        start_s, start_cpu_s = time.monotonic(), table.frame_cpu_s
         await asyncio.sleep(_IDLE_INTERVAL_S)
         percentages = [value for core, value in enumerate(psutil.cpu_percent(percpu=True)) if core in cores]
-        table.idle_fraction = 1 - sum(percentages) / 100 / max(1, len(percentages))
+        idle_fraction = 1 - sum(percentages) / 100 / max(1, len(percentages))
+        frame_fraction = (table.frame_cpu_s - start_cpu_s) / (time.monotonic() - start_s) / core_count
+        table.can_skipping_help = idle_fraction <= _MAX_IDLE_FRACTION and frame_fraction >= _MIN_FRAME_CPU_FRACTION
 
 
 async def sample_resources(

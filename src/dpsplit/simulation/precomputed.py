@@ -1,8 +1,10 @@
 """Pixel work that is computed once per clip, ahead of a run, for the devices of `fleet.precomputed_fraction`.
 
-Such a device runs the production emission, noise, state machine, sessions and rounds. Its candidates are those of the
-initial model, and its results have no boxes, so the report's accuracy leaves it out.
+Such a device runs the production grid, decoys, state machine, sessions and rounds. Its objects are one of a few draws
+from the initial model's candidates, and its results have no boxes, so the report's accuracy leaves it out.
 """
+
+import random
 
 import numpy as np
 
@@ -12,33 +14,34 @@ from dpsplit.detector.fusion import fuse_reply
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
-from dpsplit.privacy.emission import Observation
+from dpsplit.privacy.emission import EmittedObjects, Observation
 from dpsplit.scenes.frame_bank import BankCamera
 from dpsplit.simulation.simulated_camera import get_scene_index
 
 _WARM_UP_STRIDE = 5  # every fifth frame of the clip gives the network its background
-_NO_BOXES = fuse_reply(np.zeros((0, 6), np.float32), None)
+_DRAW_COUNT = 4
+_NO_OBSERVATION = Observation(np.zeros((0, 6), np.float32))
+_NO_BOXES = fuse_reply(_NO_OBSERVATION.candidates, None)
 
 
-def observe_clip(detector: CameraDetector, scene: BankCamera) -> list[Observation]:
-    """Return the observation of each frame of the clip, with its emission probabilities already computed."""
+def observe_clip(detector: CameraDetector, scene: BankCamera) -> list[list[EmittedObjects]]:
+    """Return `_DRAW_COUNT` draws of the objects of each frame of the clip."""
     first_index = next(index for index in range(2 * scene.frame_count) if scene.locate_frame(index) == 0)
     observations = [
         detector.observe_frame(scene.get_frame(first_index + offset), timestamp_s=offset / FRAME_RATE_HZ)
         for offset in (*range(1 - scene.frame_count, 0, _WARM_UP_STRIDE), *range(scene.frame_count))
     ][-scene.frame_count :]
-    for observation in observations:
-        _ = observation.emissions
-    return observations
+    return [[detector.draw_objects(observation) for _ in range(_DRAW_COUNT)] for observation in observations]
 
 
 class PrecomputedDetector:
     """A device's `FrameDetector` that looks its outputs up."""
 
     def __init__(
-        self, observations: list[Observation], scene: BankCamera, graphs: Graphs, model: Model, view: CameraView
+        self, draws: list[list[EmittedObjects]], scene: BankCamera, graphs: Graphs, model: Model, view: CameraView
     ) -> None:
-        self._observations, self._scene, self.model, self.view = observations, scene, model, view
+        self._timestamp_s = 0.0
+        self._draws, self._scene, self.model, self.view = draws, scene, model, view
 
     def prepare_model(self, model: Model) -> None:
         """No network runs, so there is nothing to prepare."""
@@ -47,7 +50,12 @@ class PrecomputedDetector:
         self.model = model
 
     def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation:
-        return self._observations[self._scene.locate_frame(get_scene_index(timestamp_s))]
+        self._timestamp_s = timestamp_s
+        return _NO_OBSERVATION
+
+    def draw_objects(self, observation: Observation) -> EmittedObjects:
+        """Return a draw for the latest frame."""
+        return random.choice(self._draws[self._scene.locate_frame(get_scene_index(self._timestamp_s))])
 
     def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes:
         return _NO_BOXES

@@ -26,7 +26,7 @@ from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
-from dpsplit.privacy.emission import Observation
+from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.frame_bank import BankCamera, CameraKind, FrameBank, build_frame_bank
 from dpsplit.simulation import device_memory
@@ -85,7 +85,7 @@ class SimulationProgram:
             self._frame_bank = FrameBank(bank_path)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
             warm_frame_path(self._configuration, self._graphs, self._open_scene(0).get_frame(0))
-            self._clip_observations = self._observe_clips()
+            self._clip_draws = self._observe_clips()
             warm_update_noise(self._configuration, len(cameras))
             warm_procedure_calls(self._configuration)
             model_directory = self._layout.deployment_directory / "trainer-models"
@@ -112,10 +112,10 @@ class SimulationProgram:
         online_barrier = asyncio.Barrier(len(plans))
         await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
 
-    def _observe_clips(self) -> dict[int, list[Observation]]:
+    def _observe_clips(self) -> dict[int, list[list[EmittedObjects]]]:
         """Return the pixel work of each clip that a precomputed device uses, by clip index."""
 
-        def observe_device_clip(index: int) -> list[Observation]:
+        def observe_device_clip(index: int) -> list[list[EmittedObjects]]:
             view = CameraView(fps=self._scenario.fleet.fps, warp_secret=os.urandom(32))
             return observe_clip(CameraDetector(self._graphs, model, view), self._open_scene(index))
 
@@ -195,7 +195,7 @@ class SimulationProgram:
             run_update=None if self._scenario.fleet.forks_for_training else compute_in_pool,
             create_detector=CameraDetector
             if clip_index is None
-            else functools.partial(PrecomputedDetector, self._clip_observations[clip_index], scene),
+            else functools.partial(PrecomputedDetector, self._clip_draws[clip_index], scene),
         )
 
         if self._scenario.fleet.has_steady_grants:

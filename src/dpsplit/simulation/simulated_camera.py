@@ -21,8 +21,7 @@ _TIMER_RESOLUTION_S = 0.001
 _ONSET_SLACK_FRACTION, _ONSET_CAPTURE_FRACTION = 1 / 4, 0.1
 # It then holds the mean wait at this share of the slack.
 _TARGET_SLACK_FRACTION = 1 / 18
-# While more than this share of the cores is idle, skipping would not shorten a wait.
-_MAX_IDLE_FRACTION = 0.15
+_CPU_SAMPLE_INTERVAL_S = 0.05
 _MIN_SLACK_S = 0.06
 _MAX_EXCESS = 3
 _LEVEL_CHANGE_PER_S = 0.5
@@ -46,12 +45,17 @@ class LoadShedder:
         slack_s = REPLY_TIMEOUT_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
         self._slack_s = max(slack_s, _MIN_SLACK_S)
         self._table = table
+        self._cpu_s = self._sampled_at_s = 0.0  # of this process
         self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
 
     def decide_skip(self, delay_s: float) -> bool:
         """Take the delay of one capture. An update that another process overwrites is merely lost."""
+        if (now_s := time.monotonic()) > self._sampled_at_s + _CPU_SAMPLE_INTERVAL_S:
+            cpu_s = time.thread_time()
+            self._table.frame_cpu_s += cpu_s - self._cpu_s if self._sampled_at_s else 0
+            self._cpu_s, self._sampled_at_s = cpu_s, now_s
         level, slack_fraction = self._table.overload_level, delay_s / self._slack_s
-        if self._table.idle_fraction > _MAX_IDLE_FRACTION:
+        if not self._table.can_skipping_help:
             excess = -1.0
         elif level > 0:
             excess = min(slack_fraction / _TARGET_SLACK_FRACTION - 1, _MAX_EXCESS)
