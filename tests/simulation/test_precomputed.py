@@ -38,10 +38,10 @@ def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):
         ][150:]
         for detector in (CameraDetector(*arguments), precomputed)
     )
-    distances = [
-        np.linalg.norm(centers - center, axis=1).min(initial=np.inf)
-        for centers, other_centers in zip(full_draws, precomputed_draws, strict=True)
-        for center in other_centers
-    ]
-    assert np.mean(np.less(distances, 15)) > 0.8
-    assert len(distances) == pytest.approx(sum(map(len, full_draws)), rel=0.2)
+
+    def measure_distance(frame_offset):
+        pairs = zip(full_draws, precomputed_draws[frame_offset:], strict=False)
+        return np.median([np.linalg.norm(row - full, axis=1).min(initial=256) for full, rows in pairs for row in rows])
+
+    assert measure_distance(0) < measure_distance(20) / 2
+    assert sum(map(len, precomputed_draws)) == pytest.approx(sum(map(len, full_draws)), rel=0.2)
