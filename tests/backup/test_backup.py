@@ -17,6 +17,7 @@ from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, Usage, create_accou
 from dpsplit.accountant.records import ACTION_PREFIX
 from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.accountant.server import run_accountant
+from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.backup.backup_file import read_header, read_verified_pages, write_backup
 from dpsplit.backup.fenced_writer import FENCE_KEY
 from dpsplit.backup.model_changes import log_model_change
@@ -47,7 +48,6 @@ from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
 from dpsplit.store.rollback import UPTIME_KEY
 from dpsplit.store.server import reset_store, run_store
 from dpsplit.transport.network import Network
-from dpsplit.transport.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
 from tests.support.approval import build_trained_model

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from dpsplit.accountant.client import open_operator_client
+from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.backup.restore import reconcile_store
 from dpsplit.backup.restore_plan import RestoreOptions
 from dpsplit.common.errors import ConflictError, FencedError, PermissionDeniedError, UnavailableError
@@ -18,7 +19,6 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.interface import LATEST_VERSION_KEY, ROLLBACK_KEY
 from dpsplit.store.rollback import Uptime, get_witness_path, record_heartbeat
-from dpsplit.transport.registry_client import RegistryClient
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
 from tests.support.command import run_command_async, start_command
 from tests.support.detection import DetectionCluster

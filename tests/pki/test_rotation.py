@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.pki.authority import Authority
@@ -18,7 +19,6 @@ from dpsplit.protocol.signatures import Signer, verify_statement
 from dpsplit.store.interface import Transaction
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
-from dpsplit.transport.registry_client import RegistryClient
 from tests.support.command import run_command_async
 from tests.support.fleet import wait_until_refused
 from tests.support.store import open_store

@@ -10,6 +10,7 @@ import safetensors.numpy
 import tomli_w
 from msgspec.structs import replace
 
+from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.registry import Candidate, Registry
@@ -30,7 +31,6 @@ from dpsplit.scenes.training_samples import select_training_sample
 from dpsplit.store.interface import Transaction
 from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
 from dpsplit.transport.model_file import MODEL_FILE_NAME
-from dpsplit.transport.registry_client import RegistryClient
 from tests.support.accountant import open_operator
 from tests.support.approval import build_trained_model, serve_model
 from tests.support.command import run_command_async

@@ -11,6 +11,7 @@ import pytest
 import tomli_w
 
 from dpsplit.accountant.client import retry_unavailable
+from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.monitoring.status import StatusPoller
@@ -18,7 +19,6 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.etcd.directory import MemberDirectory, MemberState
 from dpsplit.store.interface import MAX_VALUE_BYTES, Transaction
 from dpsplit.store.server import initialize_store, run_store
-from dpsplit.transport.registry_client import RegistryClient
 from tests.support.command import run_command_async
 from tests.support.deployment import run_role
 from tests.support.edge_cluster import poll_until

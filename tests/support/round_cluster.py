@@ -9,6 +9,7 @@ import contextlib
 import functools
 
 from dpsplit.accountant import ledger, records
+from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.common.events import Ready
 from dpsplit.coordinator import model_builder
 from dpsplit.coordinator.districts import OpenRound
@@ -21,7 +22,6 @@ from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.round_messages import SEND_UPLOAD
 from dpsplit.store.interface import Transaction
-from dpsplit.transport.registry_client import RegistryClient
 from dpsplit.transport.rpc_server import serve_methods
 from tests.support.deployment import Deployment, run_role, wait_until
 from tests.support.rounds import UploadFactory, list_device_ids

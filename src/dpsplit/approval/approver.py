@@ -10,6 +10,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from msgspec import Struct
 
+from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.approval.inspection import Inspector, Measurement
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, PermissionDeniedError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
@@ -22,7 +23,6 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.transport.approval_policy import MISSING_KEY_REASON, compute_graph_digest
-from dpsplit.transport.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
 

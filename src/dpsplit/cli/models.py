@@ -23,11 +23,11 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
     from dpsplit.accountant.client import OperatorClient
+    from dpsplit.administration.registry_client import RegistryClient
     from dpsplit.approval.approver import Verdict
     from dpsplit.approval.inspection import Inspector
     from dpsplit.detector.model import Model
     from dpsplit.protocol.messages import ModelVersion
-    from dpsplit.transport.registry_client import RegistryClient
     from dpsplit.transport.runtime import Runtime
 
 app = typer.Typer(
@@ -86,7 +86,7 @@ def _run_with_registry(
     runtime: "Runtime", operation: Callable[["RegistryClient"], Awaitable[ResultT]], reason: str = ""
 ) -> ResultT:
     from dpsplit.accountant.client import check_reason
-    from dpsplit.transport.registry_client import RegistryClient
+    from dpsplit.administration.registry_client import RegistryClient
 
     check_reason(reason)
     try:

@@ -8,6 +8,7 @@ import msgspec
 
 from dpsplit.accountant.client import open_operator_client
 from dpsplit.accountant.ledger import Account
+from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.detector.model import load_initial_model
@@ -15,7 +16,6 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import ModelVersion
 from dpsplit.protocol.round_messages import Manifest, RoundOutcome
 from dpsplit.simulation.history import read_run_record
-from dpsplit.transport.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
 
 FINAL_STATE_FILE_NAME = "final.msgpack"
