@@ -56,10 +56,10 @@ class Camera:
         self.machine.submit_frame(Frame(self.frame_count, self.frame_count / fps, self.now_s, pixels))
         self.frame_count += 1
 
-    def issue_order(self, cost=LIMITS.levels[0], *, is_training_frame=False, reserved_indexes=None):
+    def issue_request(self, cost=LIMITS.levels[0], *, is_training_frame=False, reserved_indexes=None):
         self.tick_count = number = self.tick_count + 1
-        order = EncodeFrame(number, self.now_s + 0.04, cost, number, is_training_frame, reserved_indexes)
-        self.machine.handle_message(order)
+        request = EncodeFrame(number, self.now_s + 0.04, cost, number, is_training_frame, reserved_indexes)
+        self.machine.handle_message(request)
 
     def deliver_outcome(self):
         if self.outcome_count < self.tick_count:
@@ -77,7 +77,7 @@ def test_each_frame_has_one_result_in_order_and_at_most_one_tick_in_any_interlea
     camera = Camera(source_kind)
     for step in steps:
         camera.now_s += {"w": 0.03, "W": 0.5}.get(step, 0)
-        if action := {"f": camera.submit_frame, "o": camera.issue_order, "d": camera.deliver_outcome}.get(step):
+        if action := {"f": camera.submit_frame, "o": camera.issue_request, "d": camera.deliver_outcome}.get(step):
             action()
         elif step == "p":
             camera.machine.handle_message(TicksPaused())
@@ -92,19 +92,19 @@ def test_each_frame_has_one_result_in_order_and_at_most_one_tick_in_any_interlea
 def test_live_frame_skips_an_expired_tick_and_a_recorded_frame_does_not():
     for source_kind, expected_tick_number in ((SourceKind.LIVE, 2), (SourceKind.FILE, 1)):
         camera = Camera(source_kind)
-        camera.issue_order()
+        camera.issue_request()
         camera.now_s += 1 / 15
-        camera.issue_order()
+        camera.issue_request()
         camera.submit_frame()
         assert [answer.tick_number for answer in camera.list_answers()] == [expected_tick_number]
 
 
-def test_order_that_waits_for_its_frame_keeps_the_model_that_its_header_names():
+def test_request_that_waits_for_its_frame_keeps_the_model_that_its_header_names():
     camera, old_model = Camera(), load_packaged_model()
     new_model = old_model.replace_trainable_vector(old_model.get_trainable_vector() + 0.01)
-    camera.issue_order()
+    camera.issue_request()
     camera.machine.queue_model(new_model)
-    camera.issue_order()
+    camera.issue_request()
     for _ in range(2):
         camera.submit_frame()
         camera.deliver_outcome()
@@ -114,7 +114,7 @@ def test_order_that_waits_for_its_frame_keeps_the_model_that_its_header_names():
 def test_bound_holds_in_source_time_when_a_growing_delay_puts_180_ticks_on_ten_seconds():
     camera = Camera()
     for _ in range(180):
-        camera.issue_order(LIMITS.cap)
+        camera.issue_request(LIMITS.cap)
         camera.submit_frame(fps=18)
     spend = LIMITS.cap * sum(answer.clean_cells is not None for answer in camera.list_answers())
     assert 0.95 < spend / LIMITS.compute_max_spend(APPEARANCE_DURATION_S) <= 1
@@ -123,7 +123,7 @@ def test_bound_holds_in_source_time_when_a_growing_delay_puts_180_ticks_on_ten_s
 def test_only_reserved_frames_are_released():
     camera = Camera()
     for _ in range(4):
-        camera.issue_order(reserved_indexes=range(1, 3))
+        camera.issue_request(reserved_indexes=range(1, 3))
         camera.submit_frame()
     assert [answer.clean_cells is not None for answer in camera.list_answers()] == [False, True, True, False]
 
@@ -131,7 +131,7 @@ def test_only_reserved_frames_are_released():
 def test_training_frame_is_masked_and_comes_with_its_predecessor():
     camera = Camera()
     for index in range(4):
-        camera.issue_order(is_training_frame=index == 3)
+        camera.issue_request(is_training_frame=index == 3)
         camera.submit_frame()
     [frame] = camera.processor.take_training_frames()
     assert [set(np.unique(pixels)) for pixels in frame[:2]] == [{2, PADDING_VALUE}, {3, PADDING_VALUE}]
@@ -143,7 +143,7 @@ def test_any_output_of_the_network_gives_cells_of_one_size_and_a_result(value, c
     candidates = np.tile([9, 9, 30, 60, 0.9, 0], (192, 1))
     candidates[:, column] = value
     camera = Camera(candidates=candidates)
-    camera.issue_order()
+    camera.issue_request()
     camera.submit_frame()
     camera.deliver_outcome()
     assert camera.list_answers()[0].clean_cells.shape == (MAX_CELL_COUNT,)

@@ -20,7 +20,7 @@ def start_ticker(plan, period_s):
 
 def take_ticks(ticker, count, *, has_frames=True):
     ticks = []
-    while len(ticks) < count and (now_s := ticker.order_at_s) < math.inf and (tick := ticker.take_tick(now_s)):
+    while len(ticks) < count and (now_s := ticker.request_at_s) < math.inf and (tick := ticker.take_tick(now_s)):
         ticks.append(tick)
         if has_frames:
             ticker.record_encoded_frame(now_s)
@@ -68,8 +68,8 @@ def test_recording_catches_up_after_one_slowdown_whatever_its_frames_take(frame_
     ticker.start_ticks(pacing.restart_ticks(0))
     now_s, ticks, schedules, missed_indexes = 0.0, [], [], []
     for index in range(400):
-        while len(ticks) <= index or ticker.order_at_s <= now_s + frame_duration_s:
-            now_s = now_s if len(ticks) > index else max(now_s, ticker.order_at_s)
+        while len(ticks) <= index or ticker.request_at_s <= now_s + frame_duration_s:
+            now_s = now_s if len(ticks) > index else max(now_s, ticker.request_at_s)
             ticks += take_ticks(ticker, 1)
         now_s += frame_duration_s
         if now_s > ticks[index].captured_at_s:

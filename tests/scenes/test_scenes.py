@@ -75,7 +75,7 @@ def test_letterbox_maps_boxes_with_their_pixels(size):
     rows, columns = np.nonzero(frame[..., 0] > 127)
     input_box = letterbox.map_boxes_to_input(box)
     assert input_box[0] == pytest.approx([columns.min(), rows.min(), columns.max() + 1, rows.max() + 1], abs=1)
-    assert letterbox.map_boxes_to_source(input_box) == pytest.approx(box, abs=0.01)
+    assert letterbox.map_box_to_source(input_box[0]) == pytest.approx(box[0], abs=0.01)
 
 
 @pytest.mark.parametrize("size", [(768, 576), (480, 360), (333, 257), (256, 192), (100, 60)])

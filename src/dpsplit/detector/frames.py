@@ -99,9 +99,6 @@ class Letterbox:
         )
         return [min(1, max(0, (value - offset) / size)) * source_size for value, offset, size, source_size in axes]
 
-    def map_boxes_to_source(self, boxes: Boxes) -> Boxes:
-        return np.array([self.map_box_to_source(box) for box in boxes.tolist()], np.float32).reshape(-1, 4)
-
 
 def get_planes(pixels: Pixels) -> Pixels:
     """Return contiguous uint8[3, rows, columns]. A camera's frames are views of such planes, and are not copied."""

@@ -1,6 +1,6 @@
 """A camera's ticks, queues and link messages, without I/O. The clock is a parameter.
 
-Frames come from the source and orders from the link, in any interleaving. Each frame gets one result, in order.
+Frames come from the source and requests from the link, in any interleaving. Each frame gets one result, in order.
 """
 
 import collections
@@ -41,8 +41,8 @@ class CameraStateMachine:
         self._source_kind = source_kind
         self._send_message = send_message
         self._get_time_s = get_time_s
-        self._orders: collections.deque[transitions.EncodeFrame] = collections.deque()
-        self._early_outcomes: dict[int, transitions.DeliverResult] = {}  # of the ticks in `_orders`
+        self._requests: collections.deque[transitions.EncodeFrame] = collections.deque()
+        self._early_outcomes: dict[int, transitions.DeliverResult] = {}  # of the ticks in `_requests`
         self._frames: collections.deque[Frame] = collections.deque()
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # each follows that tick
         self._skip_reason = Reason.STARTING
@@ -72,9 +72,9 @@ class CameraStateMachine:
         self.is_link_silent = False
         match message:
             case transitions.EncodeFrame():
-                self._orders.append(message)
+                self._requests.append(message)
                 self._match_frames()
-            case transitions.DeliverResult() if self._orders and message.tick_number >= self._orders[0].tick_number:
+            case transitions.DeliverResult() if self._requests and message.tick_number >= self._requests[0].tick_number:
                 self._early_outcomes[message.tick_number] = message
             case transitions.DeliverResult():
                 self._accept_outcome(message)
@@ -87,8 +87,8 @@ class CameraStateMachine:
                 self._processor.discard_training_frames()
 
     def queue_model(self, model: Model) -> None:
-        """Load `model` after the orders that wait for a frame: their headers name the previous one."""
-        self._models.append((self._orders[-1].tick_number if self._orders else 0, model))
+        """Load `model` after the requests that wait for a frame: their headers name the previous one."""
+        self._models.append((self._requests[-1].tick_number if self._requests else 0, model))
         self._load_due_models()
 
     def handle_silence(self, *, has_link_ended: bool) -> None:
@@ -100,7 +100,7 @@ class CameraStateMachine:
         self._match_frames()
 
     def _load_due_models(self) -> None:
-        while self._models and not (self._orders and self._orders[0].tick_number <= self._models[0][0]):
+        while self._models and not (self._requests and self._requests[0].tick_number <= self._models[0][0]):
             self._processor.detector.load_model(self._models.popleft()[1])
 
     def _accept_outcome(self, outcome: transitions.DeliverResult) -> None:
@@ -114,17 +114,17 @@ class CameraStateMachine:
             self._send_message(start)
 
     def _match_frames(self) -> None:
-        frames, orders, is_live = self._frames, self._orders, self._source_kind is not SourceKind.FILE
+        frames, requests, is_live = self._frames, self._requests, self._source_kind is not SourceKind.FILE
         while frames:
             self._load_due_models()
             now_s = self._get_time_s()
             is_overtaken = is_live and len(frames) > 1 and now_s > frames[0].captured_at_s + MAX_QUEUE_DELAY_S
-            if is_live and orders and now_s > orders[0].captured_at_s + RELEASE_OFFSET_S / 3:
-                self._early_outcomes.pop(orders.popleft().tick_number, None)
+            if is_live and requests and now_s > requests[0].captured_at_s + RELEASE_OFFSET_S / 3:
+                self._early_outcomes.pop(requests.popleft().tick_number, None)
                 self._has_empty_tick = True
                 self._is_ticking &= not self._is_single_tick
-            elif orders and not is_overtaken:
-                self._encode_frame(orders.popleft(), frames.popleft())
+            elif requests and not is_overtaken:
+                self._encode_frame(requests.popleft(), frames.popleft())
             elif is_overtaken or self.is_link_silent:
                 self._processor.add_local_frame(frames.popleft()._replace(captured_at_s=now_s), self._skip_reason)
             else:
@@ -132,17 +132,17 @@ class CameraStateMachine:
                     self._send_schedule(self._pacing.restart_ticks(now_s))
                 return
 
-    def _encode_frame(self, order: transitions.EncodeFrame, frame: Frame) -> None:
-        self._captured_at_s, tick_frame = order.captured_at_s, frame
-        if frame.captured_at_s != order.captured_at_s:
-            timestamp_s = frame.timestamp_s if frame.has_source_time else order.captured_at_s
-            tick_frame = frame._replace(timestamp_s=timestamp_s, captured_at_s=order.captured_at_s)
-        self._send_message(self._processor.encode_frame(order, tick_frame))
-        if outcome := self._early_outcomes.pop(order.tick_number, None):
+    def _encode_frame(self, request: transitions.EncodeFrame, frame: Frame) -> None:
+        self._captured_at_s, tick_frame = request.captured_at_s, frame
+        if frame.captured_at_s != request.captured_at_s:
+            timestamp_s = frame.timestamp_s if frame.has_source_time else request.captured_at_s
+            tick_frame = frame._replace(timestamp_s=timestamp_s, captured_at_s=request.captured_at_s)
+        self._send_message(self._processor.encode_frame(request, tick_frame))
+        if outcome := self._early_outcomes.pop(request.tick_number, None):
             self._accept_outcome(outcome)
         pacing, now_s = self._pacing, self._get_time_s()
-        if self._source_kind is SourceKind.FILE and now_s > order.captured_at_s:
-            self._send_schedule(pacing.observe_missed_tick(order.captured_at_s, now_s))
+        if self._source_kind is SourceKind.FILE and now_s > request.captured_at_s:
+            self._send_schedule(pacing.observe_missed_tick(request.captured_at_s, now_s))
         has_drifted = min(now_s - frame.captured_at_s, pacing.period_s) > MAX_QUEUE_DELAY_S and not self._frames
         if self._source_kind is SourceKind.LIVE and has_drifted:
             self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))

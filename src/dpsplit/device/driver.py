@@ -35,13 +35,13 @@ _logger = logging.getLogger(__name__)
 class PixelWork(UpdateWork, Protocol):
     """The half of a device that holds the frames."""
 
-    def encode_frame(self, order: transitions.EncodeFrame) -> None:
+    def encode_frame(self, request: transitions.EncodeFrame) -> None:
         """The answer, a `FrameEncoded`, reaches `Driver.handle_input` after this call."""
 
     def deliver_result(self, outcome: transitions.DeliverResult) -> None: ...
 
     async def load_model(self, model: Model) -> None:
-        """Use `model` for exactly the orders that follow the return. Raise InvalidInputError if it cannot run."""
+        """Use `model` for exactly the requests that follow the return. Raise InvalidInputError if it cannot run."""
 
 
 @contextlib.contextmanager

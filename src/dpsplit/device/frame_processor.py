@@ -1,4 +1,4 @@
-"""The pixel work of one camera: it carries out the state machine's orders on the frames, and delivers the results."""
+"""The pixel work of one camera: it carries out the state machine's requests on the frames, and delivers the results."""
 
 import collections
 import dataclasses
@@ -61,22 +61,22 @@ class FrameProcessor:
         self._previous_pixels: Pixels | None = None
         self._bucket = TokenBucket(compute_limits(profile, fps=detector.view.fps))
 
-    def encode_frame(self, order: EncodeFrame, frame: Frame) -> FrameEncoded:
-        """Use `frame` for the order's tick.
+    def encode_frame(self, request: EncodeFrame, frame: Frame) -> FrameEncoded:
+        """Use `frame` for the request's tick.
 
         The state machine's limits count ticks. They are applied again here, to the frame's own index and timestamp,
         since a delayed link or a damaged file can put other frames on the ticks than the schedule assumed.
         """
-        if order.is_training_frame and self._previous_pixels is not None:
+        if request.is_training_frame and self._previous_pixels is not None:
             previous_pixels, pixels = map(self.detector.view.mask_frame, (self._previous_pixels, frame.pixels))
             self._training_frames.append(TrainingFrame(previous_pixels, pixels, frame.index, frame.labels))
-        pending = self._observe_frame(frame, order.tick_number)
-        is_reserved = order.reserved_indexes is None or frame.index in order.reserved_indexes
-        if not (is_reserved and 0 < order.release_cost <= self._bucket.add_frame(self._timestamp_s)):
-            return FrameEncoded(order.tick_number, None)
-        self._bucket.spend_tokens(order.release_cost)
+        pending = self._observe_frame(frame, request.tick_number)
+        is_reserved = request.reserved_indexes is None or frame.index in request.reserved_indexes
+        if not (is_reserved and 0 < request.release_cost <= self._bucket.add_frame(self._timestamp_s)):
+            return FrameEncoded(request.tick_number, None)
+        self._bucket.spend_tokens(request.release_cost)
         objects, layout = self.detector.draw_objects(pending.observation), pending.model.spec.layout
-        return FrameEncoded(order.tick_number, encode_objects(objects, layout=layout, sequence=order.sequence))
+        return FrameEncoded(request.tick_number, encode_objects(objects, layout=layout, sequence=request.sequence))
 
     def add_local_frame(self, frame: Frame, reason: Reason) -> None:
         """Give a local result to a frame that has no tick."""

@@ -25,8 +25,8 @@ class Link:
         self._model_check: link_messages.ModelChecked | None = None
         self._update: link_messages.UpdateComputed | None = None
 
-    def encode_frame(self, order: transitions.EncodeFrame) -> None:
-        self._send_message(order)
+    def encode_frame(self, request: transitions.EncodeFrame) -> None:
+        self._send_message(request)
 
     def deliver_result(self, outcome: transitions.DeliverResult) -> None:
         self._send_message(outcome)

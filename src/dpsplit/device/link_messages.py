@@ -1,4 +1,4 @@
-"""What a camera's process and its link process tell each other, beside the state machine's orders and answers."""
+"""What a camera's process and its link process tell each other, beside the state machine's requests and answers."""
 
 import numpy as np
 from msgspec import Struct
@@ -10,7 +10,7 @@ from dpsplit.privacy.update_mechanism import UpdateMechanism
 
 
 class StartTicks(Struct, frozen=True):
-    """Start the ticks, or change their phase and period. A tick's order is issued `lead_s` before its capture time.
+    """Start the ticks, or change their phase and period. A tick's request is issued `lead_s` before its capture time.
 
     An infinite `period_s` gives one tick.
     """

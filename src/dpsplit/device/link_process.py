@@ -145,14 +145,14 @@ class _LinkProcess(Link):
             self._parent.socket.setblocking(True)
             self._writer.flush_backlog()
 
-    def encode_frame(self, order: transitions.EncodeFrame) -> None:
-        super().encode_frame(order)
-        if order.release_cost:
-            self._answers[order.tick_number] = transitions.FrameEncoded(order.tick_number, None)
-            due_at_s = order.captured_at_s + RELEASE_OFFSET_S - _NOISE_ALLOWANCE_S
-            self._due_answers.append((due_at_s, order.tick_number))
+    def encode_frame(self, request: transitions.EncodeFrame) -> None:
+        super().encode_frame(request)
+        if request.release_cost:
+            self._answers[request.tick_number] = transitions.FrameEncoded(request.tick_number, None)
+            due_at_s = request.captured_at_s + RELEASE_OFFSET_S - _NOISE_ALLOWANCE_S
+            self._due_answers.append((due_at_s, request.tick_number))
             self._loop.call_later(due_at_s - time.monotonic(), self._collect_answers, due_at_s)
-            self._writer.pause_before_release(order.captured_at_s + RELEASE_OFFSET_S)
+            self._writer.pause_before_release(request.captured_at_s + RELEASE_OFFSET_S)
 
     def deliver_result(self, outcome: transitions.DeliverResult) -> None:
         super().deliver_result(outcome)
@@ -201,10 +201,10 @@ class _LinkProcess(Link):
     async def _issue_ticks(self) -> None:
         ticker = self._ticker
         while not (self._is_stopping or ticker.is_finished):
-            order_at_s = ticker.order_at_s
-            await asyncio.sleep(_POLL_INTERVAL_S if order_at_s == math.inf else order_at_s - time.monotonic())
+            request_at_s = ticker.request_at_s
+            await asyncio.sleep(_POLL_INTERVAL_S if request_at_s == math.inf else request_at_s - time.monotonic())
             self.read_messages()
-            if self._is_stopping or order_at_s == math.inf or ticker.order_at_s != order_at_s:
+            if self._is_stopping or request_at_s == math.inf or ticker.request_at_s != request_at_s:
                 continue
             if self._options.plan is not None:
                 await self._wait_for_capacity(ticker.next_frame_index)
@@ -216,7 +216,7 @@ class _LinkProcess(Link):
                 # An edge could otherwise delay its reply until the boxes' decoding time decides the next tick.
                 await self._wait_for_outcomes()
                 self.read_messages()
-                ticker.delay_order(time.monotonic())
+                ticker.delay_request(time.monotonic())
 
     async def _wait_for_outcomes(self) -> None:
         while self._driver.machine.has_pending_ticks:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from dpsplit.device.link_messages import StartTicks
 
-# A live frame's order precedes its tick by this much, which hides the time of its transfer, decoding and encoding.
+# A live frame's request precedes its tick by this much, which hides the time of its transfer, decoding and encoding.
 LIVE_LEAD_S = 0.04
 # A recording is encoded this many ticks ahead.
 RECORDED_LEAD_TICK_COUNT = 12
@@ -97,5 +97,5 @@ class Pacing:
         factor = _SLOWDOWN_FACTOR ** math.ceil(math.log(_SLOWDOWN_MARGIN * max(periods_per_frame, 1), _SLOWDOWN_FACTOR))
         self.period_s *= factor
         self.lead_s *= factor
-        # The ticks resume once the frames that are already ordered have been encoded at the new period.
+        # The ticks resume once the frames that are already requested have been encoded at the new period.
         return self.restart_ticks(now_s + factor * (now_s - captured_at_s) + self.lead_s)

@@ -25,7 +25,7 @@ class Ticker:
         self._capture_s = math.inf
 
     @property
-    def order_at_s(self) -> float:
+    def request_at_s(self) -> float:
         """The time of the next `take_tick`. It is infinite while paused."""
         return math.inf if self.is_finished else self._capture_s - self._lead_s
 
@@ -41,9 +41,9 @@ class Ticker:
         self._period_s, self._lead_s = max(start.period_s, MIN_PERIOD_S), start.lead_s
         self._capture_s = self._encoded_at_s = max(start.first_capture_s, self._previous_capture_s + MIN_PERIOD_S)
 
-    def delay_order(self, min_order_at_s: float) -> None:
+    def delay_request(self, min_order_at_s: float) -> None:
         """Shift the schedule, if necessary. The caller's reason must not depend on pixels."""
-        if (delay_s := min_order_at_s - self.order_at_s) > 0:
+        if (delay_s := min_order_at_s - self.request_at_s) > 0:
             self._capture_s += delay_s
             self._encoded_at_s += delay_s
 
@@ -51,14 +51,14 @@ class Ticker:
         self._encoded_at_s = max(self._encoded_at_s, now_s)
 
     def take_tick(self, now_s: float) -> FrameDue | None:
-        """Return the tick whose order is due, or None if the ticks pause."""
-        late_s = now_s - self.order_at_s
+        """Return the tick whose request is due, or None if the ticks pause."""
+        late_s = now_s - self.request_at_s
         if self._plan is None and late_s > self._lead_s and self._period_s < math.inf:
-            self.delay_order(self.order_at_s + math.ceil((late_s - self._lead_s) / self._period_s) * self._period_s)
+            self.delay_request(self.request_at_s + math.ceil((late_s - self._lead_s) / self._period_s) * self._period_s)
         elif late_s > (self._lead_s if self._plan is None else self._period_s):
-            self.delay_order(now_s)
+            self.delay_request(now_s)
         capture_s = self._capture_s
-        if self.order_at_s > self._encoded_at_s + max(IDLE_TIMEOUT_S, 3 * self._period_s):
+        if self.request_at_s > self._encoded_at_s + max(IDLE_TIMEOUT_S, 3 * self._period_s):
             self._capture_s = math.inf
             return None
         if self._plan is None:
