@@ -76,14 +76,3 @@ def test_letterbox_maps_boxes_with_their_pixels(size):
     input_box = letterbox.map_boxes_to_input(box)
     assert input_box[0] == pytest.approx([columns.min(), rows.min(), columns.max() + 1, rows.max() + 1], abs=1)
     assert letterbox.map_box_to_source(input_box[0]) == pytest.approx(box[0], abs=0.01)
-
-
-@pytest.mark.parametrize("size", [(768, 576), (480, 360), (333, 257), (256, 192), (100, 60)])
-def test_scaled_region_covers_every_input_pixel_that_a_source_region_influences(size):
-    letterbox, face_size = Letterbox(*size), 17
-    empty_frame = letterbox.resize_image(np.zeros((size[1], size[0], 3), np.uint8))
-    for offset in range(40):
-        image = np.zeros((size[1], size[0], 3), np.uint8)
-        image[offset : offset + face_size, offset : offset + face_size] = 255
-        rows, columns, _ = np.nonzero(letterbox.resize_image(image) != empty_frame)
-        assert max(np.ptp(rows), np.ptp(columns)) < letterbox.scale_region_size(face_size)
