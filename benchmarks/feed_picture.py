@@ -8,6 +8,7 @@ from dpsplit.detector.model import load_packaged_model
 from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.cell_grid import compute_sizes
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.tracking.records import MIN_COUNTED_SCORE
 
 import matplotlib.pyplot as plt
 import numpy as np
@@ -18,7 +19,6 @@ from replay import load_recordings
 CREDIT = "Video: Intel, intel-iot-devkit/sample-videos, CC BY 4.0"
 CC_BY_CAMERA_NAMES = ("car_park", "hall", "overhead", "warehouse")
 COLORS = ("lime", "orange", "cyan")
-MIN_SHOWN_SCORE = 0.3
 
 
 def draw_box(panel: plt.Axes, corner: np.ndarray, size: np.ndarray, class_index: int, line_width: float) -> None:
@@ -46,7 +46,7 @@ def main() -> None:
     panels[0].imshow(pixels, extent=(0, FRAME_WIDTH, FRAME_HEIGHT, 0))
     for state, size, anchor in zip(states, compute_sizes(states[:, 2:]), anchors, strict=True):
         draw_box(panels[1], state[:2] - size / 2, size, layout.grid.class_indexes[anchor], 1)
-    for track in tracks[tracks[:, 4] > MIN_SHOWN_SCORE]:
+    for track in tracks[tracks[:, 4] > MIN_COUNTED_SCORE]:
         class_index, position = int(track[5]), (track[2] + 2, track[1] + 2)
         draw_box(panels[2], track[:2], track[2:4] - track[:2], class_index, 2)
         panels[2].text(*position, model.class_names[class_index], color=COLORS[class_index], va="top", clip_on=True)

@@ -19,6 +19,7 @@ from typing import NamedTuple
 from dpsplit.common.parallel import count_cores
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.scenes.sprites import CLASS_NAMES
+from dpsplit.tracking.records import MIN_COUNTED_SCORE
 
 import av
 import numpy as np
@@ -29,7 +30,6 @@ from real_cameras import CAMERAS, FrameLabels, load_labels
 FADE_TIMES_S, FADE_BRIGHTNESS = (30, 60), (1.0, 0.6)
 SHAKE_FRACTION = 0.01  # the deviation of a shift, relative to the picture's height
 SHAKE_MEMORY = 0.7  # from one frame to the next
-MIN_COUNTED_SCORE = 0.25
 # `full_rate` plays every frame of a file that is faster than 15 frames/s.
 VARIANTS = {
     "plain": list(CAMERAS),

@@ -9,14 +9,13 @@ import numpy as np
 from dpsplit.detector.frames import Letterbox
 from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, MAX_ZONE_POINT_COUNT, CameraLayout, Point
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
-from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames, build_dtype
+from dpsplit.tracking.records import MAX_TRACK_COUNT, MIN_COUNTED_SCORE, TrackedFrames, build_dtype
 from dpsplit.tracking.scene_states import COVERED, MOVED
 from dpsplit.tracking.tracks import find_lowest_bit
 
-# In units of a box's extent. A crossing counts once the object is `_MARGIN` past the line, or its track has ended,
+# In units of a box's size across the line. A crossing counts once the object is `_MARGIN` past the line, or its track has ended,
 # and it has come `_MIN_TRAVEL` across the line. A box that jitters on a line does neither.
 _MARGIN, _MIN_TRAVEL = 0.2, 0.6
-_MIN_COUNTED_SCORE = 0.25
 # A path ends when its track has had no counted box for some frames. It continues if the track returns.
 _ENDED_FRAME_COUNT, _MAX_ABSENT_FRAME_COUNT = 4, 120
 # A box is at the border within this fraction of its size and this time, if it moves at least these sizes per second.
@@ -40,11 +39,11 @@ _PATH_DTYPE = build_dtype(
     y=np.float32,
     exit_x=np.float32,
     exit_y=np.float32,
-    extent=np.float32,
+    width=np.float32,
+    height=np.float32,
     absent_count=np.int16,
     passed_bits=np.uint16,  # by line: its latest change of side was between the line's ends
     class_index=np.uint8,
-    is_confirmed=np.bool_,
     # By line, its largest distance on the side that it last clearly was on. It is positive to the right of the line.
     distances=(np.float32, MAX_LINE_COUNT),
 )
@@ -149,19 +148,21 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool) -> 
     box = track.box
     _move_path(path, layout, (box[0] + box[2]) / 2, box[3])
     path.exit_x, path.exit_y = _extend_to_border(track, layout.picture, 1)
-    path.extent = math.sqrt((box[2] - box[0]) * (box[3] - box[1]))
+    path.width, path.height = box[2] - box[0], box[3] - box[1]
     path.track_id, path.first_sequence, path.class_index = track.track_id, track.first_sequence, track.class_index
-    path.is_confirmed, path.absent_count = track.is_confirmed, 0
+    path.absent_count = 0
 
 
 @compile_inline
 def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array, frame_index: int, rows: Array) -> int:
     """Write the crossings of the lines that the path is clearly beyond, and return their count."""
     count, frame = 0, frames[frame_index]
-    for index in range(layout.line_count * path.is_confirmed):
-        distance, origin = _compute_distance(layout.lines[index], path.x, path.y), path.distances[index]
-        is_beyond = distance * origin < 0 and abs(distance) > margin * path.extent
-        if is_beyond and abs(distance - origin) > _MIN_TRAVEL * path.extent:
+    for index in range(layout.line_count):
+        line = layout.lines[index]
+        distance, origin = _compute_distance(line, path.x, path.y), path.distances[index]
+        size = math.sqrt((line[3] * path.width) ** 2 + (line[2] * path.height) ** 2)
+        is_beyond = distance * origin < 0 and abs(distance) > margin * size
+        if is_beyond and abs(distance - origin) > _MIN_TRAVEL * size:
             path.distances[index], row = distance, rows[count]
             row.session_id, row.sequence, row.timestamp_ms = frame.session_id, frame.sequence, frame.timestamp_ms
             row.frame_index, row.first_sequence, row.track_id = frame_index, path.first_sequence, path.track_id
@@ -180,7 +181,7 @@ def _end_path(path: Record, layout: Record, frames: Array, frame_index: int, row
 def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_index: int, rows: Array) -> int:
     frame, count, absent_bits = tracked.frames[frame_index], 0, layout.slot_bits
     for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
-        if track.score >= _MIN_COUNTED_SCORE:
+        if track.score >= MIN_COUNTED_SCORE:
             path, bit = paths[track.slot], 1 << track.slot
             is_new = not layout.slot_bits & bit or path.track_id != track.track_id
             if is_new and layout.slot_bits & bit:
@@ -228,7 +229,7 @@ def _count_frames(
             crossing_count += _find_crossings(layout, paths[frame.session_id], tracked, frame_index, rows)
         for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
             zone_bits = (
-                _find_zones(layout, track.box) if track.is_confirmed and track.score >= _MIN_COUNTED_SCORE else 0
+                _find_zones(layout, track.box) if track.score >= MIN_COUNTED_SCORE else 0
             )
             while zone_bits:
                 row = output.occupants[occupant_count]

@@ -10,7 +10,7 @@ from dpsplit.tracking import tracks as steps
 from dpsplit.tracking.cells import GridTables, decode_payload, index_cells
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
 from dpsplit.tracking.motion import compute_size
-from dpsplit.tracking.records import NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
+from dpsplit.tracking.records import MIN_COUNTED_SCORE, NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
 from dpsplit.tracking.tracks import find_lowest_bit
 from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector, sum_lanes
 
@@ -19,7 +19,6 @@ _MAX_GAP_S = 3.0  # a longer gap, or a step back in time, ends every track
 _MIN_INTERVAL_S = 0.005
 _TIMESTAMP_MASK = 2**32 - 1
 _MIN_SENIOR_PROBABILITY = 0.5
-_MIN_LEARNED_SCORE = 0.3
 
 
 class ReleaseBatch(NamedTuple):
@@ -214,7 +213,9 @@ def _output_frame(
             continue
         mean, velocity, score = smoothing.smooth_track(track, camera.histories[slot], camera.pending, session, settings)
         size = compute_size(mean)
-        if track.is_confirmed and score > _MIN_LEARNED_SCORE:
+        if not track.is_confirmed:
+            score *= MIN_COUNTED_SCORE / math.sqrt(MIN_COUNTED_SCORE**2 + score**2)
+        if score >= MIN_COUNTED_SCORE:
             scene_prior.learn_track(camera.regions, mean, velocity, size, pending.interval_s, settings)
         box = smoothing.compute_box(mean, size, session.picture)
         if score > MIN_TRACK_SCORE and _has_area(box):

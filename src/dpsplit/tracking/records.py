@@ -17,6 +17,7 @@ MAX_LAG_FRAME_COUNT = 16
 MAX_HISTORY_LENGTH = MAX_LAG_FRAME_COUNT + 1
 CLASS_SLOT_COUNT = 3
 NO_TRACK_ID = -1
+MIN_COUNTED_SCORE = 0.25  # only a confirmed track reaches it
 
 
 def build_dtype(**fields: object) -> np.dtype[np.void]:
