@@ -37,7 +37,7 @@ def describe_tracks(recording: replay.Recording) -> tuple[np.ndarray, np.ndarray
         others, extent = tracks[frame["track_start"] :][: frame["track_count"]], np.exp(state[2])
         overlaps = compute_iou(track["box"], others["box"]) * (others["score"] > track["score"])
         margins = np.minimum(np.abs(track["box"] - recording.view.letterbox.picture_box) / extent, 1)
-        flags = track["is_confirmed"], track["has_moved"], *np.eye(CLASS_COUNT)[track["class_index"]]
+        flags = track["is_confirmed"], *np.eye(CLASS_COUNT)[track["class_index"]]
         earlier = [history[max(-1 - step, -len(history))] - history[-1] for step in HISTORY_STEPS]
         speed = np.log1p(np.abs(track["velocity"]) / extent)
         scene = np.log(len(history)), np.log(len(others)), overlaps.max(), np.log(track["score"]), state[2] - 3
@@ -48,7 +48,7 @@ def describe_tracks(recording: replay.Recording) -> tuple[np.ndarray, np.ndarray
         nearest = labels[overlaps.argmax(), 1:6] if len(labels) else np.append(0, track["box"])
         offsets = (compute_states(nearest[None, 1:])[0] - state) / (extent, extent, 1, 1)
         targets.append([overlaps.max(initial=0), nearest[0], *offsets])
-    return rows[is_scored], np.array(features, np.float32).reshape(-1, 30), np.array(targets, np.float32).reshape(-1, 6)
+    return rows[is_scored], np.array(features, np.float32).reshape(-1, 29), np.array(targets, np.float32).reshape(-1, 6)
 
 
 def train_network(features: torch.Tensor, targets: torch.Tensor) -> torch.nn.Module:
@@ -86,8 +86,14 @@ def main() -> None:
     network = train_network(torch.tensor(features), torch.tensor(targets))
     for title, names in [("procedural", procedural_names[1::2]), *((name, [name]) for name in real_names)]:
         before = [described[name][0] for name in names]
-        after = [correct_rows(described[name][0], network(torch.tensor(described[name][1])).detach().numpy()) for name in names]
-        print(title, *(f"{replay.compute_map([recordings[name] for name in names], rows):.3f}" for rows in (before, after)))
+        after = [
+            correct_rows(described[name][0], network(torch.tensor(described[name][1])).detach().numpy())
+            for name in names
+        ]
+        print(
+            title,
+            *(f"{replay.compute_map([recordings[name] for name in names], rows):.3f}" for rows in (before, after)),
+        )
 
 
 if __name__ == "__main__":

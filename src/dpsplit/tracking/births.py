@@ -121,7 +121,7 @@ def start_track(
         track.visibility, create_vector(1 - weight, 0, weight * (1 - strong_fraction), weight * strong_fraction)
     )
     track.log_odds, track.peak_score, track.track_id = math.log(weight / (1.001 - weight)), 0, NO_TRACK_ID
-    track.is_confirmed = track.has_moved = False
+    track.is_confirmed = False
     for index in range(CLASS_SLOT_COUNT):
         track.class_votes[index], track.class_indexes[index] = 0, -1
     mean, anchor, track.parent_age_s = load_vector(cell.mean), grid.anchors[cell.anchor_index], 0
@@ -130,7 +130,6 @@ def start_track(
         mean, anchor, track.parent_age_s = load_vector(parent.mean), grid.anchors[parent.anchor_index], parent.age_s
     motion.start_models(track, mean, anchor, camera.regions, settings)
     add_class_vote(track, anchor.class_index, 1.0, settings)
-    store_vector(track.origin, mean)
     if cell.parent_index != NO_PARENT:
         motion.store_gaussian(track.combined, motion.combine_models(track))
         motion.predict_models(track, motion.compute_size(mean), False, track.parent_age_s, settings)

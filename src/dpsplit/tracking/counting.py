@@ -13,8 +13,8 @@ from dpsplit.tracking.records import MAX_TRACK_COUNT, MIN_COUNTED_SCORE, Tracked
 from dpsplit.tracking.scene_states import COVERED, MOVED
 from dpsplit.tracking.tracks import find_lowest_bit
 
-# In units of a box's size across the line. A crossing counts once the object is `_MARGIN` past the line, or its track has ended,
-# and it has come `_MIN_TRAVEL` across the line. A box that jitters on a line does neither.
+# A crossing counts once the object is `_MARGIN` past the line, or its track has ended, and it has come `_MIN_TRAVEL`
+# across the line. A box that jitters on a line does neither. Both are in units of the box's size across the line.
 _MARGIN, _MIN_TRAVEL = 0.2, 0.6
 # A path ends when its track has had no counted box for some frames. It continues if the track returns.
 _ENDED_FRAME_COUNT, _MAX_ABSENT_FRAME_COUNT = 4, 120
@@ -228,9 +228,7 @@ def _count_frames(
             rows = output.crossings[crossing_count:]
             crossing_count += _find_crossings(layout, paths[frame.session_id], tracked, frame_index, rows)
         for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
-            zone_bits = (
-                _find_zones(layout, track.box) if track.score >= MIN_COUNTED_SCORE else 0
-            )
+            zone_bits = _find_zones(layout, track.box) if track.score >= MIN_COUNTED_SCORE else 0
             while zone_bits:
                 row = output.occupants[occupant_count]
                 row.frame_index, row.zone_index, row.class_index = (

@@ -12,7 +12,7 @@ from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_
 from dpsplit.tracking.motion import compute_size
 from dpsplit.tracking.records import MIN_COUNTED_SCORE, NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
 from dpsplit.tracking.tracks import find_lowest_bit
-from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector, sum_lanes
+from dpsplit.tracking.vector import Vector, load_vector, store_vector
 
 MIN_REPLY_SCORE, MIN_TRACK_SCORE = 0.05, 0.03
 _MAX_GAP_S = 3.0  # a longer gap, or a step back in time, ends every track
@@ -142,8 +142,6 @@ def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings:
         score = smoothing.compute_score(load_vector(entry.visibility), entry.relative_variance, settings)
         track.last_frame, track.peak_score = session.frame_count, max(track.peak_score, score)
         track.is_confirmed |= track.log_odds > settings.confirmation_log_odds
-        travel = (mean - load_vector(track.origin)) / size * create_vector(1, 1, 0, 0)
-        track.has_moved |= track.is_confirmed and sum_lanes(travel * travel) > 1
         if track.track_id == NO_TRACK_ID and score > MIN_TRACK_SCORE:
             track.track_id = session.next_track_id
             session.next_track_id += 1
@@ -223,7 +221,7 @@ def _output_frame(
             track.first_sequence = min(track.first_sequence, pending.sequence)
             row.frame_index, row.track_id, row.first_sequence = counts[0], track.track_id, track.first_sequence
             row.score, row.class_index, row.slot = score, track.class_indexes[0], slot
-            row.is_confirmed, row.has_moved = track.is_confirmed, track.has_moved
+            row.is_confirmed = track.is_confirmed
             row.velocity[0], row.velocity[1] = velocity[0], velocity[1]
             store_vector(row.box, box)
             counts[1] += 1

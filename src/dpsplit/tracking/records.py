@@ -57,12 +57,10 @@ TRACK_DTYPE = build_dtype(
     noise=VECTOR_DTYPE,
     visibility=VECTOR_DTYPE,  # the probabilities of absent, hidden, weak and strong
     size=VECTOR_DTYPE,
-    origin=VECTOR_DTYPE,
     model_weights=(np.float32, MODEL_COUNT),
     class_votes=(np.float32, CLASS_SLOT_COUNT),  # in descending order
     class_indexes=(np.int16, CLASS_SLOT_COUNT),
     is_confirmed=np.bool_,
-    has_moved=np.bool_,
     log_odds=np.float32,  # against decoys alone
     peak_score=np.float32,
     survival=np.float32,
@@ -118,7 +116,6 @@ TRACK_ROW_DTYPE = build_dtype(
     class_index=np.uint8,
     slot=np.uint8,
     is_confirmed=np.bool_,
-    has_moved=np.bool_,
 )
 
 

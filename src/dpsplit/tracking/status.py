@@ -14,7 +14,8 @@ _STATUS_OBJECT_COUNTS = np.append(
 )
 INITIAL_PROBABILITIES = np.array([0.4, 0.2, 0.15, 0.1, 0.07, 0.04, 0.02, 0.0198, 0.0001, 0.0001])
 _NEIGHBOR_PROBABILITY, _JUMP_PROBABILITY = 0.12, 0.02  # from one status release to the next
-_VIEW_MEMORY, _MIN_VIEW_SHARE = 0.6, 0.7  # three statuses in a row set a view state, and one ends it
+# Three statuses in a row start or end a view state, so that no decoy does.
+_VIEW_MEMORY, _MIN_VIEW_SHARE, _VIEW_HYSTERESIS = 0.6, 0.7, 0.4
 _LOAD_TIME_CONSTANT_S = 3.0
 # Counts fail once an object is in a smaller share of the releases than this, divided by the root of the frame rate.
 _MIN_SEND_PROBABILITY_AT_1_HZ = 1.0
@@ -62,9 +63,9 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     load = 1 / compute_send_probability(session, level.max_cell_count, level)
     session.mean_load += weight * (load - session.mean_load)
     session.mean_interval_s += weight * (interval_s - session.mean_interval_s)
-    if session.covered_share > _MIN_VIEW_SHARE:
+    if session.covered_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == COVERED):
         return COVERED
-    if session.moved_share > _MIN_VIEW_SHARE:
+    if session.moved_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == MOVED):
         return MOVED
     if session.mean_interval_s * _MIN_FRAME_RATE_HZ > 1:
         return LOW_FRAME_RATE
