@@ -102,7 +102,7 @@ def verify_signer(signed: SignedFleetStatement, roots_pem: bytes) -> Identity:
             public_key = cast(ec.EllipticCurvePublicKey, certificate.public_key())
             public_key.verify(signed.signature, _SIGNATURE_PREFIX + signed.body, _ECDSA)
             return signer
-    raise PermissionDeniedError("the fleet statement has no valid signature of an operator")
+    raise PermissionDeniedError("no operator has validly signed the fleet statement; run `dpsplit fleet publish`")
 
 
 def is_certified(certificate: x509.Certificate, roots_pem: bytes) -> bool:
