@@ -19,5 +19,7 @@ Alternating runs of the renewal alone, on two cores of a machine with a load ave
 The new runs had linked files already, as `enroll local` now writes them. The first rotation after an upgrade gains less, which was
 not measured with the threads. What remains is mostly one signature and one verification per device, which scale with the cores.
 
+The whole command, with servers on the same two cores and a load average of 31, took 31 s in one run.
+
 A temporary file that a crash leaves behind may be a link to a file in use, and the next write truncated its temporary file. That
 would have emptied a thousand trust files, so such a file is now removed first.
