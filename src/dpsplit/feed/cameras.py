@@ -76,6 +76,8 @@ class CameraTable:
         self.cameras = {device_id: Camera(record) for device_id, record in records.items()}
         for camera in self.cameras.values():
             camera.flag_times_s = {kind: now_s for kind in camera.record.alert_times_s if kind in FLAGS}
+        self._state_counts = collections.Counter[CameraState](never_seen=len(records))
+        self._alerted_ids = {device_id for device_id, record in records.items() if record.alert_times_s}
         self.changed_ids: set[str] = set()
         self.changed_alert_ids: set[str] = set()
         self.unreachable_edges: set[str] = set()
@@ -86,7 +88,7 @@ class CameraTable:
         for account in accounts:
             camera = self._get_camera(account.device_id)
             camera.account = account
-            camera.state = _find_state(camera, now_s)
+            self._update_state(camera, now_s)
 
     def set_acknowledgements(self, times_s: Mapping[str, Mapping[AlertKind, float]]) -> None:
         for device_id, acknowledged_at_s in times_s.items():
@@ -125,7 +127,7 @@ class CameraTable:
             camera.releases_per_s = stream.releases_per_s
         if stream.view_state is not None and stream.view_state != "clear":
             camera.flag_times_s[stream.view_state] = now_s
-        camera.state = _find_state(camera, now_s)
+        self._update_state(camera, now_s)
 
     def update_alerts(self, now_s: float) -> None:
         """After a start, a pause or a step of the clock, the edges get time to report before a camera is silent."""
@@ -134,8 +136,11 @@ class CameraTable:
         self._updated_at_s, is_resuming = now_s, now_s - self._resumed_at_s < SILENCE_TIMEOUT_S
         max_expiry_s = now_s + EXPIRY_WARNING_DAYS * _DAY_S
         for device_id, camera in self.cameras.items():
-            record, account, kinds = camera.record, camera.account, set[AlertKind]()
-            camera.state = state = _find_state(camera, now_s)
+            record, account, state = camera.record, camera.account, self._update_state(camera, now_s)
+            is_expiring = bool(account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s)
+            if state == "offloading" and not (is_expiring or camera.flag_times_s or record.alert_times_s):
+                continue
+            kinds = set[AlertKind]()
             if state in ("exhausted", "closed", "outdated"):
                 kinds.add(state)
             elif (
@@ -147,20 +152,23 @@ class CameraTable:
             if state != "revoked":
                 if camera.flag_times_s:
                     kinds.update(_update_flags(camera, now_s))
-                if account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s:
+                if is_expiring:
                     kinds.add("certificate")
             if kinds != record.alert_times_s.keys():
                 start_times_s = {"silent": min(record.last_release_time_s or now_s, now_s)} | record.alert_times_s
                 record.alert_times_s = {kind: start_times_s.get(kind, now_s) for kind in sorted(kinds)}
                 self.changed_ids.add(device_id)
                 self.changed_alert_ids.add(device_id)
+                (self._alerted_ids.add if kinds else self._alerted_ids.discard)(device_id)
 
     def list_cameras(self, request: CamerasRequest, now_s: float) -> CamerasResponse:
-        if unknown_ids := set(request.device_ids or ()) - self.cameras.keys():
+        if unknown_ids := [device_id for device_id in request.device_ids or () if device_id not in self.cameras]:
             raise InvalidInputError(f"device {min(unknown_ids)} is not enrolled")
         device_ids = sorted(self.cameras if request.device_ids is None else set(request.device_ids))
         if request.has_alert:
-            device_ids = [device_id for device_id in device_ids if list_alert_kinds(self.cameras[device_id])]
+            device_ids = [
+                name for name in device_ids if name in self._alerted_ids and list_alert_kinds(self.cameras[name])
+            ]
         for word in _split_search(request.search):
             device_ids = [
                 device_id for device_id in device_ids if _matches_word(device_id, self.cameras[device_id], word)
@@ -170,15 +178,24 @@ class CameraTable:
         return CamerasResponse(statuses, len(device_ids), *self.count_cameras(), self.accounts_problem)
 
     def count_cameras(self) -> tuple[dict[CameraState, int], dict[AlertKind, int]]:
-        states = collections.Counter([camera.state for camera in self.cameras.values()])
-        alerted = [camera for camera in self.cameras.values() if camera.record.alert_times_s]
-        alerts = collections.Counter(kind for camera in alerted for kind in list_alert_kinds(camera))
-        return {name: states[name] for name in get_args(CameraState)}, {
+        alerts = collections.Counter(
+            kind for name in self._alerted_ids for kind in list_alert_kinds(self.cameras[name])
+        )
+        return {name: self._state_counts[name] for name in get_args(CameraState)}, {
             name: alerts[name] for name in ALERT_DESCRIPTIONS
         }
 
     def _get_camera(self, device_id: str) -> Camera:
-        return self.cameras.get(device_id) or self.cameras.setdefault(device_id, Camera(CameraRecord()))
+        if device_id not in self.cameras:
+            self.cameras[device_id] = Camera(CameraRecord())
+            self._state_counts["never_seen"] += 1
+        return self.cameras[device_id]
+
+    def _update_state(self, camera: Camera, now_s: float) -> CameraState:
+        if (state := _find_state(camera, now_s)) != camera.state:
+            self._state_counts.update({state: 1, camera.state: -1})
+            camera.state = state
+        return state
 
 
 def list_alert_kinds(camera: Camera) -> list[AlertKind]:

@@ -13,7 +13,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.feed import count_records
 from dpsplit.feed.count_records import RECORD_DTYPE, SHARD_COUNT, Records
 from dpsplit.feed.crossing_claims import CrossingClaims
-from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import (
     MAX_HELD_REPORT_COUNT,
     OBSERVATION_SERIES,
@@ -23,6 +23,7 @@ from dpsplit.protocol.count_messages import (
     ShapeNames,
     decompress_report,
 )
+from dpsplit.protocol.messages import Name
 
 _ADD_COVERAGE = """
     REPLACE INTO coverage (hour, edge, run_id, stored_count, copied_count)
@@ -112,6 +113,7 @@ class CountWriter:
 
     def _get_layout_id(self, device_id: str, names: ShapeNames) -> int:
         if device_id not in self._layout_ids[names]:
+            decode_message(encode_message(device_id), Name)
             self._layout_ids[names][device_id] = layout_id = count_records.compute_layout_id(device_id, names)
             self.add_layout(layout_id, device_id, names)
         return self._layout_ids[names][device_id]

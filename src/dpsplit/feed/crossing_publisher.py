@@ -2,30 +2,44 @@
 
 import functools
 
+import msgspec
+
 from dpsplit.protocol.camera_layout import DIRECTIONS
-from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.count_messages import CountReport, CrossingEvent, split_line_series
+from dpsplit.protocol.count_messages import CountReport, CrossingEvent, ShapeNames, get_line_series
 from dpsplit.transport.mqtt import CrossingMessage, FeedClient, FeedCrossing
+
+_decode_events = msgspec.msgpack.Decoder(list[CrossingEvent]).decode
 
 
 def publish_crossings(broker: FeedClient, topic_prefix: str, edge_name: str, report: CountReport) -> None:
-    """Raise InvalidInputError or IndexError if the report's events are malformed."""
-    crossings = []
+    """Raise msgspec.DecodeError or LookupError if the report's events are malformed."""
+    crossings, labels_by_names = [], [_label_series(*names) for names in report.names]
     for stream in report.streams:
         if stream.crossing_count:
-            names, class_names = report.names[stream.names_index]
-            for event in decode_message(bytes(stream.crossings), list[CrossingEvent]):
-                line_index, class_index, direction_index = split_line_series(event.series)
-                crossing = FeedCrossing(
-                    device_id=stream.device_id,
-                    line=names.lines[line_index],
-                    class_name=class_names[class_index],
-                    direction=DIRECTIONS[direction_index],
-                    track_id=event.track_id,
-                    time_s=(60_000 * stream.minute + event.time_ms) / 1000,
-                    incarnation=stream.incarnation,
-                    sequence=event.sequence,
+            device_id, labels, start_ms = stream.device_id, labels_by_names[stream.names_index], 60_000 * stream.minute
+            for event in _decode_events(stream.crossings):
+                (line, class_name, direction), time_s = labels[event.series], (start_ms + event.time_ms) / 1000
+                crossings.append(
+                    FeedCrossing(
+                        device_id,
+                        line,
+                        class_name,
+                        direction,
+                        event.track_id,
+                        time_s,
+                        stream.incarnation,
+                        event.sequence,
+                    )
                 )
-                crossings.append(crossing)
     build_message = functools.partial(CrossingMessage, 1, edge_name)
     broker.publish_items(f"{topic_prefix}/crossings/{edge_name}", crossings, build_message)
+
+
+@functools.lru_cache(maxsize=2**16)
+def _label_series(names: ShapeNames, class_names: tuple[str, ...]) -> dict[int, tuple[str, str, str]]:
+    return {
+        get_line_series(line_index, class_index, direction_index): (line, class_name, direction)
+        for line_index, line in enumerate(names.lines)
+        for class_index, class_name in enumerate(class_names)
+        for direction_index, direction in enumerate(DIRECTIONS)
+    }

@@ -13,9 +13,10 @@ from concurrent.futures import ThreadPoolExecutor
 from sqlite3 import Connection
 from typing import NoReturn, TypeVar
 
+import msgspec
 import prometheus_client
 
-from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.feed import FeedServiceEndpoint
@@ -186,7 +187,7 @@ class _FeedService:
             elif stored.should_publish:
                 try:
                     publish_crossings(self._broker, settings.topic_prefix, edge_name, stored.report)
-                except (InvalidInputError, IndexError) as error:
+                except (msgspec.DecodeError, LookupError) as error:
                     _logger.error("cannot publish the crossings of a report of %s: %s", edge_name, error)
 
     async def _read_coverage(self, caller: Identity, request: CoverageRequest) -> CoverageResponse:

@@ -87,8 +87,7 @@ async def _watch_server(
         if failure_count > 0 and (role, name) != (runtime.role, runtime.name):
             record = functools.partial(incidents.remove_server if is_removed else incidents.record_silence, role, name)
         if record:
-            with contextlib.suppress(UnavailableError):
-                await thread.run_transaction(record)
+            thread.defer_operation(record)
         if is_removed:
             return
         await asyncio.sleep(_POLL_INTERVAL_S)

@@ -1,6 +1,7 @@
 """The thread that owns the feed service's state, so that neither the disk nor the fleet's size delays its sockets."""
 
 import asyncio
+import collections
 import logging
 from collections.abc import Callable
 from concurrent.futures import Executor
@@ -8,6 +9,8 @@ from typing import TypeVar
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.feed.state import FeedState
+
+_MAX_DEFERRED_COUNT = 1000
 
 ResultT = TypeVar("ResultT")
 
@@ -19,6 +22,11 @@ class StateThread:
         self.state = state
         self._executor = executor
         self.write_error: UnavailableError | None = None  # of the latest transaction that wrote
+        self._deferred: collections.deque[Callable[[float], None]] = collections.deque(maxlen=_MAX_DEFERRED_COUNT)
+
+    def defer_operation(self, operation: Callable[[float], None]) -> None:
+        """Run `operation(now_s)` at the start of the next transaction, so that it costs no commit of its own."""
+        self._deferred.append(operation)
 
     async def run_function(self, function: Callable[[], ResultT]) -> ResultT:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
@@ -30,6 +38,8 @@ class StateThread:
             change_count = self.state.connection.total_changes
             try:
                 with self.state.run_transaction() as now_s:
+                    while self._deferred:
+                        self._deferred.popleft()(now_s)
                     result = operation(now_s)
             except UnavailableError as error:
                 if self.write_error is None:

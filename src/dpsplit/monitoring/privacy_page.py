@@ -21,6 +21,7 @@ from dpsplit.scenes.clips import SceneSettings, render_clip
 
 _SCENE_SEED = 11
 _EXAMPLE_FRAME_COUNT = 15
+_MIN_EXAMPLE_SCORE = 0.5
 
 
 def render_privacy_page(report: dict[str, Any], graphs: Graphs, model: Model) -> str:
@@ -55,19 +56,21 @@ def _group_changes(changes: dict[str, dict[str, Any]]) -> dict[str, list[str]]:
 
 
 def _render_example(graphs: Graphs, model: Model, profile_name: str) -> dict[str, Any]:
-    """Return the last frame of a synthetic clip, and the boxes of one real release of it and of all its releases."""
+    """Return the last frame of a synthetic clip, one real release of it, and the boxes that the camera found."""
     frames, layout = (
         render_clip(SceneSettings(seed=_SCENE_SEED, frame_count=_EXAMPLE_FRAME_COUNT)).frames,
         model.spec.layout,
     )
     view = CameraView(fps=FRAME_RATE_HZ, warp_secret=secrets.token_bytes(32))
-    detector, releases = CameraDetector(graphs, model, view), []
+    detector = CameraDetector(graphs, model, view)
     for sequence, frame in enumerate(frames):
         observation = detector.observe_frame(frame, timestamp_s=sequence / FRAME_RATE_HZ)
-        cells = select_cells(observation, layout=layout, sequence=sequence)
-        payload = create_release(cells, cost=get_profile(profile_name).cap, layout=layout).payload
-        releases.append(
-            layout.grid.decode_boxes(layout.decode_payload(payload), sequence)[:, :4].astype(float).round(1).tolist()
-        )
-    url = f"data:image/png;base64,{base64.b64encode(encode_png(frames[-1])).decode()}"
-    return {"frame": url, "releases": releases, "payload_size_bytes": len(payload)}
+    cells = select_cells(observation, layout=layout, sequence=sequence)
+    payload = create_release(cells, cost=get_profile(profile_name).cap, layout=layout).payload
+    boxes = detector.decode_result(observation, None)
+    return {
+        "frame": f"data:image/png;base64,{base64.b64encode(encode_png(frame)).decode()}",
+        "cells": layout.grid.decode_boxes(layout.decode_payload(payload), sequence)[:, :4].round().tolist(),
+        "boxes": boxes[boxes[:, 4] >= _MIN_EXAMPLE_SCORE, :4].round().tolist(),
+        "payload_size_bytes": len(payload),
+    }

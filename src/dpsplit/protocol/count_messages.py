@@ -80,7 +80,7 @@ class CrossingEvent(Struct, array_like=True, gc=False):
 class StreamCounts(Struct, array_like=True, gc=False):
     """What one session of a camera adds to one minute. Its crossings derive from the given range of sequences."""
 
-    device_id: Name
+    device_id: str  # a Name, which the service checks once
     incarnation: Count
     session_epoch: Count
     stream_id: Count

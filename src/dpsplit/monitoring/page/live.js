@@ -9,7 +9,7 @@ const POLL_INTERVAL_MS = 250;
 const STALE_TIMEOUT_MS = 4000;
 const MAX_QUEUED_FRAME_COUNT = 15;
 const MAX_POSITION_COUNT = 4000;
-const RELEASE_HISTORY_COUNT = 8;
+const RELEASE_HISTORY_COUNT = 2;
 
 function drawFrame(canvas, releases, backdrop, positions, tracks) {
   const { clientWidth: width, clientHeight: height } = canvas;
@@ -23,7 +23,7 @@ function drawFrame(canvas, releases, backdrop, positions, tracks) {
   if (backdrop) context.drawImage(backdrop, (scale * FRAME_WIDTH - width) / 2, (scale * FRAME_HEIGHT - height) / 2, width, height);
   context.strokeStyle = "#fff";
   releases.forEach((cells, index) => {
-    context.globalAlpha = index === releases.length - 1 ? 0.45 : 0.12;
+    context.globalAlpha = index === releases.length - 1 ? 0.25 : 0.1;
     for (const { box: [x0, y0, x1, y1] } of cells) context.strokeRect(scale * x0, scale * y0, scale * (x1 - x0), scale * (y1 - y0));
   });
   context.globalAlpha = 0.55;
