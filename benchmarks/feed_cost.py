@@ -118,10 +118,11 @@ class District:
             for index in range(minute_count):
                 contents = enumerate(map(count_messages.compress_report, reports), 1 + 60 * index)
                 log.write_changes([count_messages.NumberedReport(1, *item) for item in contents], b"", {})
-                for stream in (stream for report in reports for stream in report.streams):
-                    stream.minute += 1
-                    stream.first_sequence += 60 * FPS
-                    stream.last_sequence += 60 * FPS
+                for report in reports:
+                    report.streams["minute"] += 1
+                    for array, last_name in ((report.streams, "last_sequence"), (report.crossings, "sequence")):
+                        array["first_sequence"] += 60 * FPS
+                        array[last_name] += 60 * FPS
 
     async def exchange(self, content: bytes) -> list[bytes]:
         command = decode_message(content, FeedCommand)
@@ -362,7 +363,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cameras", type=int, default=40_000)
     parser.add_argument("--edges", type=int, default=24)
-    parser.add_argument("--processes", type=int, default=3, help="that run the edges")
+    parser.add_argument("--processes", type=int, default=6, help="that run the edges")
     parser.add_argument("--crossings-per-s", type=float, default=21_000)
     parser.add_argument("--backlog-minutes", type=int, default=60, choices=range(61), metavar="0..60")
     parser.add_argument("--duration", type=float, default=120, help="seconds of queries")

@@ -5,6 +5,13 @@ groups:
       - alert: CameraViewChanged
         expr: dpsplit_camera_alert{kind=~"covered|moved"} == 1
         annotations: {summary: "Camera {{ $labels.device }} may be {{ $labels.kind }}"}
+      - alert: CameraCountsUnreliable
+        expr: dpsplit_camera_alert{kind=~"crowded|low_level|low_frame_rate"} == 1
+        for: 15m
+        annotations: {summary: "The counts of camera {{ $labels.device }} are flagged as {{ $labels.kind }}"}
+      - alert: CamerasWithoutFeed
+        expr: dpsplit_camera_alerts{kind=~"closed|outdated"} > 0
+        annotations: {summary: "{{ $value }} cameras are {{ $labels.kind }}, and have no feed"}
       - alert: CameraSilent
         expr: dpsplit_camera_alert{kind="silent"} == 1
         for: 15m
@@ -33,6 +40,10 @@ groups:
         expr: up{job="dpsplit"} == 0
         for: 1m
         annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: FeedServiceBehind
+        expr: dpsplit_feed_backlog_reports > 60
+        for: 15m
+        annotations: {summary: "{{ $labels.instance }} has yet to read {{ $value }} reports from the edges"}
       - alert: EdgeRefusesReleases
         expr: |
           sum by (instance) (rate(dpsplit_edge_releases_total{status!="ok"}[5m]))

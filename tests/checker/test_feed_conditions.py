@@ -43,7 +43,7 @@ def find_violations(directory, *, found=CROSSINGS, stored=CROSSINGS, queries=QUE
     builder = ReportBuilder({1: ShapeNames(("gate",), ())})
     for crossing in stored:
         builder.add_crossing(crossing, {1: ("cyclist",)})
-    writer.append_event(0, CrossingsStored(builder.take_report().streams))
+    writer.append_event(0, CrossingsStored(builder.take_report()))
     feed.summarize_server_runs("feed-0", [EventLog(directory / "events")], record, summary)
     feed.check_fleet_feed(summary)
     return summary.violations.get("F2", [])

@@ -7,11 +7,13 @@ import subprocess
 import time
 
 import msgspec
+import numpy as np
 import pytest
 
 from dpsplit.common.errors import PermissionDeniedError, UnavailableError
 from dpsplit.feed.server import run_feed_service
 from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.privacy.layout import MOVED_STATUS
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
 from dpsplit.protocol.health_messages import GET_HEALTH
@@ -110,6 +112,34 @@ async def test_an_edge_without_a_working_disk_counts_on_and_stores_its_reports_l
     async with room.run_scripted_edge():
         await room.start_server()
         assert await room.count_crossings() == 3
+
+
+async def test_a_moved_camera_s_counts_stay_flagged_until_an_operator_acknowledges_the_alert(room):
+    async def add_seconds(**options):
+        """Return the observed seconds and the flagged ones, once the former have grown."""
+        first_times = None
+        while True:
+            worker.add_frames(WALK[-1:] * 3, **options)
+            await asyncio.sleep(0.2)
+            response = await room.call_method(messages.QUERY_COUNTS, messages.CountsRequest([0, 2**30], "camera"))
+            times = [sum(item.observed_s) for item in response.series[:1]] + [
+                sum(item.flagged_s) for item in response.series[:1]
+            ]
+            first_times = first_times or times
+            if times and times[0] >= first_times[0] + 4:
+                return np.subtract(times, first_times).tolist()
+
+    async with room.run_scripted_edge() as worker:
+        worker.add_frames(WALK[-1:] * 200, status=MOVED_STATUS)
+        await poll_until(room.fetch_camera, lambda camera: "moved" in [alert.kind for alert in camera.alerts])
+        worker.add_frames(WALK[-1:] * 300)
+        await add_seconds()
+        observed_s, flagged_s = await add_seconds()
+        assert flagged_s == observed_s
+        await room.run_command("acknowledge", "camera")
+        await add_seconds()
+        await add_seconds()
+        assert (await add_seconds())[1] == 0
 
 
 async def test_a_recording_is_tracked_but_not_counted(room):

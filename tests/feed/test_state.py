@@ -205,6 +205,26 @@ def test_a_sequence_that_two_sessions_report_is_stored_once(service, order, is_r
     assert service.query_gate().values == [3]
 
 
+@settings(max_examples=50)
+@given(
+    st.lists(st.tuples(st.integers(0, 2), st.integers(0, 40), st.sampled_from(["", "", "", "restart"])), max_size=25)
+)
+def test_claims_drop_exactly_the_crossings_in_another_session_s_range(steps):
+    with open_service() as service:
+        edges, sequences, ranges, expected_count = [Edge(index + 1) for index in range(3)], [100] * 3, {}, 0
+        service.report_interval()
+        for index, step, action in steps:
+            sequences[index] += step
+            sequence, other_ranges = sequences[index], [item for key, item in ranges.items() if key != index]
+            if not any(first <= sequence and sequence - 10 <= last for first, last in other_ranges):
+                ranges[index], expected_count = (ranges.get(index, (sequence - 10,))[0], sequence), expected_count + 1
+            edges[index].add_second(service.time_s, [sequence])
+            service.store_reports(edges[index].reports[-1:], "edge-1")
+            if action:
+                service.restart()
+        assert service.query_gate().values == [expected_count]
+
+
 def test_claims_outlast_the_compaction_of_their_log(service, monkeypatch):
     monkeypatch.setattr("dpsplit.feed.crossing_claims._MIN_COMPACTION_CLAIM_COUNT", 1)
     for second in range(40):

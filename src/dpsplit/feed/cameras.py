@@ -177,6 +177,9 @@ class CameraTable:
         statuses = [_describe_camera(name, self.cameras[name], self.unreachable_edges, now_s) for name in page]
         return CamerasResponse(statuses, len(device_ids), *self.count_cameras(), self.accounts_problem)
 
+    def list_moved_devices(self) -> list[str]:
+        return [device_id for device_id in self._alerted_ids if "moved" in list_alert_kinds(self.cameras[device_id])]
+
     def count_cameras(self) -> tuple[dict[CameraState, int], dict[AlertKind, int]]:
         alerts = collections.Counter(
             kind for name in self._alerted_ids for kind in list_alert_kinds(self.cameras[name])

@@ -42,6 +42,7 @@ _GROUP_COMMIT_INTERVAL_S = 0.05
 _TARGET_COMMIT_BYTES = 2**19
 _MAX_QUERY_DELAY_S = 0.5
 _MAX_START_WAIT_S = DEFAULT_TIMEOUT_S + 0.5
+_BACKLOG_TIMEOUT_S = 15  # an edge that is known to hold more is not given up after one slow answer
 _PEER_INTERVAL_S = 1
 _PAGE_TIMEOUT_S = 10
 _OPEN_MINUTE_DURATION_S = 75
@@ -109,18 +110,22 @@ class CatchUp:
         await wait_with_timeout(self._wait_for_edges(start_s), _MAX_QUERY_DELAY_S)
 
     async def _follow_edge(self, endpoint: Endpoint) -> NoReturn:
-        progress, tail = self._edges.setdefault(endpoint.name, _EdgeProgress()), b""
+        progress, tail, answered_at_s = self._edges.setdefault(endpoint.name, _EdgeProgress()), b"", -math.inf
         position = await self._thread.run_function(lambda: self._thread.state.read_last_report(endpoint.name))
         while True:
             start_s, request = time.monotonic(), ReadReportsRequest(*position, self._can_publish())
             try:
                 response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request)
             except DpsplitError:
+                if progress.remaining_count and time.monotonic() < answered_at_s + _BACKLOG_TIMEOUT_S:
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+                    continue
                 progress.is_reachable, progress.remaining_count = False, 0
                 if tail and await self._submit_reports(endpoint.name, tail):
                     tail = b""
             else:
                 progress.is_reachable, progress.remaining_count = True, response.remaining_count
+                answered_at_s = time.monotonic()
                 if response.reports:
                     if not await self._submit_reports(endpoint.name, response.reports):
                         await asyncio.sleep(_POLL_INTERVAL_S)

@@ -38,7 +38,7 @@ def compute_class_set_id(class_names: Sequence[str]) -> int:
     return int.from_bytes(hashlib.sha256(encode_message(class_names)).digest()[:4]) >> 1
 
 
-def join_records(contents: Iterable[bytes]) -> Records:
+def join_records(contents: Iterable[bytes | memoryview]) -> Records:
     return np.frombuffer(b"".join(contents), RECORD_DTYPE)
 
 
@@ -50,6 +50,7 @@ def sum_records(records: Records) -> Records:
     sums, peaks = records.take(starts), records["peak"]
     sums["total"] = np.add.reduceat(records["total"], starts)
     is_seconds = sums["series"] & KIND_MASK == SECONDS_KIND
+    sums["total"] = np.maximum(sums["total"], 0)  # a faulty edge's sums may lack a crossing that was taken off
     sums["peak"] = np.where(is_seconds, np.bitwise_or.reduceat(peaks, starts), np.maximum.reduceat(peaks, starts))
     return sums
 
@@ -95,9 +96,11 @@ def decompress_records(rows: Sequence[tuple[int, bytes]]) -> Records:
     records = np.empty(sum(counts), RECORD_DTYPE)
     if planes:
         records["layout_id"] = np.repeat([layout_id for layout_id, _ in rows], counts)
-        columns = np.stack(list(np.concatenate(planes, 2)), -1).view("<i8")[..., 0]
-        for name, column in zip(_COMPRESSED_FIELDS, columns, strict=True):
-            records[name] = column
+        for index, name in enumerate(_COMPRESSED_FIELDS):
+            column = np.empty((len(records), RECORD_DTYPE[name].itemsize), np.uint8)
+            for position in range(column.shape[1]):
+                np.concatenate([item[position, index] for item in planes], out=column[:, position])
+            records[name] = column.view(RECORD_DTYPE[name])[:, 0]
     return records
 
 

@@ -38,10 +38,10 @@ class RecordReader:
 
     def read_records(self, layout_ids: Sequence[int]) -> Records:
         """Return records that the caller must still sum."""
-        contents = [content for _, content in self._select_rows("recent_counts", "minute", layout_ids)]
-        contents.append(
-            count_records.decompress_records(self._select_rows("archived_counts", "hour", layout_ids)).tobytes()
-        )
+        contents: list[bytes | memoryview] = [
+            content for _, content in self._select_rows("recent_counts", "minute", layout_ids)
+        ]
+        contents.append(count_records.decompress_records(self._select_rows("archived_counts", "hour", layout_ids)).data)
         for shard in {layout_id % SHARD_COUNT for layout_id in layout_ids}:
             pending = self._read_pending_records(shard)
             contents.append(pending.compress(_is_member(pending["layout_id"], layout_ids)).tobytes())

@@ -4,6 +4,7 @@ import collections
 import itertools
 import logging
 import sqlite3
+import struct
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -13,18 +14,19 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.feed import count_records
 from dpsplit.feed.count_records import RECORD_DTYPE, SHARD_COUNT, Records
 from dpsplit.feed.crossing_claims import CrossingClaims
-from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.count_messages import (
     MAX_HELD_REPORT_COUNT,
     OBSERVATION_SERIES,
-    RECORD_FIELD_COUNT,
     CountReport,
     NumberedReport,
     ShapeNames,
+    decode_camera,
     decompress_report,
+    encode_camera,
 )
-from dpsplit.protocol.messages import Name
 
+_CAMERA_STRUCT = struct.Struct("<qq")
 _ADD_COVERAGE = """
     REPLACE INTO coverage (hour, edge, run_id, stored_count, copied_count)
     SELECT ?1, ?2, ?3, coalesce(max(stored_count), 0) + ?4, max(coalesce(max(copied_count), 0), ?5)
@@ -45,7 +47,7 @@ class CountWriter:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
         self._claims = CrossingClaims(connection)
-        self._layout_ids: dict[ShapeNames, dict[str, int]] = collections.defaultdict(dict)
+        self._cameras: dict[bytes, bytes] = {}  # packed results of `_add_camera`, which join into an array
         self._class_set_ids: dict[tuple[str, ...], int] = {}
         self._records: list[bytes] = []
 
@@ -63,7 +65,7 @@ class CountWriter:
                     report := self.add_report(item.content, item.number >= min_trusted_number)
                 ):
                     number = item.number
-                    report_counts.update({stream.minute // 60 for stream in report.streams})
+                    report_counts.update(np.unique(report.streams["minute"] // 60).tolist())
                     stored.append(StoredReport(report, item.should_publish))
             self._execute("REPLACE INTO runs VALUES (?, ?, ?, ?)", [edge_name, run_id, number, min_trusted_number])
             for hour, count in report_counts.items():
@@ -73,8 +75,7 @@ class CountWriter:
     def add_report(self, content: bytes, has_observed_time: bool = True) -> CountReport | None:
         """Return None for a malformed report. A refusal would block all that follow it."""
         try:
-            report = decompress_report(content)
-            records = self._build_records(report)
+            report, records = self._build_records(decompress_report(content))
         except InvalidInputError as error:
             _logger.error("dropped a report: %s", error)
             return None
@@ -101,7 +102,7 @@ class CountWriter:
             statement = (
                 "UPDATE layouts SET is_current = layout_id = ?1 WHERE device_id = ?2 AND is_current != (layout_id = ?1)"
             )
-            self._execute(statement, [self._get_layout_id(device_id, names), device_id])
+            self._execute(statement, [self._add_camera(encode_camera(device_id, names))[0], device_id])
 
     def add_layout(self, layout_id: int, device_id: str, names: ShapeNames) -> None:
         self._execute(
@@ -111,12 +112,14 @@ class CountWriter:
     def add_class_set(self, class_set_id: int, class_names: tuple[str, ...]) -> None:
         self._execute("INSERT OR IGNORE INTO class_sets VALUES (?, ?)", [class_set_id, encode_message(class_names)])
 
-    def _get_layout_id(self, device_id: str, names: ShapeNames) -> int:
-        if device_id not in self._layout_ids[names]:
-            decode_message(encode_message(device_id), Name)
-            self._layout_ids[names][device_id] = layout_id = count_records.compute_layout_id(device_id, names)
-            self.add_layout(layout_id, device_id, names)
-        return self._layout_ids[names][device_id]
+    def _add_camera(self, camera: bytes) -> tuple[int, int]:
+        """Return the identifier of the layout, and the index of its device among the claims."""
+        if camera not in self._cameras:
+            device_id, names = decode_camera(camera)
+            self.add_layout(layout_id := count_records.compute_layout_id(device_id, names), device_id, names)
+            device_key = count_records.compute_layout_id(device_id, ShapeNames((), ()))
+            self._cameras[camera] = _CAMERA_STRUCT.pack(layout_id, self._claims.get_device_index(device_key))
+        return _CAMERA_STRUCT.unpack(self._cameras[camera])
 
     def _get_class_set_id(self, class_names: tuple[str, ...]) -> int:
         if class_names not in self._class_set_ids:
@@ -124,29 +127,24 @@ class CountWriter:
             self.add_class_set(class_set_id, class_names)
         return self._class_set_ids[class_names]
 
-    def _build_records(self, report: CountReport) -> Records:
-        streams, known_ids = report.streams, [self._layout_ids[names] for names, _ in report.names]
-        for stream in streams:
-            if stream.crossing_count:
-                self._claims.claim_crossings(stream)
-        indexes = np.array([stream.names_index for stream in streams], np.intp)
-        counts, remainders = np.divmod(
-            np.array([len(stream.records) for stream in streams], np.intp), RECORD_FIELD_COUNT
-        )
-        if remainders.any() or (indexes >= len(report.names)).any():
-            raise InvalidInputError("a stream has an incomplete record, or a names_index that is out of range")
-        layout_ids = [
-            known_ids[item.names_index].get(item.device_id)
-            or self._get_layout_id(item.device_id, report.names[item.names_index][0])
-            for item in streams
-        ]
-        values = np.fromiter(itertools.chain.from_iterable([stream.records for stream in streams]), np.int64)
-        series, totals, peaks = values.reshape(-1, RECORD_FIELD_COUNT).T
-        count_records.check_records(series, totals, peaks)
-        records = np.empty(len(series), RECORD_DTYPE)
-        records["series"], records["total"], records["peak"] = series, totals, peaks
-        records["layout_id"] = np.repeat(layout_ids, counts)
-        records["minute"] = np.repeat([stream.minute for stream in streams], counts)
-        class_set_ids = np.array([self._get_class_set_id(class_names) for _, class_names in report.names])
-        records["class_set_id"] = class_set_ids[indexes].repeat(counts)
-        return records
+    def _build_records(self, report: CountReport) -> tuple[CountReport, Records]:
+        """Return the report without the crossings that another session has supplied, and its records."""
+        reported = report.records
+        count_records.check_records(reported["series"], reported["total"], reported["peak"])
+        for camera in itertools.filterfalse(self._cameras.__contains__, report.cameras):
+            self._add_camera(camera)
+        content = b"".join(map(self._cameras.__getitem__, report.cameras))
+        layout_ids, device_indexes = np.frombuffer(content, "<i8").reshape(-1, 2).T
+        if (is_duplicate := self._claims.claim_crossings(report, device_indexes)).any():
+            corrections = [
+                (*item, -1, 0) for item in report.crossings[is_duplicate][["stream_index", "series"]].tolist()
+            ]
+            reported = np.concatenate([reported, np.array(corrections, reported.dtype)])
+            report = report._replace(crossings=report.crossings[~is_duplicate])
+        records, indexes = np.empty(len(reported), RECORD_DTYPE), reported["stream_index"].astype(np.intp)
+        for name in ("series", "total", "peak"):
+            records[name] = reported[name]
+        class_set_ids = np.array([self._get_class_set_id(names) for names in report.class_sets], np.int32)
+        records["class_set_id"] = class_set_ids[report.streams["class_set_index"]][indexes]
+        records["layout_id"], records["minute"] = layout_ids[indexes], report.streams["minute"][indexes]
+        return report, records

@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 
 from dpsplit.common.events import Event
-from dpsplit.protocol.count_messages import StreamCounts
+from dpsplit.protocol.count_messages import CountReport
 
 
 @dataclass(frozen=True, slots=True)
 class CrossingsStored(Event):
-    """The streams of one report are durably counted, and their crossings are not yet published."""
+    """The report's crossings are durably counted, and not yet published."""
 
-    streams: list[StreamCounts]
+    report: CountReport

@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 from sqlite3 import Connection
 from typing import NoReturn, TypeVar
 
-import msgspec
 import prometheus_client
 
 from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
@@ -102,6 +101,7 @@ class _FeedService:
         self._setups, self._setup_lock = SetupReader(store), asyncio.Lock()
         self._unapplied_setups: dict[str, CameraSetup] = {}
         self._layouts, self._are_layouts_current = LayoutTable(), False
+        self._moved_ids = self._table.list_moved_devices()
         self._edge_run_ids: dict[str, int] = {}
         self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
         self._registry, self._collector = prometheus_client.CollectorRegistry(), FleetCollector()
@@ -174,21 +174,22 @@ class _FeedService:
                 self._edge_run_ids[caller.name] = report.run_id
         digests = report.layout_digests
         buckets = self._layouts.select_buckets(digests) if digests and self._are_layouts_current else None
-        return LivenessResponse(self._clock.get_time_s(), buckets, self._live_frames.list_watched_devices(caller.name))
+        watched_ids = self._live_frames.list_watched_devices(caller.name)
+        return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, self._moved_ids)
 
     def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
-        if not (streams := [stream for stream in stored.report.streams if stream.crossing_count]):
+        if not (count := len(stored.report.crossings)):
             return
-        self._runtime.emit_event(CrossingsStored(streams))
-        self._crossing_counter.labels(edge_name).inc(count := sum(stream.crossing_count for stream in streams))
+        self._runtime.emit_event(CrossingsStored(stored.report))
+        self._crossing_counter.labels(edge_name).inc(count)
         if self._broker and (settings := self._runtime.configuration.feed):
             if not self._broker.has_capacity():
                 self._unpublished_counter.labels(edge_name).inc(count)
             elif stored.should_publish:
                 try:
                     publish_crossings(self._broker, settings.topic_prefix, edge_name, stored.report)
-                except (msgspec.DecodeError, LookupError) as error:
-                    _logger.error("cannot publish the crossings of a report of %s: %s", edge_name, error)
+                except KeyError as error:
+                    _logger.error("cannot publish the crossings of a report of %s: no series %s", edge_name, error)
 
     async def _read_coverage(self, caller: Identity, request: CoverageRequest) -> CoverageResponse:
         """A peer gets whatever is here, since two services may start together. A backup waits as a query does."""
@@ -332,6 +333,7 @@ class _FeedService:
             if elapsed_s > _MIN_HANG_DURATION_S:
                 self._state.incidents.record_hang(Role.FEED, self._runtime.name, now_s - elapsed_s, now_s)
             self._state.run_maintenance(now_s, elapsed_s)
+            self._moved_ids = self._table.list_moved_devices()
 
         for pass_index in itertools.count():
             with contextlib.suppress(UnavailableError):  # logged, and shown as this server's health

@@ -11,9 +11,11 @@ A count is a record of (series, total, peak) for one camera and minute:
 """
 
 import zlib
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
-from msgspec import Meta, Raw, Struct
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, CameraLayout, ShapeName
@@ -32,11 +34,24 @@ MAX_PAGE_BYTES = 32 * 2**20
 FLAGS = ("covered", "moved", "crowded", "low_level", "low_frame_rate")
 OBSERVATION_SERIES = 0
 SERIES_COUNT = 1 << 14
-RECORD_FIELD_COUNT = 3
 # The low two bits of a series are its kind: seconds, forward crossings, backward crossings, or occupancy.
 KIND_MASK, SECONDS_KIND, ZONE_KIND = 3, 0, 3
 
-UnixMinute = Annotated[int, Meta(ge=0, lt=2**31)]
+# A stream's crossings derive from its range of sequences.
+STREAM_DTYPE = np.dtype(
+    [
+        *((name, "<i8") for name in ("incarnation", "session_epoch", "stream_id")),
+        *(("class_set_index", "<u2"), ("minute", "<u4"), ("first_sequence", "<i8"), ("last_sequence", "<i8")),
+    ]
+)
+REPORTED_RECORD_DTYPE = np.dtype([("stream_index", "<u4"), ("series", "<i2"), ("total", "<i4"), ("peak", "<i8")])
+# A track passed a line between the releases `first_sequence` and `sequence`, `time_ms` after its minute began.
+CROSSING_DTYPE = np.dtype(
+    [
+        *(("stream_index", "<u4"), ("series", "<i2"), ("first_sequence", "<i8"), ("sequence", "<i8")),
+        *(("time_ms", "<i4"), ("track_id", "<i8")),
+    ]
+)
 
 
 def get_flag_series(flag: str) -> int:
@@ -56,7 +71,7 @@ def get_zone_series(zone_index: int, class_index: int) -> int:
     return class_index << 6 | zone_index << 2 | ZONE_KIND
 
 
-class ShapeNames(Struct, frozen=True, array_like=True, cache_hash=True):
+class ShapeNames(Struct, frozen=True, array_like=True):
     """The part of a layout that counts refer to."""
 
     lines: Annotated[tuple[ShapeName, ...], Meta(max_length=MAX_LINE_COUNT)]
@@ -67,48 +82,60 @@ def get_shape_names(layout: CameraLayout) -> ShapeNames:
     return ShapeNames(tuple(line.name for line in layout.lines), tuple(zone.name for zone in layout.zones))
 
 
-class CrossingEvent(Struct, array_like=True, gc=False):
-    """A track passed a line between the releases `first_sequence` and `sequence`."""
-
-    series: Annotated[int, Meta(ge=0, lt=SERIES_COUNT)]
-    first_sequence: Count
-    sequence: Count
-    time_ms: int  # since the start of its minute
-    track_id: Count
+def encode_camera(device_id: str, names: ShapeNames) -> bytes:
+    """A report names its cameras, lines and zones itself, so that storing it needs nothing else."""
+    return encode_message((device_id, names))
 
 
-class StreamCounts(Struct, array_like=True, gc=False):
-    """What one session of a camera adds to one minute. Its crossings derive from the given range of sequences."""
-
-    device_id: str  # a Name, which the service checks once
-    incarnation: Count
-    session_epoch: Count
-    stream_id: Count
-    names_index: Count
-    minute: UnixMinute
-    first_sequence: Count
-    last_sequence: Count
-    crossing_count: Count
-    records: list[Annotated[int, Meta(ge=0, lt=2**60)]]  # the fields of consecutive records
-    crossings: Raw  # a list of CrossingEvent, which is decoded only for MQTT or if sessions overlap
+def decode_camera(content: bytes) -> tuple[str, ShapeNames]:
+    return decode_message(content, tuple[Name, ShapeNames])
 
 
-class CountReport(Struct):
-    """A report names its own lines, zones and classes, so storing it needs nothing else."""
+class CountReport(NamedTuple):
+    """A stream is one session of a camera in one minute. A line's record is the sum of its crossings."""
 
-    names: list[tuple[ShapeNames, Annotated[tuple[str, ...], Meta(max_length=256)]]]
-    streams: list[StreamCounts]
+    cameras: list[bytes]  # by stream: a result of `encode_camera`
+    class_sets: list[tuple[str, ...]]
+    streams: NDArray[np.void]
+    records: NDArray[np.void]
+    crossings: NDArray[np.void]  # for MQTT, and for the sequences that two sessions share
+
+
+class _EncodedReport(NamedTuple):
+    cameras: list[bytes]
+    class_sets: list[Annotated[tuple[str, ...], Meta(max_length=256)]]
+    streams: bytes
+    records: bytes
+    crossings: bytes
 
 
 def compress_report(report: CountReport) -> bytes:
-    return zlib.compress(encode_message(report), 1)
+    """Equal byte positions of an array are made adjacent, so that they compress well."""
+    arrays = report.streams, report.records, report.crossings
+    planes = (array.view(np.uint8).reshape(-1, array.itemsize).T.tobytes() for array in arrays)
+    return zlib.compress(encode_message((report.cameras, report.class_sets, *planes)), 1)
 
 
 def decompress_report(content: bytes) -> CountReport:
+    """Raise InvalidInputError unless the report is well formed."""
     try:
-        return decode_message(zlib.decompressobj().decompress(content, MAX_DECODED_REPORT_BYTES), CountReport)
-    except zlib.error as error:
+        content = zlib.decompressobj().decompress(content, MAX_DECODED_REPORT_BYTES)
+        cameras, class_sets, *planes = decode_message(content, _EncodedReport)
+        streams, records, crossings = (
+            np.frombuffer(np.frombuffer(item, np.uint8).reshape(dtype.itemsize, -1).T.tobytes(), dtype)
+            for item, dtype in zip(planes, (STREAM_DTYPE, REPORTED_RECORD_DTYPE, CROSSING_DTYPE), strict=True)
+        )
+    except (zlib.error, ValueError) as error:
         raise InvalidInputError(f"malformed CountReport: {error}") from error
+    for name, values, limit in (
+        ("the number of cameras", np.array([len(cameras) != len(streams)]), 1),
+        ("class_set_index", streams["class_set_index"], len(class_sets)),
+        ("minute", streams["minute"], 2**31),
+        ("stream_index", np.concatenate([records["stream_index"], crossings["stream_index"]]), len(streams)),
+    ):
+        if len(values) and values.max() >= limit:
+            raise InvalidInputError(f"malformed CountReport: {name} is out of range")
+    return CountReport(cameras, class_sets, streams, records, crossings)
 
 
 class NumberedReport(Struct, array_like=True, gc=False):

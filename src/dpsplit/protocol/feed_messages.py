@@ -148,6 +148,7 @@ class LivenessResponse(Struct):
     time_s: UnixTime
     layout_buckets: dict[Annotated[int, Meta(ge=0, lt=BUCKET_COUNT)], bytes] | None  # None unless they are current
     watched_device_ids: list[str]
+    moved_device_ids: list[str]  # whose lines no operator has checked since their cameras were moved
 
 
 class ReadFramesRequest(Struct, frozen=True):

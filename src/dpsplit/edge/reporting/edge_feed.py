@@ -77,6 +77,7 @@ class EdgeFeed:
         self._streams: dict[int, _Stream] = {}
         self._layouts = LayoutTable()
         self._unsent_layout_ids: set[str] = set()
+        self._moved_ids: set[str] = set()
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
         self._builder = ReportBuilder(self._shape_names)
@@ -137,6 +138,8 @@ class EdgeFeed:
         for part in parts:
             for summary in part.summaries:
                 self._add_liveness(summary)
+                if summary.view_state == "clear" and summary.device_id in self._moved_ids:
+                    summary.view_state = "moved"
                 if not self._is_recorded(summary.stream_id):
                     self._builder.add_summary(summary, part.class_names)
             for crossing in part.crossings:
@@ -232,6 +235,7 @@ class EdgeFeed:
         if not min_offset_s - _MIN_CLOCK_CORRECTION_S < self._clock_offset_s < max_offset_s + _MIN_CLOCK_CORRECTION_S:
             self._clock_offset_s = min_offset_s
         self._is_synchronized, self._source = True, None if response.layout_buckets is None else endpoint
+        self._moved_ids = set(response.moved_device_ids)
         if response.layout_buckets:
             self._unsent_layout_ids |= self._layouts.apply_buckets(response.layout_buckets)
             self._outbox.add_layout_buckets(response.layout_buckets)

@@ -4,13 +4,11 @@ Crossings enter the next report. Observed time and occupancy, which every camera
 reports. The seconds that are held form the tail, which stands in for them if the edge dies.
 """
 
-import collections
 from collections.abc import Mapping
 
-import msgspec
+import numpy as np
 
 from dpsplit.protocol import count_messages
-from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.count_messages import (
     FLAGS,
     KIND_MASK,
@@ -18,9 +16,7 @@ from dpsplit.protocol.count_messages import (
     OBSERVATION_SERIES,
     SECONDS_KIND,
     CountReport,
-    CrossingEvent,
     ShapeNames,
-    StreamCounts,
 )
 from dpsplit.protocol.feed_messages import Crossing, StreamSummary
 
@@ -28,25 +24,28 @@ from dpsplit.protocol.feed_messages import Crossing, StreamSummary
 MAX_CROSSING_RELEASE_COUNT = 30
 
 
-# The first fields of StreamCounts, with the names in place of their index.
-_StreamKey = tuple[str, int, int, int, tuple[ShapeNames, tuple[str, ...]], int]
-_NO_CROSSINGS = msgspec.Raw(encode_message([]))
+_MAX_TIME_MS = 2**31 - 1
+
+# The device, the layout, the class names, the incarnation, the session's epoch, the stream's identifier and the minute.
+_StreamKey = tuple[str, int, tuple[str, ...], int, int, int, int]
+_Records = dict[int, tuple[int, int]]  # the total and the peak of each series
+_Event = tuple[int, int, int, int, int]  # the fields of CROSSING_DTYPE after the first
 
 
 class ReportBuilder:
     def __init__(self, shape_names: Mapping[int, ShapeNames]) -> None:
         """`shape_names` is a live mapping from the identifier of each layout that the workers have received."""
         self._shape_names = shape_names
-        self._crossings: dict[_StreamKey, list[CrossingEvent]] = {}
-        self._held_records: dict[_StreamKey, dict[int, tuple[int, int]]] = {}  # total and peak, by series
+        self._crossings: dict[_StreamKey, list[_Event]] = {}
+        self._held_records: dict[_StreamKey, _Records] = {}
         self._call_count = 0
 
     def add_crossing(self, crossing: Crossing, class_names: Mapping[int, tuple[str, ...]]) -> None:
         if key := self._get_key(crossing, class_names):
             series = count_messages.get_line_series(crossing.line_index, crossing.class_index, crossing.direction_index)
             first_sequence = max(crossing.first_sequence, crossing.sequence - MAX_CROSSING_RELEASE_COUNT)
-            time_ms = round(1000 * crossing.time_s) - 60_000 * crossing.minute
-            event = CrossingEvent(series, first_sequence, crossing.sequence, time_ms, crossing.track_id)
+            time_ms = min(max(round(1000 * crossing.time_s) - 60_000 * crossing.minute, -_MAX_TIME_MS), _MAX_TIME_MS)
+            event = series, first_sequence, crossing.sequence, time_ms, crossing.track_id
             self._crossings.setdefault(key, []).append(event)
 
     def add_summary(self, summary: StreamSummary, class_names: Mapping[int, tuple[str, ...]]) -> None:
@@ -68,53 +67,54 @@ class ReportBuilder:
 
     def take_report(self) -> CountReport:
         self._call_count += 1
-        crossings, self._crossings, records = self._crossings, {}, {}
+        crossings, self._crossings, records = self._crossings, {}, dict[_StreamKey, _Records]()
         if self._call_count % MAX_HELD_REPORT_COUNT == 0:
             records, self._held_records = self._held_records, {}
-        fields = {
-            key: [value for series, (total, peak) in items.items() for value in (series, total, peak)]
-            for key, items in records.items()
-        }
         for key, events in crossings.items():
-            for series, count in collections.Counter([event.series for event in events]).items():
-                fields.setdefault(key, []).extend((series, count, 0))
-        return _build_report(fields, crossings)
+            items = records.setdefault(key, {})
+            for series, *_ in events:
+                items[series] = items.get(series, (0, 0))[0] + 1, 0
+        return self._build_report(records, crossings)
 
     def build_tail(self) -> CountReport:
         """Return the held seconds without totals, so that storing them beside the later report changes nothing."""
-        fields = {
-            key: [
-                value
-                for series, (_, peak) in items.items()
-                if series & KIND_MASK == SECONDS_KIND
-                for value in (series, 0, peak)
-            ]
+        records = {
+            key: {series: (0, peak) for series, (_, peak) in items.items() if series & KIND_MASK == SECONDS_KIND}
             for key, items in self._held_records.items()
         }
-        return _build_report(fields, {})
+        return self._build_report(records, {})
 
     def _get_key(self, item: Crossing | StreamSummary, class_names: Mapping[int, tuple[str, ...]]) -> _StreamKey | None:
         """Return None for a camera without lines and zones."""
-        if item.layout_id not in self._shape_names or item.model_version not in class_names or item.minute < 0:
+        names = class_names.get(item.model_version)
+        if item.layout_id not in self._shape_names or names is None or not 0 <= item.minute < 2**31:
             return None
-        names = self._shape_names[item.layout_id], class_names[item.model_version]
-        return item.device_id, item.incarnation, item.session_epoch, item.stream_id, names, item.minute
+        return item.device_id, item.layout_id, names, item.incarnation, item.session_epoch, item.stream_id, item.minute
 
-
-def _build_report(
-    fields: Mapping[_StreamKey, list[int]], crossings: Mapping[_StreamKey, list[CrossingEvent]]
-) -> CountReport:
-    name_indexes: dict[tuple[ShapeNames, tuple[str, ...]], int] = {}
-    streams = []
-    for key, records in fields.items():
-        if records:
-            index = name_indexes.setdefault(key[4], len(name_indexes))
-            streams.append(stream := StreamCounts(*key[:4], index, key[5], 0, 0, 0, records, _NO_CROSSINGS))
-            if events := crossings.get(key):
-                stream.first_sequence = min(event.first_sequence for event in events)
-                stream.last_sequence = max(event.sequence for event in events)
-                stream.crossing_count, stream.crossings = len(events), msgspec.Raw(encode_message(events))
-    return CountReport(list(name_indexes), streams)
+    def _build_report(
+        self, records: dict[_StreamKey, _Records], crossings: dict[_StreamKey, list[_Event]]
+    ) -> CountReport:
+        class_set_indexes: dict[tuple[str, ...], int] = {}
+        cameras, streams = [], []
+        record_rows: list[tuple[int, ...]] = []
+        crossing_rows: list[tuple[int, ...]] = []
+        for index, key in enumerate(sorted(key for key, items in records.items() if items)):
+            device_id, layout_id, class_names, *session, minute = key
+            events = crossings.get(key, ())
+            sequences = min((event[1] for event in events), default=0), max((event[2] for event in events), default=0)
+            cameras.append(count_messages.encode_camera(device_id, self._shape_names[layout_id]))
+            streams.append(
+                (*session, class_set_indexes.setdefault(class_names, len(class_set_indexes)), minute, *sequences)
+            )
+            record_rows += [(index, series, *values) for series, values in records[key].items()]
+            crossing_rows += [(index, *event) for event in events]
+        return CountReport(
+            cameras,
+            list(class_set_indexes),
+            np.array(streams, count_messages.STREAM_DTYPE),
+            np.array(record_rows, count_messages.REPORTED_RECORD_DTYPE),
+            np.array(crossing_rows, count_messages.CROSSING_DTYPE),
+        )
 
 
 def _mark_seconds(summary: StreamSummary) -> int:

@@ -52,12 +52,12 @@ class ReportOutbox:
         self._unwritten_buckets |= buckets
 
     async def add_report(self, report: CountReport, tail: CountReport) -> None:
-        if report.streams or tail.streams:
+        if report.cameras or tail.cameras:
             self._unwritten_reports.append(NumberedReport(self.run_id, next(self._numbers), compress_report(report)))
         reports, buckets = list(self._unwritten_reports), dict(self._unwritten_buckets)
 
         def write_changes(log: ReportLog) -> bool:
-            log.write_changes(reports, compress_report(tail) if tail.streams else b"", buckets)
+            log.write_changes(reports, compress_report(tail) if tail.cameras else b"", buckets)
             return True
 
         if await self._use_log(write_changes):

@@ -4,7 +4,7 @@ import collections
 import itertools
 import zlib
 from collections.abc import Iterable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from dpsplit.edge.reporting.edge_feed import CrossingsFound
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.count_messages import CrossingEvent, StreamCounts, split_line_series
+from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status
 from dpsplit.protocol.feed_messages import ReportPart
 from dpsplit.simulation.checker.device_history import DeviceHistory
@@ -27,6 +27,13 @@ _MAX_FEED_DELAY_S = 4.0  # beside the lag
 _MAX_LAG_FRAME_COUNT = 15
 _FAULT_MARGIN_S = 5.0
 _DISK_ACTIONS = ("wipe_disk", "rollback_disk")
+
+
+class _StoredCrossing(NamedTuple):
+    sequence: int
+    first_sequence: int
+    session: tuple[int, ...]
+    track_id: int
 
 
 def check_device_feed(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
@@ -123,22 +130,24 @@ def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, su
 def _summarize_events(runs: Iterable[EventLog], summary: Summary) -> None:
     """Check the events of the runs of one server that shared a disk."""
     found: collections.Counter[str] = collections.Counter()
-    stored: dict[tuple[object, ...], list[tuple[StreamCounts, CrossingEvent]]] = collections.defaultdict(list)
+    stored: dict[tuple[object, ...], list[_StoredCrossing]] = collections.defaultdict(list)
     for events in runs:
         for _, report in events.iterate_events(CrossingsFound):
             for content in report.parts:
                 found.update(crossing.device_id for crossing in decode_message(content, ReportPart).crossings)
         for _, batch in events.iterate_events(CrossingsStored):
-            for stream in batch.streams:
-                for item in decode_message(bytes(stream.crossings), list[CrossingEvent]):
-                    line_index, _, direction_index = split_line_series(item.series)
-                    stored[stream.device_id, stream.incarnation, line_index, direction_index].append((stream, item))
+            for index, series, first_sequence, sequence, _, track_id in batch.report.crossings.view(
+                CROSSING_DTYPE
+            ).tolist():
+                incarnation, *session = batch.report.streams.view(STREAM_DTYPE)[index].tolist()[:3]
+                line_index, _, direction_index = split_line_series(series)
+                key = decode_camera(batch.report.cameras[index])[0], incarnation, line_index, direction_index
+                stored[key].append(_StoredCrossing(sequence, first_sequence, tuple(session), track_id))
     _add_crossings(summary, "feed/found", found)
     for (device_id, *_), items in stored.items():
-        identities = {(stream.stream_id, item.sequence, item.track_id) for stream, item in items}
-        summary.check_item("F2", len(identities) == len(items), f"a crossing of {device_id} was stored twice")
-        for (first, earlier), (second, later) in itertools.pairwise(sorted(items, key=lambda pair: pair[1].sequence)):
-            is_distinct = first.stream_id == second.stream_id or earlier.sequence < later.first_sequence
+        summary.check_item("F2", len(set(items)) == len(items), f"a crossing of {device_id} was stored twice")
+        for earlier, later in itertools.pairwise(sorted(items)):
+            is_distinct = earlier.session == later.session or earlier.sequence < later.first_sequence
             summary.check_item(
                 "F2", is_distinct, f"two edges supplied a crossing from release {earlier.sequence} of {device_id}"
             )
