@@ -7,6 +7,7 @@ import pytest
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_log import FILE_NAME, ReportLog
+from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, ReadReportsRequest
 from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES
 from dpsplit.protocol.layout_table import LayoutTable
@@ -60,6 +61,12 @@ def test_a_file_of_a_later_format_is_refused(tmp_path):
     sqlite3.connect(tmp_path / FILE_NAME).execute("PRAGMA user_version = 2")
     with pytest.raises(InvalidInputError, match="got format version 2"):
         ReportLog(tmp_path)
+
+
+async def test_a_read_that_arrives_while_the_edge_stops_is_refused(tmp_path):
+    (outbox := ReportOutbox(tmp_path)).close()
+    with pytest.raises(UnavailableError, match="stopping"):
+        await outbox.read_reports(ReadReportsRequest())
 
 
 def test_the_newest_frames_of_watched_cameras_fill_at_most_half_a_report():

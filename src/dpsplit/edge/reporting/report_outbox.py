@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from msgspec import structs
 
-from dpsplit.common.errors import DpsplitError
+from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.protocol.count_messages import (
     CountReport,
@@ -44,6 +44,7 @@ class ReportOutbox:
         )
         self._unwritten_buckets: dict[int, bytes] = {}
         self._published_number = 0
+        self._is_closed = False
 
     async def read_layout_buckets(self) -> dict[int, bytes]:
         return await self._use_log(lambda log: log.layout_buckets) or {}
@@ -81,6 +82,7 @@ class ReportOutbox:
         return response
 
     def close(self) -> None:
+        self._is_closed = True
         self._thread.shutdown()
         if self._log:
             self._log.close()
@@ -92,6 +94,8 @@ class ReportOutbox:
             self._log = self._log or ReportLog(self._directory)
             return operation(self._log)
 
+        if self._is_closed:
+            raise UnavailableError("the edge is stopping")
         try:
             return await asyncio.wrap_future(self._thread.submit(run_operation))
         except (DpsplitError, OSError) as error:
