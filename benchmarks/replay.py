@@ -26,11 +26,12 @@ import numpy as np
 
 import real_cameras
 from real_cameras import CAMERAS, Crossings, RealCamera
+from road_traffic import generate_road
 
-STREET_COUNT, CLIP_COUNT = 90, 24
-_STREET_FRAME_RATES_HZ = (15, 10, 12, 15, 7, 15)
-_STREET_WARM_UP_S, _STREET_DURATION_S = 30, 16
-_FIRST_STREET_SEED = 7_000_000
+PROCEDURAL_COUNTS = {"street": 54, "clip": 20, "road": 16, "drive": 12}
+_FRAME_RATES_HZ = (15, 10, 12, 15, 7, 15)
+_WARM_UP_S, _DURATION_S, _ACTIVITY_FRAME_COUNT = 30, 20, 3000
+_FIRST_SEED = 7_000_000
 _PROCEDURAL_CAMERA = RealCamera(
     "", lines=(*((x, 0, x, 1) for x in (0.15, 0.4, 0.65)), *((0, y, 1, y) for y in (0.4, 0.6, 0.85)))
 )
@@ -109,35 +110,35 @@ def _link_labels(frames: list[tuple[np.ndarray, np.ndarray]]) -> list[np.ndarray
 
 
 def _record_procedural_camera(model: Model, name: str) -> Recording:
-    """`name` is street_N, clip_N, or activity_P for a fixed camera that has an object in view P% of the time."""
+    """`name` is one of `list_procedural_names`, or activity_P: a fixed camera with an object in view P% of the time."""
     kind, index = name.split("_")[0], int(name.split("_")[1])
-    if kind == "street":
-        fps = _STREET_FRAME_RATES_HZ[index % len(_STREET_FRAME_RATES_HZ)]
-        scene = StreetScene(_FIRST_STREET_SEED + index, _STREET_WARM_UP_S + _STREET_DURATION_S)
-        warm_up_times_s = range(_STREET_WARM_UP_S)
-        times_s = [*warm_up_times_s, *(_STREET_WARM_UP_S + np.arange(_STREET_DURATION_S * fps) / fps)]
+    fps = 15 if kind in ("clip", "activity") else _FRAME_RATES_HZ[index % len(_FRAME_RATES_HZ)]
+    view, seed, times_s = build_footage_view(index, fps=fps), _FIRST_SEED + index, np.arange(_DURATION_S * fps) / fps
+    is_moving = kind == "drive" or (kind == "clip" and index % 4 > 0)
+    if kind in ("road", "drive"):
+        frames = generate_road(seed, len(times_s), fps, is_driving=is_moving)
+        observations = [Observation(frame.candidates) for frame in frames]
+    elif kind == "street":
+        scene, times_s = StreetScene(seed, _WARM_UP_S + _DURATION_S), [*range(_WARM_UP_S), *(_WARM_UP_S + times_s)]
         frames = [scene.render_frame(float(time_s)) for time_s in times_s]
+        observations = _observe_frames(model, view, zip(times_s, (frame[0] for frame in frames), strict=True))
+        frames, observations = frames[_WARM_UP_S:], observations[_WARM_UP_S:]
     else:
-        fps, warm_up_times_s = 15, range(30)
-        settings = SceneSettings(_FIRST_STREET_SEED + index, 240, is_moving=index % 4 > 0)
-        clip = render_clip(settings if kind == "clip" else SceneSettings(settings.seed, 3000, activity=index / 100))
-        frames, times_s = (
-            list(zip(clip.frames, clip.labels, clip.ignore_regions, strict=True)),
-            np.arange(len(clip.frames)) / fps,
+        frame_count, activity = (len(times_s), 1) if kind == "clip" else (_ACTIVITY_FRAME_COUNT, index / 100)
+        clip = render_clip(SceneSettings(seed, frame_count, is_moving=is_moving, activity=activity))
+        frames = list(zip(clip.frames, clip.labels, clip.ignore_regions, strict=True))
+        observations = _observe_frames(
+            model, view, ((number / fps, pixels) for number, pixels in enumerate(clip.frames))
         )
-    view, start = build_footage_view(index, fps=fps), len(warm_up_times_s)
-    observations = _observe_frames(model, view, zip(times_s, (frame[0] for frame in frames), strict=True))[start:]
-    labels = [frame[1:] for frame in frames[start:]]
-    scored_indexes = np.arange(2 * fps, len(labels) - fps // 2, 2)
-    crossings = real_cameras.count_crossings(_link_labels(labels[2 * fps - 1 :]), _PROCEDURAL_CAMERA.lines)
+    labels, scored_indexes = [frame[1:] for frame in frames], np.arange(2 * fps, len(frames) - fps // 2, 2)
+    camera = RealCamera("") if is_moving else _PROCEDURAL_CAMERA
+    crossings = real_cameras.count_crossings(_link_labels(labels[2 * fps - 1 :]), camera.lines)
     rows = _join_labels({index: labels[index] for index in scored_indexes})
-    return Recording(view, observations, 2 * fps, scored_indexes, rows, _PROCEDURAL_CAMERA.layout, crossings)
+    return Recording(view, observations, 2 * fps, scored_indexes, rows, camera.layout, crossings)
 
 
 def list_procedural_names() -> list[str]:
-    return [
-        f"{kind}_{index}" for kind, count in (("street", STREET_COUNT), ("clip", CLIP_COUNT)) for index in range(count)
-    ]
+    return [f"{kind}_{index}" for kind, count in PROCEDURAL_COUNTS.items() for index in range(count)]
 
 
 def load_recordings(model: Model, names: list[str], data_directory: Path) -> dict[str, Recording]:

@@ -25,7 +25,8 @@ import replay
 from real_cameras import Crossings, compute_count_error
 
 REPLY_WEIGHT, COUNT_ERROR_WEIGHT, PRIOR_WEIGHT = 0.4, 0.25, 0.0001
-GROUP_COUNT = 6  # cameras are pooled in groups, so that the crowded ones do not decide alone
+# The cameras of a kind are pooled. Sparse streets are apart, so that the crowded ones do not decide alone.
+GROUP_WEIGHTS = {"sparse": 2, "street": 1, "clip": 1, "road": 1, "drive": 1}
 # These trade accuracy for time or for false counts, which the objective does not measure.
 FIXED_NAMES = ("birth_rate_hz", "min_candidate_weight", "min_birth_weight", "min_existence", "confirmation_log_odds")
 MAX_FRACTION = 0.99
@@ -66,7 +67,10 @@ def score_settings(spec: ModelSpec, cameras: list[tuple[replay.Recording, Payloa
     tracks = [replay.list_track_rows(result.tracked) for result in results]
     boxes = [list_reply_rows(recording, result.replies) for recording, result in zip(recordings, results, strict=True)]
     return np.array(
-        [*(replay.compute_map(recordings, rows) for rows in (tracks, boxes)), compute_count_error(counted, expected)]
+        [
+            *(replay.compute_map(recordings, rows) for rows in (tracks, boxes)),
+            compute_count_error(counted, expected) if expected else 0,
+        ]
     )
 
 
@@ -83,26 +87,24 @@ def main() -> None:
         if arguments.output.exists()
         else model.spec.head
     )
-    recordings = replay.load_recordings(model, replay.list_procedural_names(), arguments.data_directory).values()
-    recordings = sorted(recordings, key=lambda recording: len(recording.labels) / len(recording.scored_indexes))
+    recordings = replay.load_recordings(model, replay.list_procedural_names(), arguments.data_directory)
     cost = get_profile(DEFAULT_PROFILE_NAME).cap
     compile_head(model.spec)
     size = sum(np.size(value) for name, value in msgspec.structs.asdict(initial).items() if name not in FIXED_NAMES)
     search = cma.CMAEvolutionStrategy(np.zeros(size), 0.3, {"popsize": 20, "CMA_diagonal": True, "verbose": -9})
     for generation in range(arguments.generation_count):
         if generation % 10 == 0:  # fresh noise keeps the search from fitting one draw
-            cameras = [
-                (entry, release_observations(entry.observations, layout=model.spec.layout, cost=cost))
-                for entry in recordings
-            ]
-            groups = [
-                cameras[index * len(cameras) // GROUP_COUNT : (index + 1) * len(cameras) // GROUP_COUNT]
-                for index in range(GROUP_COUNT)
-            ]
+            groups = [[] for _ in GROUP_WEIGHTS]
+            for name, recording in recordings.items():
+                payloads = release_observations(recording.observations, layout=model.spec.layout, cost=cost)
+                is_sparse = name.startswith("street") and len(recording.labels) < 4 * len(recording.scored_indexes)
+                groups[list(GROUP_WEIGHTS).index("sparse" if is_sparse else name.split("_")[0])].append(
+                    (recording, payloads)
+                )
 
         def score_steps(steps: np.ndarray, groups: list = groups) -> np.ndarray:
             spec = msgspec.structs.replace(model.spec, head=build_settings(initial, steps))
-            return np.mean([score_settings(spec, group) for group in groups], 0)
+            return np.average([score_settings(spec, group) for group in groups], 0, list(GROUP_WEIGHTS.values()))
 
         population = search.ask()
         *scores, mean_scores = map_in_processes(score_steps, [*population, search.mean])
