@@ -38,3 +38,12 @@ The last step grew between the two runs because the optimiser began to compute 9
 Threads in the helper. Receipt verification alone ran three times faster on four threads, but HPKE and mask expansion ran slower (95 against 75 µs, and 91 against 30 µs), and the whole check took 290 to 336 µs per upload on four threads against 257 to 274 µs on one, on a loaded machine. The helper has one worker thread.
 
 A 40,000-upload run on a machine with a load average above 130 failed: the load generators had not sent every upload when the round closed after 130 s.
+
+## A close that waits for the load
+
+With its default options, `round_cost.py` failed even on 30 free cores: "round 1 takes no more uploads". The round closed after a
+fixed 120 s, and at most eight generators had to build and send 40,000 uploads by then. A longer interval would only have moved the
+limit to a slower machine. The benchmark now closes the round once its generators have finished, and uses every core for them.
+
+On four shared cores, with 22,792 values, the uploads took 530 s, and the version was committed 3.4 s after the last one. The
+servers spent 933 CPU seconds: edges 453, accountants 228, the helper 138, the store 65 and the coordinator 49.

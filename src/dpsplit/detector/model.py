@@ -61,10 +61,6 @@ class Model:
     def class_names(self) -> tuple[str, ...]:
         return self.spec.class_names
 
-    @property
-    def is_trained_on_dataset(self) -> bool:
-        return bool(self.metadata.get("is_trained_on_dataset", False))
-
     def get_history_digest(self) -> bytes:
         """Return a digest of what the edge's head reads. Where it is equal, a session's history serves both models."""
         return hashlib.sha256(msgspec.json.encode([self.spec.head, self.class_names, self.spec.log_aspects])).digest()
