@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.accountant.client import Enrollment
+from dpsplit.administration.device_list import fetch_device_records, fetch_fleet_summary
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.identity import Role
-from dpsplit.transport.device_list import fetch_device_records, fetch_fleet_summary
 from tests.support.accountant import SMALL_PLAN, DeviceRun
 
 BALANCED = CameraSettings("balanced", 10, 1500, 15, "0.2.0")

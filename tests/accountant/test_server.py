@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from dpsplit.accountant.client import Enrollment
 from dpsplit.accountant.server import ChargeCommitted, run_accountant
+from dpsplit.administration.device_list import fetch_fleet_summary
 from dpsplit.common.errors import (
     BudgetExhaustedError,
     ConflictError,
@@ -20,7 +21,6 @@ from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
 from dpsplit.store.interface import MIN_VERSION_KEY, ROUND_KEY, SERVING_VERSION_KEY, Transaction
-from dpsplit.transport.device_list import fetch_fleet_summary
 from dpsplit.transport.network import Network
 from dpsplit.transport.statement_relay import fetch_statement
 from tests.support.accountant import SMALL_PLAN, DeviceRun, enroll_devices, open_operator

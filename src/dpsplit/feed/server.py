@@ -15,6 +15,7 @@ from typing import NoReturn, TypeVar
 
 import prometheus_client
 
+from dpsplit.administration.device_list import fetch_device_records
 from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
@@ -50,7 +51,6 @@ from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store
-from dpsplit.transport.device_list import fetch_device_records
 from dpsplit.transport.mqtt import FeedClient, connect_broker
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime

@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from dpsplit.administration.device_list import fetch_device_records
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_bounded_file
 from dpsplit.pki.enrollment import check_name
@@ -19,7 +20,6 @@ from dpsplit.protocol.control_room_messages import (
     CamerasResponse,
     ChangeRequest,
 )
-from dpsplit.transport.device_list import fetch_device_records
 from dpsplit.transport.feed_client import call_feed_service
 from dpsplit.transport.runtime import Runtime
 
