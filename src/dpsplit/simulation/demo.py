@@ -9,20 +9,24 @@ _DEVICES_PER_CORE = 12
 _FPS = 15  # of the full devices, whose accuracy the report shows
 _PRECOMPUTED_FRAMES_PER_CORE_S, _MIN_PRECOMPUTED_FPS = 125, 0.5
 _MIN_LATENCY_CORE_COUNT = 4  # On fewer cores, waiting for a core already takes that long.
-_FULL_DEVICES_PER_CORE = 1.5  # The others are precomputed, at a tenth of the CPU per frame.
+# A round of 250 devices takes about 25 s of CPU time, so a small machine gets more time for it.
+_ROUND_CORE_SECONDS, _MIN_ROUND_INTERVAL_S, _MAX_ROUND_INTERVAL_S = 70, 20, 40
+_FULL_DEVICES_PER_CORE = 1  # The others are precomputed, at a tenth of the CPU per frame.
 _DEVICE_MEMORY_BYTES = 40 * 2**20
 
 
 def build_demo_scenario(*, core_count: int, memory_bytes: int) -> Scenario:
     affordable_count = min(core_count * _DEVICES_PER_CORE, memory_bytes // _DEVICE_MEMORY_BYTES, _MAX_DEVICE_COUNT)
     device_count = max(_MIN_DEVICE_COUNT, affordable_count)
-    full_count = min(device_count, round(core_count * _FULL_DEVICES_PER_CORE))
+    full_count = min(device_count, core_count * _FULL_DEVICES_PER_CORE)
+    interval_s = min(max(_MIN_ROUND_INTERVAL_S, _ROUND_CORE_SECONDS // core_count), _MAX_ROUND_INTERVAL_S)
+    dropout = {"action": "partition", "role": "device", "district": 0, "fraction": 0.3}
     precomputed_fps = max(_MIN_PRECOMPUTED_FPS, core_count * _PRECOMPUTED_FRAMES_PER_CORE_S // device_count)
     return Scenario.model_validate(
         {
             "seed": 7,
-            "duration_s": 65,
-            "cluster": {"edge_count": 2, "accountant_count": 2, "round_interval_s": 20},
+            "duration_s": 3 * interval_s + 5,
+            "cluster": {"edge_count": 2, "accountant_count": 2, "round_interval_s": interval_s},
             "fleet": {
                 "device_count": device_count,
                 "precomputed_fraction": 1 - full_count / device_count,
@@ -36,12 +40,12 @@ def build_demo_scenario(*, core_count: int, memory_bytes: int) -> Scenario:
             "network": {"round_trip_ms": 20, "jitter_ms": 10} if core_count >= _MIN_LATENCY_CORE_COUNT else {},
             "faults": [
                 # An edge dies during a round, and its whole district retries.
-                {"at_s": 14, "action": "kill", "role": "edge", "index": 0, "duration_s": 8},
+                {"at_s": interval_s - 6, "action": "kill", "role": "edge", "index": 0, "duration_s": 8},
                 # An accountant commits charges whose replies are lost, and then dies.
-                {"at_s": 26, "action": "drop_replies", "role": "accountant", "index": 0, "duration_s": 4},
-                {"at_s": 30, "action": "kill", "role": "accountant", "index": 0, "duration_s": 8},
+                {"at_s": interval_s + 6, "action": "drop_replies", "role": "accountant", "index": 0, "duration_s": 4},
+                {"at_s": interval_s + 10, "action": "kill", "role": "accountant", "index": 0, "duration_s": 8},
                 # 30% of a district drops out of a round to which it was invited.
-                {"at_s": 42, "action": "partition", "role": "device", "district": 0, "fraction": 0.3, "duration_s": 19},
+                dropout | {"at_s": 2 * interval_s + 2, "duration_s": interval_s - 1},
             ],
         }
     )
