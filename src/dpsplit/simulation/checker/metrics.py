@@ -32,6 +32,7 @@ _OWN_FAULT_MARGIN_S = 10
 
 def add_metrics(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
     summary.add_total(f"device_count/{history.device.district}", 1)
+    summary.add_total("precomputed_device_count", int(history.device.is_precomputed))
     if run_frames := [_add_frames(history, run, summary) for run in history.runs]:
         add_fault_impact(history, EligibleFrames(*map(np.concatenate, zip(*run_frames, strict=True))), summary)
     for run in history.runs:

@@ -49,6 +49,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         "precomputed_fps": run_record.precomputed_fps or run_record.fps,
         "host_count": totals["host_count"],
         "device_count": device_count,
+        "precomputed_device_count": totals.get("precomputed_device_count", 0),
         "device_process_count": totals["device_process_count"],
         "frames": {
             "scheduled": totals.get("captured_count", 0) + totals.get("skipped_count", 0),
