@@ -164,3 +164,23 @@ def test_classes_are_mapped_by_name(tmp_path):
     dataset = load_dataset(write_yolo_dataset(tmp_path, f"{LABEL}\n0 .1 .1 .1 .1")).map_classes(["Bike", "bus"])
     assert dataset.count_labels() == {"Bike": 1}
     assert dataset.sequences[0].load_clip().labels[0] == pytest.approx(EXPECTED_LABELS * [0, 1, 1, 1, 1])
+
+
+@pytest.mark.parametrize(("pattern", "lengths"), [("images/val", [3]), ("val/", [3]), ("gate*", [2, 1])])
+def test_sequence_pattern_for_a_directory_matches_the_images_in_it(tmp_path, pattern, lengths, caplog):
+    root = tmp_path / "gates"  # The data set's own directory is no sequence.
+    for name in ("gate1", "gate2", "still"):
+        write_image(root / f"images/val/{name}.png")
+        write_file(root / f"labels/val/{name}.txt", "0 0.5 0.5 0.2 0.2")
+    write_file(root / "sequences.toml", f"[[sequences]]\nimages = '{pattern}'\n")
+    dataset = load_dataset(write_file(root / "data.yaml", "val: images/val\nnames: [cyclist]\n"))
+    assert [len(sequence.images) for sequence in dataset.sequences] == lengths
+    assert not caplog.records
+
+
+def test_sequence_pattern_that_matches_only_other_files_is_reported(tmp_path, caplog):
+    write_image(tmp_path / "images/a.png")
+    write_file(tmp_path / "labels/a.txt", "0 0.5 0.5 0.2 0.2")
+    write_file(tmp_path / "sequences.toml", "[[sequences]]\nimages = 'labels'\n")
+    load_dataset(write_file(tmp_path / "data.yaml", "val: images\nnames: [cyclist]\n"))
+    assert "images = 'labels' matches no image" in caplog.text

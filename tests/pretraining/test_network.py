@@ -1,86 +1,114 @@
+import copy
+
 import numpy as np
 import pytest
 import torch
-import typer
-from typer.testing import CliRunner
+import torch.nn.functional as F
 
-from dpsplit.cli.train import train_model
-from dpsplit.common.errors import InvalidInputError
-from dpsplit.datasets.dataset import load_dataset
 from dpsplit.detector import geometry
+from dpsplit.detector.background import stack_blocks
 from dpsplit.detector.candidates import decode_candidates
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.targets import IGNORED, assign_targets
-from dpsplit.pretraining.arithmetic import LOGIT_RANGE
-from dpsplit.pretraining.footage import FootageClips
-from dpsplit.pretraining.loss import mirror_targets
-from dpsplit.pretraining.training import TrainingSettings, train_network
+from dpsplit.pretraining import objective
+from dpsplit.pretraining.arithmetic import LOGIT_RANGE, Arithmetic
+from dpsplit.pretraining.clips import sample_street_clip, sample_synthetic_clip
+from dpsplit.pretraining.collages import CollageSampler, Photograph, cut_out_objects
+from dpsplit.pretraining.depthwise import convolve_depthwise
+from dpsplit.pretraining.examples import build_examples
+from dpsplit.pretraining.export import load_network
+from dpsplit.pretraining.network import INPUT_RANGES, DetectorNetwork, convert_codes
 from dpsplit.scenes.sprites import CLASS_NAMES
-from tests.support.datasets import write_synthetic_yolo_dataset
 
 MODEL = load_packaged_model()
 NO_BOXES = np.empty((0, 5), np.float32)
-LABELS = np.array([[0, 30, 50, 41, 82], [2, 120, 100, 230, 160]], np.float32)
+LABELS = np.array([[0, 30.5, 50, 39, 72], [1, 70.5, 20, 91, 62], [2, 120.5, 100, 230, 160]], np.float32)
 
 
-def run_training(*options):
-    app = typer.Typer()
-    app.command()(train_model)
-    assert CliRunner().invoke(app, list(map(str, (*options, "--processes", 1))), catch_exceptions=False).exit_code == 0
+def render_batch(sample_clip, seeds):
+    generators = map(np.random.default_rng, seeds)
+    examples = [next(build_examples(generator, sample_clip(generator), CLASS_NAMES)) for generator in generators]
+    return {name: torch.tensor(np.array([example[name] for example in examples])) for name in examples[0]}
 
 
-def test_targets_decode_to_their_labels():
+def test_targets_decode_to_their_labels_on_every_level():
     targets = assign_targets(LABELS, np.array([[1, 200, 10, 210, 30]], np.float32)).T
     shifts, sizes, classes = targets[:, :2], targets[:, 2:4], targets[:, 4:]
     assert (classes == IGNORED).any()
-    outputs = np.hstack(
-        [
-            shifts / (geometry.BASE_SHIFT + geometry.RELATIVE_SHIFT * sizes),
-            np.log(sizes / geometry.BASE_SIZE) / geometry.LOG_SIZE_GAIN,
-            np.where(classes == np.arange(4), 3, -6),
-        ]
-    )
-    codes = np.interp(outputs, LOGIT_RANGE, (0, 255)).round().astype(np.uint8)
-    candidates = decode_candidates(codes, class_count=3, min_score=0.5)
-    assert set(candidates[:, 5]) == {0, 2}
-    np.testing.assert_allclose(candidates[:, :4], LABELS[(candidates[:, 5] == 2).astype(int), 1:], atol=1.1)
+    assert set(geometry.STRIDES[classes >= 0]) == set(geometry.LEVEL_STRIDES)
+    outputs = [
+        shifts / (geometry.BASE_SHIFT * geometry.STRIDES + geometry.RELATIVE_SHIFT * sizes),
+        np.log(sizes / (geometry.BASE_SIZE * geometry.STRIDES)) / geometry.LOG_SIZE_GAIN,
+        np.where(classes == np.arange(4), 3, -6),
+    ]
+    codes = np.interp(np.hstack(outputs), LOGIT_RANGE, (0, 255)).round().astype(np.uint8)
+    candidates = decode_candidates(codes, class_count=3, min_score=0.5, max_count=100)
+    assert set(candidates[:, 5]) == {0, 1, 2}
+    np.testing.assert_allclose(candidates[:, :4], LABELS[candidates[:, 5].astype(int), 1:], atol=1)
 
 
 def test_mirrored_targets_are_those_of_mirrored_labels():
-    mirrored_labels = LABELS[:, [0, 3, 2, 1, 4]] * (1, -1, 1, -1, 1) + (0, 256, 0, 256, 0)
-    targets, expected = (assign_targets(labels, NO_BOXES) for labels in (LABELS, mirrored_labels))
-    np.testing.assert_array_equal(mirror_targets(torch.tensor(targets)), expected)
+    batch = render_batch(sample_synthetic_clip, [0]) | {"targets": torch.tensor(assign_targets(LABELS, NO_BOXES))[None]}
+    objective.mirror_examples(batch, slice(None))
+    expected = assign_targets(LABELS[:, [0, 3, 2, 1, 4]] * (1, -1, 1, -1, 1) + (0, 256, 0, 256, 0), NO_BOXES)
+    np.testing.assert_array_equal(batch["targets"][0], expected)
 
 
-def test_training_on_footage_gives_a_model_that_rounds_can_train(tmp_path):
-    dataset = load_dataset(write_synthetic_yolo_dataset(tmp_path, clip_count=1, frame_count=120))
-    source = FootageClips(dataset).sample_clip
-    settings = TrainingSettings(duration_s=0.01, source=source, initial_model=MODEL, process_count=2)
-    model = train_network(settings, lambda progress: None)
-    load_graphs().check_model(model)
-    assert not np.array_equal(model.weights["output.weight"], MODEL.weights["output.weight"])
-    assert model.get_trainable_vector().shape == MODEL.get_trainable_vector().shape
+def test_int8_graph_gives_the_scores_and_boxes_that_training_sees():
+    batch, session = render_batch(sample_street_clip, range(4)), load_graphs().load_network_session(MODEL)
+    inputs = [objective.stack_planes(convert_codes(batch[name], name, torch.float32)) for name in INPUT_RANGES]
+    expected = load_network(MODEL, CLASS_NAMES)(Arithmetic(), *inputs).detach().numpy().transpose(0, 2, 1)
+    codes = [
+        session.run(None, {name: stack_blocks(batch[name][index].numpy())[None] for name in INPUT_RANGES})[0][0]
+        for index in range(4)
+    ]
+    is_candidate = expected[..., 4:].max(2) > -1
+    errors = (np.interp(codes, (0, 255), LOGIT_RANGE) - expected.clip(*LOGIT_RANGE))[is_candidate]
+    assert is_candidate.sum() > 20
+    assert np.abs(errors[:, :4]).mean() < 0.08 and np.abs(errors[:, 4:7]).mean() < 0.2
 
 
-@pytest.mark.parametrize(
-    ("class_names", "message"), [("abc", "has the classes"), (CLASS_NAMES, "at least 120 consecutive")]
-)
-def test_unusable_footage_is_refused_before_training(tmp_path, class_names, message):
-    path = write_synthetic_yolo_dataset(tmp_path, clip_count=1, frame_count=3, class_names=class_names)
-    with pytest.raises(InvalidInputError, match=message):
-        FootageClips(load_dataset(path))
+def test_folded_network_computes_what_the_normalised_one_does():
+    network, inputs = DetectorNetwork(), (torch.randn(2, 48, 16, 16), torch.randn(2, 64, 8, 8))
+    network.add_normalization()
+    for layer in network.list_convolutions():
+        layer.normalization.momentum = 1
+    network(Arithmetic(), *inputs)
+    reference = copy.deepcopy(network).eval()
+    for layer in reference.list_convolutions():
+        layer.forward = lambda maps, layer=layer: layer.normalization(layer._conv_forward(maps, layer.weight, None))
+    folded = network.fold_normalization()
+    assert not list(folded.buffers())
+    torch.testing.assert_close(folded(Arithmetic(), *inputs), reference(Arithmetic(), *inputs), atol=1e-3, rtol=1e-3)
 
 
-@pytest.mark.parametrize(
-    ("options", "cause"),
-    [
-        (("--init", "absent"), "absent.*No such file"),
-        (("--minutes", 0), "--minutes must be positive"),
-        (("--video", "absent.mp4"), "absent.mp4: no such video file"),
-        (("--video", "a.mp4", "--data", "data.yaml"), "cannot be combined"),
-    ],
-)
-def test_invalid_option_is_refused_with_its_cause(tmp_path, options, cause):
-    with pytest.raises(InvalidInputError, match=cause):
-        run_training("--output", tmp_path / "model", *options)
+@pytest.mark.parametrize(("size", "stride"), [(3, 1), (3, 2), (5, 1), (5, 2)])
+def test_depthwise_gradients_equal_those_of_pytorch(size, stride):
+    values = [torch.randn(shape, requires_grad=True) for shape in ((2, 4, 8, 12), (4, 1, size, size), (4,))]
+    outputs = convolve_depthwise(*values, stride), F.conv2d(*values, stride, size // 2, groups=4)
+    gradients, expected = (torch.autograd.grad(output.square().sum(), values) for output in outputs)
+    torch.testing.assert_close(gradients, expected, atol=1e-3, rtol=1e-4)
+
+
+def test_pair_differs_only_in_marked_heads_and_plates():
+    batch = render_batch(sample_synthetic_clip, range(4))
+    image, motion, is_marked = batch["image"].float(), batch["motion"].float(), batch["identities"] > 0
+    other_image, other_motion = objective.repaint_identities(image, motion, batch["identities"])
+    is_changed = F.max_pool2d((other_image != image).any(1).float(), 2).bool()
+    assert not ((is_changed | (other_motion != motion).any(1)) & ~is_marked).any()
+    assert is_changed[is_marked].float().mean() > 0.7
+
+
+def test_collage_labels_lie_on_their_objects():
+    pixels, instances = np.full((300, 400, 3), 200, np.uint8), np.zeros((300, 400), np.uint8)
+    pixels[60:240, 170:230], instances[60:240, 170:230] = 10, 1
+    photographs = [Photograph(pixels, np.array([[0, 170, 60, 230, 240]], np.float32), NO_BOXES, instances)]
+    cutouts = cut_out_objects(photographs)
+    assert list(map(len, cutouts)) == [1, 0, 0]
+    sampler, ratios = CollageSampler(photographs, cutouts), []
+    for seed in range(30):
+        ((_, frame),) = sampler.sample_clip(np.random.default_rng(seed)).pairs
+        for _, left, top, right, bottom in (2 * frame.labels).round().astype(int):
+            ratios.append(np.median(frame.pixels[top:bottom, left:right]) / frame.pixels.max())
+    assert len(ratios) > 100 and np.mean(np.less(ratios, 0.3)) > 0.95

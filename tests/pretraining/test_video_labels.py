@@ -6,7 +6,7 @@ import torch
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.detector.model import load_model, load_packaged_model
 from dpsplit.pretraining import teacher, video_labels
-from tests.pretraining.test_network import run_training
+from tests.pretraining.test_training import run_training
 
 
 def write_video(path, frame_count, color=255):
@@ -43,6 +43,7 @@ def test_long_footage_is_labelled_in_evenly_spaced_windows(tmp_path, box_teacher
 def test_command_trains_on_a_video(tmp_path, box_teacher):
     run_training("--video", write_video(tmp_path / "a.mp4", 250), "--minutes", 0.03, "--output", tmp_path / "model")
     weights = load_model(tmp_path / "model").get_base_weights()
+    weights = {name: weight for name, weight in weights.items() if name.endswith(".weight")}
     assert not any(np.array_equal(weight, load_packaged_model().weights[name]) for name, weight in weights.items())
 
 

@@ -2,21 +2,28 @@
 
 import tempfile
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from dpsplit.cli.model_options import require_module
 from dpsplit.cli.output import build_progress_printer, stderr_console
-from dpsplit.cli.source_options import check_outputs
+from dpsplit.cli.source_options import CameraTypeOption, check_outputs
 from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.datasets.dataset import Dataset
+    from dpsplit.detector.graphs import Graphs
+    from dpsplit.detector.model import Model
+    from dpsplit.detector.spec import ModelSpec
+    from dpsplit.pretraining.clips import ClipSource
+    from dpsplit.pretraining.optimization import Progress
 
 _REPORT_INTERVAL_S = 10
+# One network serves every camera, profile and face size, so these options are accepted and have no effect.
+_UnusedOption = Annotated[list[str] | None, typer.Option("--face-size", "--profile", "--camera", hidden=True)]
 
 
 def train_model(
@@ -25,59 +32,90 @@ def train_model(
         list[Path] | None, typer.Argument(metavar="[VIDEO]...", help="More files for --video.")
     ] = None,
     data: Annotated[
-        Path | None, typer.Option(help="A YOLO data.yaml or COCO .json. Default: synthetic scenes.")
+        Path | None, typer.Option(help="A YOLO data.yaml or COCO .json. The model gets its classes.")
     ] = None,
     video: Annotated[
         list[Path] | None,
         typer.Option(help="Unlabelled footage that may become public. A pretrained teacher labels it."),
     ] = None,
-    init: Annotated[str, typer.Option(help="A model file, packaged, or none.")] = "packaged",
+    photographs: Annotated[
+        Path | None, typer.Option(help="A directory of unlabelled photographs, used as the packaged weights' were.")
+    ] = None,
+    init: Annotated[str, typer.Option(help="A model file, packaged, or none for an ImageNet backbone.")] = "packaged",
     seed: Annotated[int, typer.Option(min=0, max=2**32 - 1)] = 0,
-    minutes: Annotated[float, typer.Option(help="End the schedule within this time.")] = 10,
+    minutes: Annotated[float, typer.Option(help="The length of the schedule.")] = 10,
     processes: Annotated[int, typer.Option(min=1, help="Train on at most this many CPU cores.")] = 8,
+    resume: Annotated[
+        bool, typer.Option("--resume", help="Continue an interrupted run with the same options.")
+    ] = False,
     graphs: Annotated[Path | None, typer.Option(help="Also write the ONNX graphs to this directory.")] = None,
+    _unused_values: _UnusedOption = None,
+    _is_fixed: CameraTypeOption = None,
 ) -> None:
-    """Train an initial model on public data. The data gets no privacy guarantee."""
+    """Train an initial model on public data, by default on synthetic scenes. The data gets no privacy guarantee."""
     video_paths = [*(video or ()), *(further_videos or ())]
-    if not minutes > 0:
+    if not 0 < minutes < float("inf"):
         raise InvalidInputError(f"--minutes must be positive, got {minutes}")
-    if video_paths and (data or not video):
-        raise InvalidInputError(f"{video_paths[0]}: video files follow --video, and cannot be combined with --data")
+    if further_videos and not video:
+        raise InvalidInputError(f"{further_videos[0]}: video files follow --video")
+    if sum(map(bool, (data, video, photographs))) > 1:
+        raise InvalidInputError("--data, --video and --photographs cannot be combined")
     require_module("torch")
     from dpsplit.common.files import write_file_atomically
     from dpsplit.detector.model import load_initial_model
-    from dpsplit.pretraining.clips import sample_procedural_clip
-    from dpsplit.pretraining.footage import FootageClips
+    from dpsplit.pretraining.replicas import get_launched_replica
     from dpsplit.pretraining.training import TrainingSettings, train_network
 
     initial_model = None if init == "none" else load_initial_model(None if init == "packaged" else Path(init))
     output.parent.mkdir(parents=True, exist_ok=True)
     check_outputs([output], [data, *video_paths])
-    print_losses = _build_loss_printer()
+    checkpoint_path = output.with_name(f"{output.name}.checkpoint")
+    if resume and not checkpoint_path.is_file():
+        raise InvalidInputError(f"{checkpoint_path}: no such file, so there is no run to resume")
     with tempfile.TemporaryDirectory() as image_directory:
         dataset = _load_footage(data, video_paths, Path(image_directory))
+        spec = _build_spec(dataset if data else None, initial_model)
         settings = TrainingSettings(
             duration_s=60 * minutes,
-            source=FootageClips(dataset).sample_clip if dataset else sample_procedural_clip,
+            source=_build_source(dataset, photographs),
+            spec=spec,
+            graphs=_prepare_graphs(graphs, len(spec.class_names)),
             initial_model=initial_model,
+            checkpoint_path=checkpoint_path,
             seed=seed,
             process_count=processes,
         )
-        model = train_network(settings, lambda step: print_losses(step.fraction, {step.stage: step.loss}))
-    write_file_atomically(output, model.content)
-    stderr_console.print(f"wrote {output}", soft_wrap=True)
-    if graphs:
-        export_model_graphs(graphs)
+        model = train_network(settings, _build_loss_printer(), resume=resume)
+    if get_launched_replica().index == 0:
+        write_file_atomically(output, model.content)
+        stderr_console.print(f"wrote {output}", soft_wrap=True)
+    checkpoint_path.unlink(missing_ok=True)
 
 
-def export_model_graphs(directory: Path) -> None:
+def export_model_graphs(
+    directory: Path,
+    class_count: Annotated[int, typer.Option(min=1, max=128, help="The number of the model's classes.")] = 3,
+) -> None:
     """Write the ONNX graphs of the network. They hold no weights."""
     require_module("onnxscript")
     from dpsplit.pretraining.export import export_graphs
-    from dpsplit.pretraining.network import DetectorNetwork
 
-    export_graphs(DetectorNetwork(), directory)
+    export_graphs(directory, class_count=class_count)
     stderr_console.print(f"wrote the graphs to {directory}", soft_wrap=True)
+
+
+def _prepare_graphs(directory: Path | None, class_count: int) -> "Graphs":
+    from dpsplit.detector.graphs import load_graphs
+
+    if directory is not None:
+        export_model_graphs(directory, class_count)
+    graphs = load_graphs(directory)
+    if class_count > graphs.class_slot_count:
+        raise InvalidInputError(
+            f"the data set has {class_count} classes, and the packaged graphs have {graphs.class_slot_count} class "
+            f"outputs; add --graphs DIRECTORY, and set model.graph_directory to it"
+        )
+    return graphs
 
 
 def _load_footage(data: Path | None, video_paths: list[Path], image_directory: Path) -> "Dataset | None":
@@ -93,14 +131,47 @@ def _load_footage(data: Path | None, video_paths: list[Path], image_directory: P
     return dataset
 
 
-def _build_loss_printer() -> Callable[[float, Mapping[Any, float | None]], None]:
+def _build_source(dataset: "Dataset | None", photograph_directory: Path | None) -> "ClipSource":
+    from dpsplit.pretraining.collages import CollageSampler, cut_out_objects
+    from dpsplit.pretraining.footage import build_footage_source
+    from dpsplit.pretraining.photographs import label_photographs
+    from dpsplit.pretraining.sources import build_packaged_source
+
+    if photograph_directory is None:
+        return build_footage_source(dataset) if dataset else build_packaged_source()
+    require_module("transformers")
+    photographs = label_photographs(photograph_directory, build_progress_printer("labelling photographs"))
+    return build_packaged_source(CollageSampler(photographs, cut_out_objects(photographs)))
+
+
+def _build_spec(dataset: "Dataset | None", initial_model: "Model | None") -> "ModelSpec":
+    """Return the classes of `dataset` or the packaged ones, with the settings of the initial model's head."""
+    from msgspec.structs import replace
+
+    from dpsplit.detector.model import load_packaged_model
+    from dpsplit.detector.spec import check_class_names, find_default_priority_class
+    from dpsplit.pretraining.footage import measure_log_aspects
+
+    spec = load_packaged_model().spec
+    spec = replace(spec, trainable_layers=(), head=initial_model.spec.head if initial_model else spec.head)
+    if dataset is None or dataset.class_names == spec.class_names:
+        return spec
+    try:
+        check_class_names(names := dataset.class_names)
+        priority_class = find_default_priority_class(names)
+        return replace(spec, class_names=names, priority_class=priority_class, log_aspects=measure_log_aspects(dataset))
+    except ValueError as error:
+        raise InvalidInputError(f"{dataset.path}: {error}") from error
+
+
+def _build_loss_printer() -> "Callable[[Progress], None]":
     start_time = report_time = time.monotonic()
 
-    def print_losses(progress: float, losses: Mapping[Any, float | None]) -> None:
+    def print_losses(progress: "Progress") -> None:
         nonlocal report_time
         if time.monotonic() - report_time >= _REPORT_INTERVAL_S:
             report_time = time.monotonic()
-            text = ", ".join(part if loss is None else f"{part} loss {loss:.3f}" for part, loss in losses.items())
-            stderr_console.print(f"{progress:4.0%} after {report_time - start_time:.0f} s, {text}", soft_wrap=True)
+            losses = f"detection loss {progress.detection_loss:.1f}, identity loss {progress.identity_loss:.2f}"
+            stderr_console.print(f"{progress.fraction:4.0%} after {report_time - start_time:.0f} s, {losses}")
 
     return print_losses

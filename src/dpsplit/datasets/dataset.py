@@ -1,6 +1,5 @@
 """Labelled data sets in the YOLO and COCO formats, as clips. Images are decoded only when a clip is loaded."""
 
-import functools
 import logging
 import re
 from collections.abc import Sequence
@@ -13,18 +12,20 @@ import pydantic
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.settings import Settings, load_settings
 from dpsplit.datasets.coco_format import read_coco
-from dpsplit.datasets.labelled_images import LabelledImage, drop_empty_boxes, read_image, read_image_size
+from dpsplit.datasets.labelled_images import LabelledImage, drop_empty_boxes, list_images, read_image
 from dpsplit.datasets.yolo_format import read_label_file, read_yolo
 from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Clip, Letterbox, Pixels
 
 SEQUENCES_FILE_NAME = "sequences.toml"
-_CACHED_FRAME_COUNT = 1024  # 144 MiB
 
 _logger = logging.getLogger(__name__)
 
 
 class SequenceSettings(Settings):
-    """`images` is a glob pattern for the end of an image's path. A `reference` image implies `is_fixed`."""
+    """`images` is a glob pattern for the end of an image's path, or of its directory's.
+
+    A `reference` image implies `is_fixed`.
+    """
 
     images: str = pydantic.Field(min_length=1)
     is_fixed: bool = False
@@ -40,9 +41,6 @@ def _load_frame(path: Path) -> tuple[Pixels, Letterbox]:
     image = read_image(path)
     letterbox = Letterbox(*image.size)
     return letterbox.resize_image(image), letterbox
-
-
-_load_cached_frame = functools.lru_cache(_CACHED_FRAME_COUNT)(_load_frame)
 
 
 def read_input_labels(label_path: Path, class_count: int, letterbox: Letterbox) -> Boxes:
@@ -70,12 +68,10 @@ class ImageSequence:
     def select_frames(self, start: int, stop: int) -> "ImageSequence":
         return replace(self, images=self.images[start:stop])
 
-    def load_clip(self, *, is_cached: bool = False) -> Clip:
-        """`is_cached` keeps the decoded frames in this process, for a caller that reads them many times."""
-        load_frame = _load_cached_frame if is_cached else _load_frame
+    def load_clip(self) -> Clip:
         frames, labels, ignore_regions, letterboxes = [], [], [], set()
         for image in self.images:
-            frame, letterbox = load_frame(image.path)
+            frame, letterbox = _load_frame(image.path)
             letterboxes.add(letterbox)
             if len(letterboxes) > 1:
                 raise InvalidInputError(
@@ -107,11 +103,6 @@ class Dataset:
         sequences = [replace(sequence, images=list(map(map_image, sequence.images))) for sequence in self.sequences]
         return replace(self, class_names=tuple(class_names), sequences=sequences)
 
-    def scale_region_size(self, source_size_pixels: float) -> int:
-        """Return the size, in input pixels, that covers a region of `source_size_pixels` in every image."""
-        sizes = {read_image_size(sequence.images[0].path) for sequence in self.sequences}
-        return max(Letterbox(*size).scale_region_size(source_size_pixels) for size in sizes)
-
     def count_labels(self) -> dict[str, int]:
         """Return the number of labels of each class that has any."""
         classes = np.concatenate([image.labels[:, 0] for sequence in self.sequences for image in sequence.images])
@@ -126,9 +117,14 @@ def _compute_natural_key(image: LabelledImage) -> list[str | int]:
     return [int(part) if index % 2 else part for index, part in enumerate(re.split(r"([0-9]+)", str(image.path)))]
 
 
+def _match_pattern(path: Path, pattern: str, root: Path) -> bool:
+    """A pattern for a directory matches the files below it, unless the directory is or contains `root`."""
+    return any(part.match(pattern) and not root.is_relative_to(part) for part in (path, *path.parents))
+
+
 def _group_sequences(images: list[LabelledImage], settings_path: Path) -> list[ImageSequence]:
     declarations = load_settings(settings_path, SequencesSettings).sequences if settings_path.exists() else []
-    sequences = []
+    root, sequences = settings_path.parent, []
     for index, declaration in enumerate(declarations):
         reference_path = settings_path.parent / declaration.reference if declaration.reference else None
         if reference_path and not reference_path.is_file():
@@ -138,13 +134,13 @@ def _group_sequences(images: list[LabelledImage], settings_path: Path) -> list[I
         members: list[LabelledImage] = []
         other_images: list[LabelledImage] = []
         for image in images:
-            (members if image.path.match(declaration.images) else other_images).append(image)
+            (members if _match_pattern(image.path, declaration.images, root) else other_images).append(image)
         images = other_images
         if members:
             members.sort(key=_compute_natural_key)
             is_fixed = declaration.is_fixed or reference_path is not None
             sequences.append(ImageSequence(members, reference_path, declaration.frame_rate_hz, is_fixed))
-        elif not any(path.match(declaration.images) for path in settings_path.parent.rglob("*")):  # in any split
+        elif not any(_match_pattern(path, declaration.images, root) for path in list_images(root)):  # in any split
             _logger.warning("%s: sequences.%d.images = %r matches no image", settings_path, index, declaration.images)
     return sequences + [ImageSequence([image]) for image in images]
 

@@ -19,6 +19,7 @@ from dpsplit.common.files import read_bounded_file
 from dpsplit.detector.frames import Boxes
 
 MAX_IMAGE_PIXEL_COUNT = 2**26
+_IMAGE_SUFFIXES = {".avif", ".bmp", ".jpeg", ".jpg", ".png", ".ppm", ".tif", ".tiff", ".webp"}
 
 _logger = logging.getLogger(__name__)
 
@@ -98,6 +99,14 @@ class FileFinder:
             if matches:
                 return matches[0]
         return None
+
+
+def is_image_name(path: Path) -> bool:
+    return path.suffix.lower() in _IMAGE_SUFFIXES and path.name[0] != "."
+
+
+def list_images(directory: Path) -> Iterator[Path]:
+    return filter(is_image_name, directory.rglob("*"))
 
 
 def read_text(path: Path, max_size_bytes: int) -> str:

@@ -16,11 +16,11 @@ from dpsplit.datasets.labelled_images import (
     LabelledImages,
     build_boxes,
     compute_polygon_bounds,
+    is_image_name,
     read_text,
 )
 from dpsplit.detector.frames import Boxes
 
-_IMAGE_SUFFIXES = {".avif", ".bmp", ".jpeg", ".jpg", ".png", ".ppm", ".tif", ".tiff", ".webp"}
 _SPLIT_ALIASES = {"valid": "val", "validation": "val", "training": "train"}
 _DEFAULT_SPLITS = ("val", "test", "train")
 # Boxes may overhang the image. A value beyond this range is in pixels or percent.
@@ -63,7 +63,7 @@ def _list_images(finder: FileFinder, path: Path, key: str, entry: Any, roots: li
     if source is None:
         raise InvalidInputError(f"{path}: {key} = {_formatter.repr(entry)}: no such directory or list of images")
     if source.is_dir():
-        return sorted(filter(_is_image, _walk_files(source)))
+        return sorted(filter(is_image_name, _walk_files(source)))
     image_paths = []
     for line_number, line in enumerate(read_text(source, _MAX_LIST_BYTES).splitlines(), start=1):
         if name := line.strip():
@@ -73,10 +73,6 @@ def _list_images(finder: FileFinder, path: Path, key: str, entry: Any, roots: li
                 raise InvalidInputError(f"{source}: line {line_number} = {_formatter.repr(name)}: no such image")
             image_paths.append(image_path)
     return image_paths
-
-
-def _is_image(path: Path) -> bool:
-    return path.suffix.lower() in _IMAGE_SUFFIXES and path.name[0] != "."
 
 
 def _walk_files(directory: Path) -> Iterator[Path]:
@@ -99,7 +95,7 @@ def _warn_of_unmatched_labels(finder: FileFinder, image_directories: set[Path]) 
     unmatched_paths = []
     for image_directory in image_directories:
         names = map(Path, finder.list_directory(image_directory))
-        expected_names = {"classes.txt", *(f"{name.stem}.txt" for name in filter(_is_image, names))}
+        expected_names = {"classes.txt", *(f"{name.stem}.txt" for name in filter(is_image_name, names))}
         for name, paths in finder.list_directory(_list_label_directories(image_directory)[0]).items():
             if name.endswith(".txt") and name[0] != "." and name not in expected_names:
                 unmatched_paths += paths

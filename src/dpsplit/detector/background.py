@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, PADDING_VALUE, Pixels, get_planes
 
-FEATURE_COUNT = 5
+FEATURE_COUNT = 4
 _SAMPLE_COUNT = 11
 # An object enters the median after half of the time that the samples span.
 _MAX_SPAN_S, _MIN_SAMPLE_INTERVAL_S = 300.0, 0.3
@@ -26,10 +26,10 @@ class BackgroundModel:
         self._start_s = self._last_match_s = self._view_check_s = 0.0
 
     def compute_features(self, pixels: Pixels, timestamp_s: float) -> Pixels:
-        """Add an input frame of 512 x 384 pixels, and return the network's input, uint8[5, 192, 256].
+        """Add an input frame of 512 x 384 pixels, and return the network's motion input, uint8[4, 192, 256].
 
-        The planes are the difference to the background, its chroma, the difference to the previous frame, and the
-        green channels of the frame and of the background.
+        The planes are the difference to the background, its chroma, the difference to the previous frame, and half
+        the signed difference of the green channel to the background, plus 128.
         """
         frame = get_planes(pixels).view("<u2")[:, ::2].astype(np.uint8)  # the even rows and columns
         if timestamp_s < max(self._sample_times_s, default=math.inf):
@@ -55,7 +55,7 @@ class BackgroundModel:
             self._add_sample(frame, timestamp_s, gain_code)
         features = np.empty((FEATURE_COUNT, FRAME_HEIGHT, FRAME_WIDTH), np.uint8)
         features[0], features[1] = contrast, (highest - lowest).clip(np.int16(0), np.int16(255))
-        features[2], features[3], features[4] = motion, frame[1], background[1]
+        features[2], features[3] = motion, (differences[1] >> 1) + 128
         _compress_range(features[:3])
         return features
 
@@ -93,9 +93,10 @@ def compute_contrast(planes: Pixels, other_planes: Pixels) -> Pixels:
 
 
 def stack_blocks(planes: Pixels) -> Pixels:
-    """Rearrange `planes` to uint8[48, 64, 80]: for each block of 4 x 4 pixels, its plane, row and column."""
-    words = planes.view(np.uint32).reshape(FEATURE_COUNT, FRAME_HEIGHT // 4, 4, FRAME_WIDTH // 4)
-    return words.transpose(1, 3, 0, 2).reshape(FRAME_HEIGHT // 4, FRAME_WIDTH // 4, -1).view(np.uint8)
+    """Rearrange `planes` to one position for each block of 4 x 4 pixels. Its channels are by plane, row and column."""
+    plane_count, row_count, column_count = planes.shape
+    words = planes.view(np.uint32).reshape(plane_count, row_count // 4, 4, column_count // 4)
+    return words.transpose(1, 3, 0, 2).reshape(row_count // 4, column_count // 4, -1).view(np.uint8)
 
 
 def _scale_pixels(pixels: Pixels, gain_code: int) -> Pixels:

@@ -5,18 +5,20 @@ from numpy.typing import NDArray
 
 from dpsplit.detector import geometry
 from dpsplit.detector.frames import Boxes
+from dpsplit.detector.geometry import BOX_VALUE_COUNT
 
 _CODE_VALUES = ((np.arange(256) - geometry.ZERO_CODE) * geometry.MAX_LOGIT / geometry.SIGNED_STEPS).astype(np.float32)
 _SCORES = 1 / (1 + np.exp(-_CODE_VALUES))
-_CENTERS = geometry.GRID.compute_centers()
 
 
-def decode_candidates(codes: NDArray[np.uint8], *, class_count: int, min_score: float) -> Boxes:
-    """Return a row for each position and class of `codes` whose score is at least `min_score`."""
-    codes = codes.reshape(-1, geometry.PREDICTION_SIZE)
-    positions, classes = (codes[:, 4 : 4 + class_count] >= int(_SCORES.searchsorted(min_score))).nonzero()
-    values = _CODE_VALUES.take(codes[positions, :4])
-    sizes = geometry.BASE_SIZE * np.exp(geometry.LOG_SIZE_GAIN * values[:, 2:])
-    centers = _CENTERS[positions] + values[:, :2] * (geometry.BASE_SHIFT + geometry.RELATIVE_SHIFT * sizes)
-    scores = _SCORES.take(codes[positions, 4 + classes])
-    return np.column_stack([centers - sizes / 2, centers + sizes / 2, scores, classes]).astype(np.float32)
+def decode_candidates(codes: NDArray[np.uint8], *, class_count: int, min_score: float, max_count: int) -> Boxes:
+    """Return the best pairs of a position and a class in `codes` (positions, values), by descending score."""
+    score_codes = codes[:, BOX_VALUE_COUNT : BOX_VALUE_COUNT + class_count].T.ravel()
+    (indexes,) = (score_codes >= int(_SCORES.searchsorted(min_score))).nonzero()
+    indexes = indexes[score_codes[indexes].argsort(kind="stable")[: -max_count - 1 : -1]]
+    classes, positions = np.divmod(indexes, len(codes))
+    values, strides = _CODE_VALUES.take(codes[positions, :BOX_VALUE_COUNT]), geometry.STRIDES[positions]
+    sizes = geometry.BASE_SIZE * strides * np.exp(geometry.LOG_SIZE_GAIN * values[:, 2:])
+    shifts = values[:, :2] * (geometry.BASE_SHIFT * strides + geometry.RELATIVE_SHIFT * sizes)
+    corners, scores = geometry.CENTERS[positions] + shifts - sizes / 2, _SCORES.take(score_codes[indexes])
+    return np.column_stack([corners, corners + sizes, scores, classes]).astype(np.float32)

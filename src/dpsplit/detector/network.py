@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from dpsplit.detector.background import BackgroundModel, stack_blocks
 from dpsplit.detector.candidates import decode_candidates
-from dpsplit.detector.frames import FRAME_WIDTH, INPUT_SHAPE, Boxes, Pixels
+from dpsplit.detector.frames import INPUT_SHAPE, Boxes, Pixels, get_planes
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.subnormals import flush_subnormals
@@ -43,20 +43,17 @@ class Network:
         """Add a frame to the motion state, and return the graphs' inputs for it."""
         if pixels.shape != INPUT_SHAPE or pixels.dtype != np.uint8:
             raise ValueError(f"a frame must be uint8 {INPUT_SHAPE}, got {pixels.dtype} {pixels.shape}")
-        return {"features": stack_blocks(self._background.compute_features(pixels, timestamp_s))[None]}
+        motion = self._background.compute_features(pixels, timestamp_s)
+        return {"image": stack_blocks(get_planes(pixels))[None], "motion": stack_blocks(motion)[None]}
 
     @flush_subnormals()
     def detect_objects(self, inputs: Arrays) -> Boxes:
-        """Return the candidates of the frame and of its mirror image, whose errors are partly independent."""
-        mirrored_features = inputs["features"].view(np.uint32)[:, :, ::-1].astype(">u4").view(np.uint8)
-        candidates, mirrored = map(self._run_graph, (inputs["features"], mirrored_features))
-        mirrored[:, 0:3:2] = FRAME_WIDTH - mirrored[:, 2::-2]
-        candidates = np.concatenate([candidates, mirrored])
-        return candidates[candidates[:, 4].argsort()[::-1][:MAX_CANDIDATE_COUNT]]
-
-    def _run_graph(self, features: Pixels) -> Boxes:
-        (codes,) = self._session.run(None, {"features": features})
-        return decode_candidates(codes, class_count=len(self.model.class_names), min_score=MIN_CANDIDATE_SCORE)
+        """Return the candidates for the inputs of `observe_frame`, by descending score."""
+        (codes,) = self._session.run(None, inputs)
+        class_count = len(self.model.class_names)
+        return decode_candidates(
+            codes[0], class_count=class_count, min_score=MIN_CANDIDATE_SCORE, max_count=MAX_CANDIDATE_COUNT
+        )
 
 
 def build_targets(labels: FrameLabels) -> Arrays:

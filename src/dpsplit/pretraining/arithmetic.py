@@ -1,7 +1,9 @@
 """The operations of the network. Each has a fixed output range, so its int8 form needs no calibration."""
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple, TypeAlias
 
+import torch
 import torch.nn.functional as F
 from torch import nn
 
@@ -42,7 +44,11 @@ class Arithmetic:
     def add(self, first: Map, second: Map, output_range: Range = HIDDEN_RANGE) -> Map:
         return F.hardtanh(first + second, *output_range)
 
-    def upsample(self, maps: Map, block_width: int = 2) -> Map:
-        """Turn equal parts of the channels into the positions of a block of 2 rows and `block_width` columns."""
+    def upsample(self, maps: Map) -> Map:
+        """Turn the quarters of the channels into the positions of a block of 2 x 2."""
         blocks = maps.permute(0, 2, 3, 1).unflatten(3, (2, -1)).transpose(2, 3)
-        return blocks.reshape(len(maps), 2 * maps.shape[2], block_width * maps.shape[3], -1).permute(0, 3, 1, 2)
+        return blocks.reshape(len(maps), 2 * maps.shape[2], 2 * maps.shape[3], -1).permute(0, 3, 1, 2)
+
+    def join_positions(self, levels: Sequence[Map]) -> Map:
+        """Return (frames, channels, positions) of maps of one range. The quantised form has its channels last."""
+        return torch.cat([maps.flatten(2) for maps in levels], 2)

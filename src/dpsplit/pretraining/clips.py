@@ -1,4 +1,4 @@
-"""Training clips: the frames that a camera saw in the last 36 s, then consecutive labelled frames."""
+"""Training clips from the procedural streets and from the simulator's scenes."""
 
 from collections.abc import Callable
 from dataclasses import replace
@@ -6,101 +6,107 @@ from typing import NamedTuple, TypeAlias
 
 import cv2
 import numpy as np
-from numpy.typing import NDArray
 
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, PADDING_VALUE, Boxes
-from dpsplit.scenes.clips import Condition, SceneSettings, build_scene, render_scene
-from dpsplit.scenes.street.camera import (
-    IMAGE_HEIGHT,
-    IMAGE_WIDTH,
-    sample_log_uniform,
-)
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, INPUT_SCALE, Boxes, Pixels
+from dpsplit.scenes.clips import FIRST_UNSEEN_SEED, Condition, SceneSettings, build_scene, render_scene
+from dpsplit.scenes.street.camera import IMAGE_HEIGHT, IMAGE_WIDTH, sample_log_uniform
 from dpsplit.scenes.street.imaging import shift_image
 from dpsplit.scenes.street.scene import LabelledFrame, StreetScene
 
-CLIP_LENGTH = 80
-_CLIP_START_S = 36.0
-HISTORY_TIMES_S = np.r_[np.linspace(-_CLIP_START_S, -7, 29), np.linspace(-6, -0.5, 11)]  # from the clip's first frame
-_SYNTHETIC_CLIP_PERIOD = 5
-_WIDESCREEN_PADDING_ROW_COUNT = 48
+PAIR_COUNT = 10
+_DURATION_S = 40.0
+# Fog is absent, as a condition that the weights have not seen and that rounds can learn.
+_CONDITIONS: tuple[Condition, ...] = ("day", "day", "day", "night", "rain")
 
 
 class TrainingClip(NamedTuple):
-    history: list[LabelledFrame]
-    frames: list[LabelledFrame]
-    gap_s: float
-    is_stylized: bool = False  # Its objects look unlike those in use, so finding still ones would not transfer.
+    """`history` is what the background model has seen. A pair is a labelled frame and its predecessor.
+
+    `instances`, if known, has 1 + the index of the label at each pixel of a clip's only pair.
+    """
+
+    history: list[Pixels]
+    pairs: list[tuple[Pixels, LabelledFrame]]
+    instances: Pixels | None = None
 
 
-ClipSource: TypeAlias = Callable[[int], TrainingClip]  # from a seed
+ClipSource: TypeAlias = Callable[[np.random.Generator], TrainingClip]
 
 
-def list_frame_times(gap_s: float) -> NDArray[np.float64]:
-    """Return the times of a clip's history and frames, in seconds from its first frame."""
-    return np.r_[HISTORY_TIMES_S, gap_s * np.arange(CLIP_LENGTH)]
+def _render_clip(
+    generator: np.random.Generator, render_frame: Callable[[float], LabelledFrame], gap_s: float
+) -> TrainingClip:
+    """Some histories are short, as after a start: objects then leave copies of themselves in the background."""
+    history_count = generator.choice([1, 3, 5, 7], p=(0.08, 0.17, 0.45, 0.3))
+    history = [render_frame(time_s).pixels for time_s in generator.uniform(0, _DURATION_S, history_count)]
+    times_s = np.linspace(gap_s, _DURATION_S, PAIR_COUNT)
+    return TrainingClip(history, [(render_frame(time_s - gap_s).pixels, render_frame(time_s)) for time_s in times_s])
 
 
-def sample_procedural_clip(seed: int) -> TrainingClip:
-    """Return a procedural street or, for every fifth seed, one of the simulator's synthetic scenes by day."""
-    return _sample_street_clip(seed) if seed % _SYNTHETIC_CLIP_PERIOD else sample_synthetic_clip(seed)
+def sample_street_clip(generator: np.random.Generator, background: LabelledFrame | None = None) -> TrainingClip:
+    """Return a procedural street, or its traffic in front of `background`, whose own objects are ignored."""
+    scene = StreetScene(int(generator.integers(FIRST_UNSEEN_SEED)), _DURATION_S, background and background.pixels)
+    frame_rate_ranges_hz = ((0.96, 6), (6, 16), (16, 30))
+    gap_s = 1 / sample_log_uniform(generator, *frame_rate_ranges_hz[generator.choice(3, p=(0.12, 0.82, 0.06))])
+    history, pairs, _ = _render_clip(generator, scene.render_frame, gap_s)
+    if generator.random() < 0.15:  # The camera shakes, or its view has shifted.
+        deviation = sample_log_uniform(generator, 0.3, 10)
+        history = [np.asarray(shift_image(pixels, *generator.normal(0, deviation, 2))) for pixels in history]
+        pairs = [
+            (np.asarray(shift_image(pixels, *generator.normal(0, deviation / 3, 2))), frame) for pixels, frame in pairs
+        ]
+    if background is not None:
+        regions = np.concatenate([background.labels, background.ignore_regions])
+        pairs = [
+            (pixels, frame._replace(ignore_regions=np.r_[frame.ignore_regions, regions])) for pixels, frame in pairs
+        ]
+    return TrainingClip(history, pairs)
 
 
-def _sample_street_clip(seed: int) -> TrainingClip:
-    generator = np.random.default_rng([seed, 1])
-    frame_rate_ranges = ((0.96, 6), (6, 16), (16, 30))
-    gap_s = 1 / sample_log_uniform(generator, *frame_rate_ranges[generator.choice(3, p=(0.2, 0.74, 0.06))])
-    scene = StreetScene(seed, _CLIP_START_S + CLIP_LENGTH * gap_s)
-    history = [scene.render_frame(time_s) for time_s in _CLIP_START_S + HISTORY_TIMES_S]
-    frames = [scene.render_frame(_CLIP_START_S + index * gap_s) for index in range(CLIP_LENGTH)]
-    if generator.random() < 0.2:  # The view shifted after some of the history.
-        shift = generator.normal(0, sample_log_uniform(generator, 0.3, 15), 2)
-        for frame in history[: generator.integers(len(history)) + 1]:
-            frame.pixels[:] = shift_image(frame.pixels, *shift)
-    if generator.random() < 0.12:  # The automatic exposure changes faster than the background's gain follows.
-        times_s = list_frame_times(gap_s)
-        offsets = (times_s[:, None] - generator.choice(times_s, 2)) / generator.uniform(0.4, 2, 2)
-        for frame, gain in zip(history + frames, np.exp(-(offsets**2)) @ generator.uniform(-0.3, 0.2, 2), strict=True):
-            frame.pixels[:] = cv2.convertScaleAbs(frame.pixels, alpha=1 + gain)
-    if generator.random() < 0.35:
-        history, frames = ([_crop_to_widescreen(frame) for frame in part] for part in (history, frames))
+def sample_synthetic_clip(generator: np.random.Generator) -> TrainingClip:
+    """Return one of the simulator's scenes, from a fixed or a moving camera. Half are enlarged, for near objects."""
 
-    return TrainingClip(history, frames, gap_s, is_stylized=True)
-
-
-def _crop_to_widescreen(frame: LabelledFrame) -> LabelledFrame:
-    frame.pixels[:_WIDESCREEN_PADDING_ROW_COUNT] = frame.pixels[-_WIDESCREEN_PADDING_ROW_COUNT:] = PADDING_VALUE
-    top = _WIDESCREEN_PADDING_ROW_COUNT * FRAME_HEIGHT / IMAGE_HEIGHT
-    bounds = (0, top, FRAME_WIDTH, FRAME_HEIGHT - top)
-    return LabelledFrame(frame.pixels, *crop_labels(frame.labels, frame.ignore_regions, bounds))
-
-
-def crop_labels(labels: Boxes, ignore_regions: Boxes, bounds: tuple[float, ...]) -> tuple[Boxes, Boxes]:
-    """Clip the boxes to `bounds`, (x0, y0, x1, y1). A label that loses 60% of its area becomes an ignore region."""
-    boxes = np.concatenate([labels, ignore_regions])
-    full_sizes = boxes[:, 3:] - boxes[:, 1:3]
-    boxes[:, 1:] = boxes[:, 1:].clip(bounds[:2] * 2, bounds[2:] * 2)
-    fractions = ((boxes[:, 3:] - boxes[:, 1:3]) / full_sizes).prod(1)
-    is_scored = (fractions > 0.4) & (np.arange(len(boxes)) < len(labels))
-    return boxes[is_scored], boxes[~is_scored & (fractions > 0)]
-
-
-def sample_synthetic_clip(seed: int, condition: Condition = "day") -> TrainingClip:
     def render_frame(time_s: float) -> LabelledFrame:
-        index = round((_CLIP_START_S + time_s) * FRAME_RATE_HZ)
+        index = round(time_s * FRAME_RATE_HZ)
         tracks = [
             replace(track, center_x=center_x, first_phase=track.first_phase + index * track.is_animated)
             for track in scene.tracks
             if abs((center_x := track.center_x + track.speed * index) - FRAME_WIDTH / 2) < FRAME_WIDTH
         ]
-        settings = replace(scene.settings, seed=seed + index, frame_count=1)
-        clip = render_scene(replace(scene, settings=settings, camera_lefts=scene.camera_lefts[:1], tracks=tracks))
-        pixels = cv2.resize(clip.frames[0], (IMAGE_WIDTH, IMAGE_HEIGHT), interpolation=cv2.INTER_NEAREST)
-        return LabelledFrame(np.asarray(pixels, np.uint8), clip.labels[0], clip.ignore_regions[0])
+        frame_settings, camera_lefts = replace(settings, seed=seed + index, frame_count=1), scene.camera_lefts[[index]]
+        clip = render_scene(replace(scene, settings=frame_settings, camera_lefts=camera_lefts, tracks=tracks))
+        return _enlarge_frame(LabelledFrame(clip.frames[0], clip.labels[0], clip.ignore_regions[0]), area)
 
-    generator = np.random.default_rng([seed, 1])
-    stride = int(generator.choice([1, 3, 7, 15], p=(0.88, 0.06, 0.03, 0.03)))
-    frame_count = int(_CLIP_START_S * FRAME_RATE_HZ) + CLIP_LENGTH * stride
-    scene = build_scene(SceneSettings(seed, frame_count, condition, activity=min(1, generator.uniform(0.3, 2))))
-    frames = list(map(render_frame, list_frame_times(stride / FRAME_RATE_HZ)))
-    history, frames = frames[:-CLIP_LENGTH], frames[-CLIP_LENGTH:]
-    return TrainingClip(history, frames, stride / FRAME_RATE_HZ)
+    seed, condition = int(generator.integers(FIRST_UNSEEN_SEED)), _CONDITIONS[generator.integers(len(_CONDITIONS))]
+    frame_count = round(_DURATION_S * FRAME_RATE_HZ) + 1
+    settings = SceneSettings(seed, frame_count, condition, is_moving=generator.random() < 0.45)
+    scene, zoom = build_scene(settings), max(1, generator.uniform(-0.3, 2.3))
+    width, height = round(FRAME_WIDTH / zoom), round(FRAME_HEIGHT / zoom)
+    left, top = (
+        round(generator.random() * (FRAME_WIDTH - width)),
+        round(generator.uniform(0.4, 1) * (FRAME_HEIGHT - height)),
+    )
+    area = (left, top, left + width, top + height)
+    return _render_clip(generator, render_frame, generator.choice([1, 3, 7], p=(0.9, 0.07, 0.03)) / FRAME_RATE_HZ)
+
+
+def _enlarge_frame(frame: LabelledFrame, area: tuple[int, int, int, int]) -> LabelledFrame:
+    """Return the input frame that shows `area` of a frame of 256 x 192 pixels."""
+    left, top, right, bottom = area
+    interpolation = cv2.INTER_NEAREST_EXACT if right - left == FRAME_WIDTH else cv2.INTER_LINEAR
+    pixels = cv2.resize(frame.pixels[top:bottom, left:right], (IMAGE_WIDTH, IMAGE_HEIGHT), interpolation=interpolation)
+    offset, factor = np.array([0, left, top, left, top], np.float32), FRAME_WIDTH / (right - left)
+    labels, ignore_regions = (scale_boxes(boxes - offset, factor) for boxes in (frame.labels, frame.ignore_regions))
+    return LabelledFrame(np.asarray(pixels, np.uint8), labels, ignore_regions)
+
+
+def crop_boxes(boxes: Boxes, bounds: tuple[float, ...]) -> tuple[Boxes, Boxes]:
+    """Return `boxes` clipped to `bounds` (x0, y0, x1, y1), and the fraction of each one's area that remains."""
+    clipped = boxes.copy()
+    clipped[:, 1:] = boxes[:, 1:].clip(bounds[:2] * 2, bounds[2:] * 2)
+    return clipped, ((clipped[:, 3:] - clipped[:, 1:3]) / np.maximum(boxes[:, 3:] - boxes[:, 1:3], 1e-6)).prod(1)
+
+
+def scale_boxes(boxes: Boxes, factor: float = INPUT_SCALE) -> Boxes:
+    """Scale the corners of rows of (class, x0, y0, x1, y1): by default from box coordinates to input pixels."""
+    return boxes * np.array([1, *[factor] * 4], np.float32)

@@ -1,77 +1,115 @@
-"""Turns training clips into the arrays that the network trains on. No pixel is kept."""
+"""Turns training clips into the arrays that the network trains on, as a camera's letterbox and warp would."""
 
-import math
-import mmap
-from collections.abc import Sequence
+import functools
+from collections.abc import Iterator, Sequence
 from typing import TypeAlias
 
 import cv2
 import numpy as np
-import torch
 from numpy.typing import NDArray
-from torch import Tensor
 
-from dpsplit.common.parallel import ProgressCallback, map_in_processes
-from dpsplit.detector.background import BackgroundModel, stack_blocks
-from dpsplit.detector.frames import Boxes
+from dpsplit.detector.background import BackgroundModel
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, INPUT_SCALE, PADDING_VALUE, Boxes, Pixels
 from dpsplit.detector.targets import assign_targets
-from dpsplit.pretraining.clips import CLIP_LENGTH, HISTORY_TIMES_S, ClipSource, TrainingClip
-from dpsplit.scenes.street.scene import LabelledFrame
+from dpsplit.detector.view import CameraView
+from dpsplit.detector.warp import SecretWarp
+from dpsplit.pretraining.clips import ClipSource, TrainingClip, crop_boxes
+from dpsplit.scenes.sprites import CLASS_NAMES, CYCLIST, PEDESTRIAN, VEHICLE
 
-# Tensors by name. The first axis of each is the clip.
-Examples: TypeAlias = dict[str, Tensor]
-_FRAME_COUNT = 8  # per clip
-
-
-def _ignore_absorbed_objects(
-    frame: LabelledFrame, history: Sequence[LabelledFrame], max_absorbed_fraction: float
-) -> tuple[Boxes, Boxes]:
-    """Ignore each object that was at its position in more than `max_absorbed_fraction` of `history`."""
-    earlier_labels = np.concatenate([earlier.labels for earlier in history])
-    tolerances = 0.25 * np.tile(frame.labels[:, 3:] - frame.labels[:, 1:3], 2)
-    match_counts = (np.abs(frame.labels[:, 1:] - earlier_labels[:, None, 1:]) < tolerances).all(2).sum(0)
-    is_absorbed = match_counts > max_absorbed_fraction * len(history)
-    return frame.labels[~is_absorbed], np.concatenate([frame.ignore_regions, frame.labels[is_absorbed]])
+# "image" and "motion" are planes, "identities" marks heads and plates, and "targets" is that of `assign_targets`.
+Example: TypeAlias = dict[str, NDArray[np.generic]]
+_WARP_COUNT = 24
+_HISTORY_INTERVAL_S = 5.0
+_MIN_FRACTION_IN_VIEW = 0.35
+_SUBPIXEL_BITS = 3
 
 
-def _build_arrays(generator: np.random.Generator, clip: TrainingClip) -> dict[str, NDArray[np.generic]]:
-    background, features, targets = BackgroundModel(), [], []
-    has_history = generator.random() > 0.2
-    if has_history:
-        for frame, time_s in zip(clip.history, HISTORY_TIMES_S, strict=True):
-            background.compute_features(frame.pixels, time_s)
-    max_absorbed_fraction = 0.45 if clip.is_stylized else math.inf
-    period = CLIP_LENGTH // _FRAME_COUNT
-    for index, frame in enumerate(clip.frames):
-        if has_history and index % period < period - 2:
+@functools.cache
+def _get_warp(index: int) -> SecretWarp:
+    """Index 0 is no warp."""
+    return SecretWarp(CameraView(fps=FRAME_RATE_HZ, warp_secret=bytes([index]) * 32 if index else None))
+
+
+def _sample_bounds(generator: np.random.Generator) -> tuple[int, int, int, int]:
+    """Return the area that a source of some aspect ratio fills."""
+    margin_x, margin_y = ((0, 0), (0, 24), (0, int(generator.integers(40))), (int(generator.integers(70)), 0))[
+        generator.choice(4, p=(0.6, 0.3, 0.06, 0.04))
+    ]
+    return margin_x, margin_y, FRAME_WIDTH - margin_x, FRAME_HEIGHT - margin_y
+
+
+def mark_identities(
+    generator: np.random.Generator, labels: Boxes, instances: Pixels | None, class_names: Sequence[str]
+) -> Pixels:
+    """Return a mask in box coordinates of the likely heads and plates. An object of a custom class may have both.
+
+    It also marks areas elsewhere, so that a repainted area is no sign of an object.
+    """
+    mask = np.zeros((FRAME_HEIGHT, FRAME_WIDTH), np.uint8)
+    ellipses = [(*generator.uniform(0, mask.shape[::-1]), *generator.uniform(1, 5, 2)) for _ in range(3)]
+    for number, (class_index, left, top, right, bottom) in enumerate(labels.tolist(), 1):
+        x, width, height = (left + right) / 2, right - left, bottom - top
+        name = class_names[int(class_index)].casefold()
+        if name not in (CLASS_NAMES[PEDESTRIAN], CLASS_NAMES[CYCLIST]):
+            plate_x = x + width * generator.uniform(-0.42, 0.42) * (generator.random() < 0.5)
+            radius = min(width, height) * generator.uniform(0.13, 0.24)
+            ellipses.append((plate_x, top + height * generator.normal(0.72, 0.04), radius, 0.45 * radius))
+        if name != CLASS_NAMES[VEHICLE]:
+            is_cyclist = name == CLASS_NAMES[CYCLIST]
+            # A wide box has only the upper part of a person.
+            size = max(height / 6.3, min(0.36 * width, 0.3 * height) * (not is_cyclist))
+            size *= generator.uniform(0.9, 1.2)
+            half_width = (1.1 if is_cyclist and instances is None else 0.45) * size
+            if instances is not None:
+                rows = instances[round(top * INPUT_SCALE) : round((top + 0.7 * size) * INPUT_SCALE) + 1]
+                columns = np.nonzero(rows == number)[1]
+                x = (columns.mean() + 0.5) / INPUT_SCALE if len(columns) else x
+            ellipses.append((x + generator.normal(0, 0.07 * size), top + 0.47 * size, half_width, 0.56 * size))
+    for x, y, *radii in ellipses:
+        if min(x, y) < 0:
             continue
-        planes = background.compute_features(frame.pixels, index * clip.gap_s)
-        if index % period == period - 1:
-            features.append(stack_blocks(planes))
-            history = clip.history if has_history else clip.frames[:index]
-            targets.append(assign_targets(*_ignore_absorbed_objects(frame, history, max_absorbed_fraction)))
-    return {"features": np.array(features), "targets": np.array(targets, np.float16)}
+        center, axes = (
+            [max(0, round(value * 2**_SUBPIXEL_BITS)) for value in pair]
+            for pair in ((x - 0.5, y - 0.5), np.subtract(radii, 0.3))
+        )
+        cv2.ellipse(mask, center, axes, 0, 0, 360, (1,), cv2.FILLED, shift=_SUBPIXEL_BITS)
+    return mask
 
 
-def _build_clip_examples(source: ClipSource, seed: int) -> Examples:
-    generator, clip = np.random.default_rng([seed, 2]), source(seed)
-    arrays = _build_arrays(generator, clip)
-    return {name: torch.from_numpy(array) for name, array in arrays.items()}
+def build_examples(generator: np.random.Generator, clip: TrainingClip, class_names: Sequence[str]) -> Iterator[Example]:
+    """Yield one example for each pair of `clip`."""
+    warp, bounds = _get_warp(int(generator.integers(-3, _WARP_COUNT).clip(0))), _sample_bounds(generator)
+    left, top, right, bottom = (INPUT_SCALE * bound for bound in bounds)
+    # A source with fewer pixels than the input is enlarged by repeating pixels.
+    scale = generator.uniform(0.45, 0.9) if generator.random() < 0.15 else 1
+    background = BackgroundModel()
+
+    def observe_frame(pixels: Pixels, timestamp_s: float) -> tuple[Pixels, Pixels]:
+        if scale < 1:
+            reduced = cv2.resize(pixels, None, None, scale, scale)
+            pixels = np.asarray(cv2.resize(reduced, pixels.shape[1::-1], interpolation=cv2.INTER_NEAREST_EXACT))
+        planes = warp.transform_frame(np.array(cv2.split(pixels), np.uint8).transpose(1, 2, 0)).transpose(2, 0, 1)
+        planes[:, :top] = planes[:, bottom:] = planes[..., :left] = planes[..., right:] = PADDING_VALUE
+        return planes, background.compute_features(planes.transpose(1, 2, 0), timestamp_s)
+
+    for index, pixels in enumerate(clip.history):
+        observe_frame(pixels, index * _HISTORY_INTERVAL_S)
+    timestamp_s = (len(clip.history) - 1) * _HISTORY_INTERVAL_S  # Frames at this time do not enter the background.
+    for previous_pixels, frame in clip.pairs:
+        observe_frame(previous_pixels, timestamp_s)
+        image, motion = observe_frame(frame.pixels, timestamp_s)
+        boxes, fractions = crop_boxes(np.concatenate([frame.labels, frame.ignore_regions]), bounds)
+        is_label = (fractions > _MIN_FRACTION_IN_VIEW) & (np.arange(len(boxes)) < len(frame.labels))
+        yield {
+            "image": image,
+            "motion": motion,
+            "identities": mark_identities(generator, frame.labels, clip.instances, class_names),
+            "targets": assign_targets(boxes[is_label], boxes[~is_label & (fractions > 0)]),
+        }
 
 
-def render_examples(source: ClipSource, seeds: range, on_progress: ProgressCallback | None = None) -> Examples:
-    """Render one clip per seed on all cores, into memory that forked processes share. A clip takes 2 MB."""
-    cv2.setNumThreads(1)
-    torch.set_num_threads(1)
-    examples = {}
-    for name, tensor in _build_clip_examples(source, seeds[0]).items():
-        shape = (len(seeds), *tensor.shape)
-        buffer = mmap.mmap(-1, math.prod(shape) * tensor.element_size())
-        examples[name] = torch.frombuffer(buffer, dtype=tensor.dtype).reshape(shape)
-
-    def store_clip(index: int) -> None:
-        for name, tensor in _build_clip_examples(source, seeds[index]).items():
-            examples[name][index] = tensor
-
-    list(map_in_processes(store_clip, range(len(seeds)), on_progress))
-    return examples
+def generate_examples(
+    source: ClipSource, generator: np.random.Generator, class_names: Sequence[str] = CLASS_NAMES
+) -> Iterator[Example]:
+    while True:
+        yield from build_examples(generator, source(generator), class_names)

@@ -2,53 +2,75 @@
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
 
 import onnx
 import torch
 from torch import Tensor
 
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH
-from dpsplit.detector.geometry import CLASS_COUNT
-from dpsplit.detector.graphs import GRADIENT_FILE_NAME, NETWORK_FILE_NAME, load_graphs, write_graph_index
-from dpsplit.detector.model import Model, build_model
+from dpsplit.common.errors import InvalidInputError
+from dpsplit.detector.background import FEATURE_COUNT
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SHAPE
+from dpsplit.detector.geometry import BOX_VALUE_COUNT
+from dpsplit.detector.graphs import GRADIENT_FILE_NAME, NETWORK_FILE_NAME, write_graph_index
+from dpsplit.detector.model import Model, Weights, check_model_format
 from dpsplit.detector.network import build_targets
-from dpsplit.detector.spec import DEFAULT_LOG_ASPECTS, DEFAULT_PRIORITY_CLASS, ModelSpec
 from dpsplit.detector.training_sample import FrameLabels
 from dpsplit.pretraining.gradient_graph import export_gradient_graph
-from dpsplit.pretraining.network import FEATURE_RANGE, TRAINABLE_LAYERS, DetectorNetwork
+from dpsplit.pretraining.network import INPUT_RANGES, TRAINABLE_LAYERS, DetectorNetwork, count_class_slots
 from dpsplit.pretraining.onnx_export import declare_constants, export_with_weights
 from dpsplit.pretraining.quantized_arithmetic import QuantizedArithmetic, QuantizedMap
-from dpsplit.scenes.sprites import CLASS_NAMES
+
+_INPUT_SHAPES = {
+    "image": (1, INPUT_SHAPE[0] // 4, INPUT_SHAPE[1] // 4, 16 * INPUT_SHAPE[2]),
+    "motion": (1, FRAME_HEIGHT // 4, FRAME_WIDTH // 4, 16 * FEATURE_COUNT),
+}
 
 
-def build_base_model(network: DetectorNetwork, metadata: Mapping[str, Any]) -> Model:
-    """Return a model without a basis. Its weights run as int8, so they are stored as float16."""
-    weights = {name: weight.half().numpy() for name, weight in network.state_dict().items()}
-    spec = ModelSpec(class_names=CLASS_NAMES, priority_class=DEFAULT_PRIORITY_CLASS, log_aspects=DEFAULT_LOG_ASPECTS)
-    return build_model(weights, spec, metadata)
+def extract_weights(network: DetectorNetwork) -> Weights:
+    """Return the weights of a model without a basis. They run as int8, so they are stored as float16."""
+    state = network.fold_normalization().state_dict()
+    return {name: weight.cpu().half().contiguous().numpy() for name, weight in state.items()}
 
 
-def load_network(model: Model) -> DetectorNetwork:
-    load_graphs().check_model(model)
-    network = DetectorNetwork()
-    network.load_state_dict({name: torch.tensor(value) for name, value in model.compute_network_weights().items()})
+def load_network(model: Model, class_names: Sequence[str]) -> DetectorNetwork:
+    """Return the network of `model` for `class_names`. A name that it knows, in any letter case, keeps its outputs."""
+    check_model_format(model)
+    network, weights = DetectorNetwork(count_class_slots(len(class_names))), model.compute_network_weights()
+    indexes = {name.casefold(): BOX_VALUE_COUNT + index for index, name in enumerate(model.class_names)}
+    rows = {row: row for row in range(BOX_VALUE_COUNT)} | {
+        row: indexes[name.casefold()]
+        for row, name in enumerate(class_names, BOX_VALUE_COUNT)
+        if name.casefold() in indexes
+    }
+    for name, weight in network.state_dict().items():
+        if name not in weights or weights[name].shape[1:] != weight.shape[1:]:
+            raise InvalidInputError(
+                f"the initial model has another architecture: it lacks {name} of {tuple(weight.shape)}"
+            )
+        if name.endswith((".output.weight", ".output.bias")):
+            weight[list(rows)] = torch.tensor(weights[name][list(rows.values())])
+        else:
+            weight.copy_(torch.tensor(weights[name]))
+    network.disable_unused_classes(len(class_names))
     return network
 
 
-def export_graphs(network: DetectorNetwork, output_directory: Path) -> None:
-    """Write what `load_graphs` reads. It depends on the architecture alone, not on the weights."""
+def export_graphs(output_directory: Path, *, class_count: int = 1) -> None:
+    """Write what `load_graphs` reads, for models with as many class outputs as one with `class_count` classes."""
+    network = DetectorNetwork(count_class_slots(class_count)).eval()
 
     def run_network(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
-        return [network(QuantizedArithmetic(), QuantizedMap(arrays["features"], FEATURE_RANGE)).codes]
+        maps = (QuantizedMap(arrays[name], value_range) for name, value_range in INPUT_RANGES.items())
+        return [network(QuantizedArithmetic(), *maps).codes]
 
-    weights, no_boxes = build_base_model(network, {}).weights, torch.empty(0, 5).numpy()
-    shape = (1, FRAME_HEIGHT // 4, FRAME_WIDTH // 4, network.stem.in_channels)
-    inputs = {"features": torch.zeros(shape, dtype=torch.uint8)}
+    weights, no_boxes = extract_weights(network), torch.empty(0, 5).numpy()
+    inputs = {name: torch.zeros(shape, dtype=torch.uint8) for name, shape in _INPUT_SHAPES.items()}
     targets = {name: torch.tensor(array) for name, array in build_targets(FrameLabels(no_boxes, no_boxes)).items()}
-    example = inputs | targets | {"negative_weights": torch.ones(CLASS_COUNT)}
+    example = inputs | targets | {"negative_weights": torch.ones(network.class_slot_count)}
     output_directory.mkdir(parents=True, exist_ok=True)
     network_graph = export_with_weights(network, run_network, inputs, ["predictions"])
     onnx.save(declare_constants(network_graph, weights), output_directory / NETWORK_FILE_NAME)
     onnx.save(export_gradient_graph(network, example, TRAINABLE_LAYERS), output_directory / GRADIENT_FILE_NAME)
-    write_graph_index(output_directory, weights, class_slot_count=CLASS_COUNT, trainable_layers=TRAINABLE_LAYERS)
+    write_graph_index(
+        output_directory, weights, class_slot_count=network.class_slot_count, trainable_layers=TRAINABLE_LAYERS
+    )

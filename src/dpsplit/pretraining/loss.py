@@ -1,41 +1,67 @@
-"""The detection loss."""
+"""The detection loss, and the penalty on outputs that depend on a face or a plate."""
+
+import functools
 
 import torch
 import torch.nn.functional as F
 from torch import Tensor
 
-from dpsplit.detector.geometry import BASE_SHIFT, BASE_SIZE, CLASS_COUNT, GRID, LOG_SIZE_GAIN, RELATIVE_SHIFT
+from dpsplit.detector import geometry
+from dpsplit.detector.geometry import BOX_VALUE_COUNT
 from dpsplit.detector.overlap import compute_iou_from_sizes
 from dpsplit.detector.targets import IGNORED
 
+# A purely focal loss pulls clear objects and clutter towards a score of 0.5, where the emission is most sensitive.
+_MIN_FOCAL_WEIGHT = 0.3
+_SENSITIVE_SCORES = (0.2, 0.7)  # the emission's ramp, with a margin
 
-def mirror_targets(targets: Tensor) -> Tensor:
-    """Return `targets` (..., 5, positions) of the horizontally flipped frames."""
-    mirrored = targets.unflatten(-1, GRID).flip(-1).flatten(-2)
-    mirrored[..., 0, :] *= -1
-    return mirrored
+
+def _decode_boxes(predictions: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+    """Return the shifts, the log sizes, and the sizes without a gradient. Each is (frames, 2, positions)."""
+    strides = _get_strides(predictions.device)
+    log_sizes = geometry.LOG_SIZE_GAIN * predictions[:, 2:BOX_VALUE_COUNT] + (geometry.BASE_SIZE * strides).log()
+    sizes = log_sizes.detach().clamp(0, 6).exp()
+    return predictions[:, :2] * (geometry.BASE_SHIFT * strides + geometry.RELATIVE_SHIFT * sizes), log_sizes, sizes
+
+
+_CPU_STRIDES = torch.tensor(geometry.STRIDES[:, 0])
+
+
+@functools.cache
+def _get_strides(device: torch.device) -> Tensor:
+    return _CPU_STRIDES.to(device)
 
 
 def compute_detection_losses(predictions: Tensor, targets: Tensor, negative_weights: Tensor | float = 1) -> Tensor:
-    """Return the loss of each frame of `predictions` (frames, 8, positions).
+    """Return the loss of each frame of `predictions` (frames, 4 + classes, positions).
 
     It is a quality focal loss whose target score rises steeply around an IoU of 0.5, plus an L1 loss relative to the
     box size. `negative_weights` scales each class's loss at the positions whose label is not that class.
     """
-    target_sizes, classes = targets[:, 2:4], targets[:, 4:]
-    log_sizes = LOG_SIZE_GAIN * predictions[:, 2:4]
-    base_sizes = torch.cat([torch.full_like(classes[:1, :, :1], size) for size in BASE_SIZE], 1)
-    sizes = base_sizes * log_sizes.detach().clamp(-3, 3).exp()
-    center_errors = (predictions[:, :2] * (BASE_SHIFT + RELATIVE_SHIFT * sizes) - targets[:, :2]).abs()
-    box_errors = center_errors / (target_sizes + 2) + 0.5 * (log_sizes - (target_sizes / base_sizes).log()).abs()
+    target_sizes, classes, logits = targets[:, 2:4], targets[:, 4:], predictions[:, BOX_VALUE_COUNT:]
+    shifts, log_sizes, sizes = _decode_boxes(predictions)
+    center_errors = (shifts - targets[:, :2]).abs()
+    box_errors = 1.5 * center_errors / (target_sizes + 2) + 0.75 * (log_sizes - target_sizes.log()).abs()
 
     overlaps = ((sizes + target_sizes) / 2 - center_errors.detach()).minimum(sizes.minimum(target_sizes)).clamp(min=0)
-    overlap_ratios = compute_iou_from_sizes(overlaps, sizes, target_sizes, axis=-2)
-    qualities = (1.8 * overlap_ratios - 0.35).clamp(0.05, 1.0)
-    is_positive = (classes == torch.arange(CLASS_COUNT)[:, None]).float()
+    qualities = (2 * compute_iou_from_sizes(overlaps, sizes, target_sizes, axis=-2) - 0.35).clamp(0.1, 1.0)
+    is_positive = (classes == torch.arange(logits.shape[1], device=logits.device)[:, None]).float()
     scores = qualities * is_positive
-    logits = predictions[:, 4 : 4 + CLASS_COUNT]
-    weights = ((logits.sigmoid() - scores).square() + 0.05) * (classes != IGNORED)
+    weights = ((logits.sigmoid() - scores).square() + _MIN_FOCAL_WEIGHT) * (classes != IGNORED)
     weights = weights * (is_positive + (1 - is_positive) * negative_weights)
     score_losses = (F.softplus(logits) - logits * scores) * weights
-    return 2 * score_losses.sum((1, 2)) + (box_errors * (classes >= 0)).sum((1, 2))
+    return score_losses.sum((1, 2)) + (box_errors * (classes >= 0)).sum((1, 2))
+
+
+def compute_identity_losses(predictions: Tensor, other_predictions: Tensor) -> Tensor:
+    """Return for each pair of frames how far its candidates differ: boxes relative to their size, and scores."""
+    (shifts, log_sizes, sizes), (other_shifts, other_log_sizes, _) = map(
+        _decode_boxes, (predictions, other_predictions)
+    )
+    scores, other_scores = (values[:, BOX_VALUE_COUNT:].sigmoid() for values in (predictions, other_predictions))
+    differences = torch.cat([(shifts - other_shifts) / sizes, 0.8 * (log_sizes - other_log_sizes)], 1)
+    box_distances = (differences.square().sum(1) + 1e-6).sqrt()
+    weights = scores.maximum(other_scores).amax(1).detach().square()
+    ramp_differences = scores.clamp(*_SENSITIVE_SCORES) - other_scores.clamp(*_SENSITIVE_SCORES)
+    score_distances = 0.3 * (scores - other_scores).abs() + 2 * ramp_differences.abs()
+    return (4 * box_distances * weights).sum(1) + score_distances.sum((1, 2))

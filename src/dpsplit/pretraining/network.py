@@ -1,84 +1,187 @@
-"""The device's network in PyTorch."""
+"""The device's network in PyTorch. journal/detector-network.md explains its size."""
 
+import copy
 import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import torch
 from torch import Tensor, nn
 
 from dpsplit.detector.background import FEATURE_COUNT
-from dpsplit.detector.geometry import PREDICTION_SIZE
-from dpsplit.pretraining.arithmetic import RESIDUAL_RANGE, Arithmetic, Map, Range
+from dpsplit.detector.geometry import BOX_VALUE_COUNT
+from dpsplit.pretraining.arithmetic import RESIDUAL_RANGE, Arithmetic, Map, Range, build_signed_range
+from dpsplit.pretraining.depthwise import convolve_depthwise
 from dpsplit.pretraining.loss import compute_detection_losses
 
-TRAINABLE_LAYERS = (
-    "stem",
-    "fine_downsampling",
-    "middle_downsampling",
-    "middle_input",
-    "middle",
-    "middle_upsampling",
-    "hidden",
-    "output",
-)
-FEATURE_RANGE = Range(-1, 2)  # of the codes 0 to 255 of the network's input
-_INITIAL_LOGIT = -4.0
+TRAINABLE_LAYERS = tuple(f"{level}.{name}" for level in ("fine", "middle", "coarse") for name in ("fusion", "output"))
+TRAINABLE_LAYERS += ("fine.lateral", "middle.lateral", "motion_input")
+# The values of the codes 0 to 255 of the network's inputs.
+INPUT_RANGES = {"image": build_signed_range(2), "motion": Range(-1, 2)}
+_INITIAL_LOGIT, _UNUSED_LOGIT = -4.5, -20.0
+_HIDDEN_WIDTH = 64
+# ONNX Runtime's fastest convolution kernel needs a multiple of this many output channels.
+_CHANNEL_BLOCK_SIZE = 16
 
 
-def build_convolution(
-    input_count: int,
-    output_count: int,
-    kernel_size: int = 1,
-    *,
-    stride: int = 1,
-    gain: float = math.sqrt(2),
-    bias: float | Tensor = 0.0,
-) -> nn.Conv2d:
-    layer = nn.Conv2d(input_count, output_count, kernel_size, stride, kernel_size // 2)
-    nn.init.normal_(layer.weight, std=gain / math.sqrt(layer.weight[0].numel()))
-    layer.get_parameter("bias").data[:] = bias
-    return layer
+class BlockShape(NamedTuple):
+    """An inverted bottleneck of MobileNetV4. A kernel size of 0 omits that depthwise convolution."""
+
+    first_kernel_size: int
+    hidden_width: int
+    second_kernel_size: int
+    output_width: int
+    stride: int = 1
 
 
-def convert_features(codes: Tensor, dtype: torch.dtype) -> Tensor:
-    """Map uint8 (frames, rows, columns, channels) to the network's floating-point input."""
-    return (codes.to(dtype) * ((FEATURE_RANGE.high - FEATURE_RANGE.low) / 255) + FEATURE_RANGE.low).permute(0, 3, 1, 2)
+MIDDLE_BLOCKS = (BlockShape(5, 192, 5, 96, 2), *[BlockShape(0, 192, 3, 96)] * 2, BlockShape(3, 384, 0, 96))
+COARSE_BLOCKS = (BlockShape(3, 576, 3, 128, 2), BlockShape(5, 512, 5, 128))
 
 
-def _add_upsampled(arithmetic: Arithmetic, layer: nn.Conv2d, coarse: Map, fine: Map) -> Map:
-    return arithmetic.add(fine, arithmetic.upsample(arithmetic.convolve(layer, coarse, RESIDUAL_RANGE)))
+def count_class_slots(class_count: int) -> int:
+    """Return the number of class outputs: 12 for up to 12 classes, so that the packaged graphs serve those models."""
+    return class_count + -(BOX_VALUE_COUNT + class_count) % _CHANNEL_BLOCK_SIZE
+
+
+def convert_codes(codes: Tensor, name: str, dtype: torch.dtype) -> Tensor:
+    """Map the codes of the input `name` to the values that the int8 graph reads."""
+    low, high = INPUT_RANGES[name]
+    return codes.to(dtype) * ((high - low) / 255) + low
+
+
+class Convolution(nn.Conv2d):
+    """A convolution whose batch normalisation exists only in a training that starts without a model."""
+
+    def __init__(self, input_count: int, output_count: int, size: int = 1, *, stride: int = 1, groups: int = 1) -> None:
+        super().__init__(input_count, output_count, size, stride, size // 2, groups=groups)
+        self.normalization: nn.BatchNorm2d | None = None
+
+    def fold_weights(self) -> tuple[Tensor, Tensor]:
+        """Return the weight and the bias that include the normalisation, with its running statistics."""
+        if (norm := self.normalization) is None:
+            assert self.bias is not None
+            return self.weight, self.bias
+        gains = norm.weight * (norm.get_buffer("running_var") + norm.eps).rsqrt()
+        return self.weight * gains[:, None, None, None], norm.bias - gains * norm.get_buffer("running_mean")
+
+    def forward(self, maps: Tensor) -> Tensor:
+        if self.normalization is not None and self.normalization.training:
+            return self.normalization(self._convolve(maps, self.weight, None))
+        return self._convolve(maps, *self.fold_weights())
+
+    def _convolve(self, maps: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
+        if self.groups > 1 and self.training and maps.is_cpu:
+            return convolve_depthwise(maps, weight, bias, self.stride[0])
+        return self._conv_forward(maps, weight, bias)
+
+
+class _Block(nn.Module):
+    def __init__(self, input_width: int, shape: BlockShape) -> None:
+        super().__init__()
+        first_size, width, second_size, output_width, stride = shape
+        self.first = Convolution(input_width, input_width, first_size, groups=input_width) if first_size else None
+        self.expansion = Convolution(input_width, width)
+        self.second = Convolution(width, width, second_size, stride=stride, groups=width) if second_size else None
+        self.projection = Convolution(width, output_width)
+        self._is_residual = stride == 1
+
+    def forward(self, arithmetic: Arithmetic, inputs: Map) -> Map:
+        maps = arithmetic.convolve(self.first, inputs, RESIDUAL_RANGE) if self.first else inputs
+        maps = arithmetic.convolve(self.expansion, maps)
+        maps = arithmetic.convolve(self.second, maps) if self.second else maps
+        maps = arithmetic.convolve(self.projection, maps, RESIDUAL_RANGE)
+        return arithmetic.add(inputs, maps, RESIDUAL_RANGE) if self._is_residual else maps
+
+
+class _Level(nn.Module):
+    """One grid of the feature pyramid, with its predictions."""
+
+    def __init__(self, input_width: int, width: int, coarser_width: int, class_slot_count: int) -> None:
+        super().__init__()
+        self.lateral = Convolution(input_width, width)
+        self.upsampling = Convolution(coarser_width, 4 * width) if coarser_width else None
+        self.fusion = Convolution(width, width, 3)
+        self.hidden = Convolution(width, _HIDDEN_WIDTH)
+        self.output = nn.Conv2d(_HIDDEN_WIDTH, BOX_VALUE_COUNT + class_slot_count, 1)
+        nn.init.normal_(self.output.weight, std=0.1 / math.sqrt(_HIDDEN_WIDTH))
+        self.output.bias = nn.Parameter(torch.tensor([0.0] * BOX_VALUE_COUNT + [_INITIAL_LOGIT] * class_slot_count))
+
+    def forward(self, arithmetic: Arithmetic, inputs: Map, coarser: Map | None) -> tuple[Map, Map]:
+        """Return the features for the next finer level, and the predictions."""
+        if self.upsampling is None:
+            maps = arithmetic.convolve(self.lateral, inputs)
+        else:
+            upsampled = arithmetic.upsample(arithmetic.convolve(self.upsampling, coarser, RESIDUAL_RANGE))
+            maps = arithmetic.add(arithmetic.convolve(self.lateral, inputs, RESIDUAL_RANGE), upsampled)
+        maps = arithmetic.convolve(self.fusion, maps)
+        return maps, arithmetic.compute_logits(self.output, arithmetic.convolve(self.hidden, maps))
+
+
+def _build_stage(input_width: int, shapes: tuple[BlockShape, ...]) -> nn.ModuleList:
+    widths = [input_width, *(shape.output_width for shape in shapes)]
+    return nn.ModuleList(map(_Block, widths, shapes))
 
 
 class DetectorNetwork(nn.Module):
-    """A feature pyramid on one clean frame's differences to its background, stacked in blocks of 4 x 4 pixels."""
+    """A shortened MobileNetV4 and a feature pyramid. Both inputs are stacked in blocks of 4 x 4 pixels.
 
-    def __init__(self) -> None:
+    The image has 512 x 384 pixels. The motion planes have half that size, and join at the stride of the finest grid.
+    """
+
+    def __init__(self, class_slot_count: int = count_class_slots(1)) -> None:
         super().__init__()
-        self.stem = build_convolution(16 * FEATURE_COUNT, 32, gain=1)
-        self.fine_downsampling = build_convolution(32, 32, 3, stride=2)
-        self.middle_downsampling = build_convolution(32, 64, 3, stride=2)
-        self.middle_input = build_convolution(64, 64, 3)
-        self.coarse_downsampling = build_convolution(64, 96, 3, stride=2)
-        self.coarse = nn.ModuleList(build_convolution(96, 96, 3) for _ in range(2))
-        self.coarse_upsampling = build_convolution(96, 4 * 64, gain=0.5)
-        self.middle = build_convolution(64, 64, 3)
-        self.middle_upsampling = build_convolution(64, 4 * 32, gain=0.5)
-        self.hidden = build_convolution(32, 32, 3)
-        biases = torch.tensor([0.0] * 4 + [_INITIAL_LOGIT] * (PREDICTION_SIZE - 4))
-        self.output = build_convolution(32, PREDICTION_SIZE, gain=0.1, bias=biases)
+        self.class_slot_count = class_slot_count
+        self.stem_input, self.stem_output = Convolution(16 * 3, 32), Convolution(32, 32)
+        self.downsampling, self.appearance = Convolution(32, 96, 3, stride=2), Convolution(96, 64)
+        self.motion_input, self.motion_output = Convolution(16 * FEATURE_COUNT, 48), Convolution(48, 64)
+        self.middle_blocks, self.coarse_blocks = _build_stage(64, MIDDLE_BLOCKS), _build_stage(96, COARSE_BLOCKS)
+        self.coarse = _Level(128, 96, 0, class_slot_count)
+        self.middle = _Level(96, 64, 96, class_slot_count)
+        self.fine = _Level(64, 32, 64, class_slot_count)
 
-    def forward(self, arithmetic: Arithmetic, features: Map) -> Map:
-        fine = arithmetic.convolve(self.fine_downsampling, arithmetic.convolve(self.stem, features))
-        middle = arithmetic.convolve(self.middle_input, arithmetic.convolve(self.middle_downsampling, fine))
-        coarse = arithmetic.convolve(self.coarse_downsampling, middle)
-        for layer in self.coarse:
-            assert isinstance(layer, nn.Conv2d)
-            coarse = arithmetic.convolve(layer, coarse)
-        middle = arithmetic.convolve(self.middle, _add_upsampled(arithmetic, self.coarse_upsampling, coarse, middle))
-        hidden = arithmetic.convolve(self.hidden, _add_upsampled(arithmetic, self.middle_upsampling, middle, fine))
-        return arithmetic.compute_logits(self.output, hidden)
+    def compute_stem(self, arithmetic: Arithmetic, image: Map) -> Map:
+        return arithmetic.convolve(self.stem_output, arithmetic.convolve(self.stem_input, image))
+
+    def forward(self, arithmetic: Arithmetic, image: Map, motion: Map) -> Map:
+        """Return (frames, 4 + class slots, positions), with the positions of `detector.geometry`."""
+        maps = arithmetic.convolve(self.downsampling, self.compute_stem(arithmetic, image))
+        motion = arithmetic.convolve(self.motion_output, arithmetic.convolve(self.motion_input, motion), RESIDUAL_RANGE)
+        stages = [arithmetic.add(arithmetic.convolve(self.appearance, maps), motion, RESIDUAL_RANGE)]
+        for blocks in (self.middle_blocks, self.coarse_blocks):
+            maps = stages[-1]
+            for block in blocks:
+                maps = block(arithmetic, maps)
+            stages.append(maps)
+        maps, coarse_predictions = self.coarse(arithmetic, stages[2], None)
+        maps, middle_predictions = self.middle(arithmetic, stages[1], maps)
+        _, fine_predictions = self.fine(arithmetic, stages[0], maps)
+        return arithmetic.join_positions([fine_predictions, middle_predictions, coarse_predictions])
 
     def compute_loss(self, arrays: Mapping[str, Tensor]) -> Tensor:
         """Return the loss of one example of `detector.gradients`."""
-        predictions = self(Arithmetic(), convert_features(arrays["features"], torch.float32)).flatten(2)
+        inputs = (convert_codes(arrays[name], name, torch.float32).permute(0, 3, 1, 2) for name in INPUT_RANGES)
+        predictions = self(Arithmetic(), *inputs)
         return compute_detection_losses(predictions, arrays["targets"], arrays["negative_weights"][:, None]).sum()
+
+    @torch.no_grad()
+    def disable_unused_classes(self, class_count: int) -> None:
+        """Make the class slots from `class_count` on add nothing to the loss or to its gradient."""
+        for level in (self.fine, self.middle, self.coarse):
+            level.output.weight[BOX_VALUE_COUNT + class_count :] = 0
+            level.output.get_parameter("bias")[BOX_VALUE_COUNT + class_count :] = _UNUSED_LOGIT
+
+    def list_convolutions(self) -> list[Convolution]:
+        return [module for module in self.modules() if isinstance(module, Convolution)]
+
+    def add_normalization(self) -> None:
+        for layer in self.list_convolutions():
+            layer.normalization = nn.BatchNorm2d(layer.out_channels, momentum=0.02)
+            layer.get_parameter("bias").requires_grad_(False)
+
+    def fold_normalization(self) -> "DetectorNetwork":
+        """Return a copy without batch normalisation, which computes what this network does in evaluation mode."""
+        network = copy.deepcopy(self)
+        for layer in network.list_convolutions():
+            layer.weight, layer.bias = (nn.Parameter(value.detach()) for value in layer.fold_weights())
+            layer.normalization = None
+        return network

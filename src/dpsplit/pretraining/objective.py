@@ -1,26 +1,109 @@
-"""The training loss on a random batch of the examples."""
+"""The training loss of a batch: random colours and mirroring, and pairs that differ only in faces and plates."""
 
+import functools
+from typing import NamedTuple
+
+import numpy as np
 import torch
+import torch.nn.functional as F
 from torch import Tensor
 
-from dpsplit.detector.background import FEATURE_COUNT
+from dpsplit.detector.frames import INPUT_SCALE, PADDING_VALUE
+from dpsplit.detector.geometry import CENTERS, LEVEL_SHAPES
 from dpsplit.pretraining.arithmetic import Arithmetic
-from dpsplit.pretraining.examples import Examples
-from dpsplit.pretraining.loss import compute_detection_losses, mirror_targets
-from dpsplit.pretraining.network import DetectorNetwork, convert_features
-from dpsplit.pretraining.teacher import get_fast_dtype
+from dpsplit.pretraining.loss import compute_detection_losses, compute_identity_losses
+from dpsplit.pretraining.network import DetectorNetwork, convert_codes
+from dpsplit.pretraining.replay_buffer import Batch
+
+_SIGNED_PLANE_ZERO = 128
 
 
-class Objective:
-    def __init__(self, network: DetectorNetwork, examples: Examples, batch_size: int) -> None:
-        self.network, self._batch_size = network, batch_size
-        self._features, self._targets = (examples[name].flatten(0, 1) for name in ("features", "targets"))
+class Losses(NamedTuple):
+    detection: Tensor
+    identity: Tensor
 
-    def compute_loss(self) -> Tensor:
-        indexes = torch.randint(len(self._features), (self._batch_size,))
-        codes, targets = self._features.index_select(0, indexes), self._targets[indexes].float()
-        half = self._batch_size // 2
-        codes[:half] = codes[:half].unflatten(3, (4 * FEATURE_COUNT, 4)).flip(2, 4).flatten(3)
-        targets[:half] = mirror_targets(targets[:half])
-        predictions = self.network(Arithmetic(), convert_features(codes, get_fast_dtype()))
-        return compute_detection_losses(predictions.float().contiguous().flatten(2), targets).mean()
+
+@functools.cache
+def _get_mirrored_positions(device: torch.device) -> Tensor:
+    levels = np.split(np.arange(len(CENTERS)), np.cumsum(np.prod(LEVEL_SHAPES, 1))[:-1])
+    mirrored = [level.reshape(shape)[:, ::-1].ravel() for level, shape in zip(levels, LEVEL_SHAPES, strict=True)]
+    return torch.tensor(np.concatenate(mirrored), device=device)
+
+
+def mirror_examples(batch: Batch, selection: slice) -> None:
+    for name in ("image", "motion", "identities"):
+        batch[name][selection] = batch[name][selection].flip(-1)
+    targets = batch["targets"]
+    targets[selection] = targets[selection].index_select(-1, _get_mirrored_positions(targets.device))
+    targets[selection, 0] *= -1
+
+
+def _draw_normals(like: Tensor, *shape: int) -> Tensor:
+    """Return (frames, *shape), padded with axes of length 1 to four axes."""
+    return torch.randn((len(like), *shape, 1, 1, 1)[:4], dtype=like.dtype, device=like.device)
+
+
+def _draw_events(like: Tensor, probability: float) -> Tensor:
+    return (torch.rand((len(like), 1, 1, 1), device=like.device) < probability).to(like.dtype)
+
+
+def _change_colors(image: Tensor) -> Tensor:
+    """Vary the hue, saturation, contrast and brightness. Some frames are grey, as a camera's are at night."""
+    identity = torch.eye(3, dtype=image.dtype, device=image.device)[..., None]
+    saturation = (1 + 0.3 * _draw_normals(image)).clamp(min=0) * _draw_events(image, 0.93)
+    mixing = 0.1 * _draw_normals(image, 3, 3)
+    matrix = saturation * (identity + mixing - mixing.mean(2, keepdim=True)) + (1 - saturation) / 3
+    contrast = (0.22 * _draw_normals(image) - 0.05).exp()
+    matrix = matrix * contrast * (1 + 0.04 * _draw_normals(image, 3))
+    offset = (1 - contrast) * 90 + 16 * _draw_normals(image)
+    changed = torch.baddbmm(offset[..., 0], matrix[..., 0], image.flatten(2)).view_as(image).clamp(0, 255)
+    is_padding = (image[:, 1:2] == PADDING_VALUE) & (image[:, :1] == image[:, 2:])
+    return torch.where(is_padding, image, changed)
+
+
+def _draw_texture(like: Tensor, plane_count: int) -> Tensor:
+    """Return noise of the size of `like` that varies between objects, and within a head or a plate."""
+    height, width = like.shape[2:]
+    coarse = F.interpolate(_draw_normals(like, plane_count, 12, 16), (48, 64), mode="bilinear")
+    middle = coarse + 0.45 * _draw_normals(like) * _draw_normals(like, plane_count, 48, 64)
+    fine = F.interpolate(middle, (192, 256), mode="bilinear")
+    fine = fine + 0.3 * _draw_normals(like) * _draw_normals(like, 1, 192, 256)
+    return F.interpolate(fine, (height, width))
+
+
+def repaint_identities(image: Tensor, motion: Tensor, identities: Tensor) -> tuple[Tensor, Tensor]:
+    """Return the inputs with other pixels inside the mask `identities`: a random texture, or the pixels beside it."""
+    texture, is_erased = _draw_texture(motion, 5), _draw_events(image, 0.2)
+    colors = F.interpolate(110 + 60 * texture[:, :1] + 18 * texture[:, 1:4], scale_factor=INPUT_SCALE).clamp(0, 255)
+    colors = torch.lerp(colors, image.roll(20, 3), is_erased)
+    # A still head differs from the background by nothing, whatever its colour. A moving one differs by any amount.
+    is_moving = F.avg_pool2d(motion[:, :1], 5, 1, 2) > 30
+    magnitudes = (motion[:, :3] * (1 + 0.4 * texture[:, 1:4]) + 70 * texture[:, 4:] * is_moving).clamp(0, 255)
+    signed = torch.where(is_moving, _SIGNED_PLANE_ZERO + 30 * texture[:, :1], motion[:, 3:]).clamp(0, 255)
+    changes = torch.lerp(torch.cat([magnitudes, signed], 1), motion.roll(10, 3), is_erased)
+    opacity = identities[:, None].to(image.dtype) * (0.9 + 0.3 * _draw_normals(image)).clamp(0.3, 1)
+    image_opacity = F.interpolate(opacity, scale_factor=INPUT_SCALE)
+    return torch.lerp(image, colors, image_opacity), torch.lerp(motion, changes, opacity)
+
+
+def stack_planes(planes: Tensor) -> Tensor:
+    """Return `F.pixel_unshuffle(planes, 4)` with its channels last in memory. Moving whole words is 5 times as fast."""
+    words = planes.contiguous().view(torch.int64).unflatten(3, (planes.shape[3] // 4, -1)).unflatten(2, (-1, 4))
+    return words.permute(0, 2, 4, 1, 3, 5).flatten(3).view(planes.dtype).permute(0, 3, 1, 2)
+
+
+def compute_losses(network: DetectorNetwork, batch: Batch, dtype: torch.dtype, *, has_pairs: bool) -> Losses:
+    """Return the mean losses of a frame. With `has_pairs`, half of `batch` also runs with other faces and plates."""
+    mirror_examples(batch, slice(int(torch.randint(2, ())), None, 2))
+    image, motion, targets = _change_colors(batch["image"].to(dtype)), batch["motion"].to(dtype), batch["targets"]
+    frame_count, pair_count = len(image), (len(image) + 1) // 2 * has_pairs
+    if pair_count:
+        repainted = repaint_identities(image[:pair_count], motion[:pair_count], batch["identities"][:pair_count])
+        image, motion, targets = map(
+            torch.cat, zip((image, motion, targets), (*repainted, targets[:pair_count]), strict=True)
+        )
+    inputs = stack_planes(convert_codes(image, "image", dtype)), stack_planes(convert_codes(motion, "motion", dtype))
+    with torch.autocast(image.device.type, torch.bfloat16, enabled=dtype == torch.bfloat16):
+        predictions = network(Arithmetic(), *inputs).float()
+    identity_losses = compute_identity_losses(predictions[:pair_count], predictions[frame_count:])
+    return Losses(compute_detection_losses(predictions, targets).mean(), identity_losses.sum() / max(1, pair_count))

@@ -1,67 +1,102 @@
-"""The optimisation loop, which each replica runs on its own core."""
+"""The optimisation loop, which runs on a GPU or in each replica on its own core."""
 
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
 import torch
 from torch import Tensor, nn
 
-from dpsplit.pretraining.objective import Objective
-from dpsplit.pretraining.optimizer import Optimizer
+from dpsplit.pretraining.network import DetectorNetwork
+from dpsplit.pretraining.objective import compute_losses
+from dpsplit.pretraining.replay_buffer import Batch
 from dpsplit.pretraining.replicas import Replica
-from dpsplit.pretraining.teacher import get_fast_dtype
 
-_LEARNING_RATE, WEIGHT_DECAY, _MAX_GRADIENT_NORM = 0.0025, 0.03, 30.0
-_MAX_FILTER_NORM = 1.4
-_WARM_UP_STEP_COUNT, _REPORT_STEP_COUNT = 30, 20
-
-
-@torch.no_grad()
-def constrain_filters(network: nn.Module) -> None:
-    """Centre the hidden spatial filters and limit their norms. Larger ones would saturate the fixed int8 ranges."""
-    first_layer, *other_layers = (module for module in network.modules() if isinstance(module, nn.Conv2d))
-    first_layer.weight.renorm_(2, 0, 2 * _MAX_FILTER_NORM)
-    for layer in other_layers:
-        if layer.kernel_size != (1, 1):
-            layer.weight.sub_(layer.weight.mean((1, 2, 3), keepdim=True)).renorm_(2, 0, _MAX_FILTER_NORM)
+_WEIGHT_DECAY, _MAX_GRADIENT_NORM = 0.05, 200.0
+_WARM_UP_STEP_COUNT = 40
+_HOST_AVERAGING_INTERVAL_S = 4.0
 
 
-def compute_learning_rate(step_count: int, elapsed_fraction: float) -> float:
-    return _LEARNING_RATE * min(step_count / _WARM_UP_STEP_COUNT, 1, 1.3 * (1 - elapsed_fraction))
+class Schedule(NamedTuple):
+    """The learning rate and the identity loss's weight each move linearly from their first value to their second.
+
+    From `frozen_fraction` of the duration on, batch normalisation keeps its statistics, as it does on a device.
+    """
+
+    duration_s: float
+    learning_rates: tuple[float, float]
+    identity_weights: tuple[float, float]
+    frozen_fraction: float = 0.0
 
 
-def run_step(objective: Objective, optimizer: Optimizer, replica: Replica, autocast: torch.autocast) -> Tensor:
-    """Update the weights once and return the loss."""
-    parameters = list(objective.network.parameters())
-    objective.network.zero_grad()
-    with autocast:
-        loss = objective.compute_loss()
-    loss.backward()
-    replica.average_within_host([parameter.grad for parameter in parameters if parameter.grad is not None])
-    nn.utils.clip_grad_norm_(parameters, _MAX_GRADIENT_NORM)
-    with autocast:
-        optimizer.apply_gradients()
-    constrain_filters(objective.network)
-    return loss.detach()
+class Progress(NamedTuple):
+    step_count: int
+    fraction: float
+    detection_loss: float
+    identity_loss: float
 
 
-def minimize_objective(
-    objective: Objective,
+class _Optimizer:
+    """Muon for the dense hidden convolutions, and AdamW for the rest. The network must have its channels last."""
+
+    def __init__(self, network: DetectorNetwork) -> None:
+        self._weights = [layer.weight for layer in network.list_convolutions() if layer.groups == 1]
+        self._matrices = [_view_matrix(weight.detach()) for weight in self._weights]
+        weight_ids = set(map(id, self._weights))
+        others = [value for value in network.parameters() if value.requires_grad and id(value) not in weight_ids]
+        self._optimizers = (
+            torch.optim.Muon(self._matrices, weight_decay=_WEIGHT_DECAY, momentum=0.9, adjust_lr_fn="match_rms_adamw"),
+            torch.optim.AdamW(others, betas=(0.9, 0.99), weight_decay=0, fused=True),
+        )
+
+    def apply_gradients(self, learning_rate: float) -> None:
+        for matrix, weight in zip(self._matrices, self._weights, strict=True):
+            assert weight.grad is not None
+            matrix.grad = _view_matrix(weight.grad)
+        for optimizer in self._optimizers:
+            optimizer.param_groups[0]["lr"] = learning_rate
+            optimizer.step()
+
+
+def _view_matrix(weight: Tensor) -> Tensor:
+    return weight.permute(0, 2, 3, 1).view(len(weight), -1)
+
+
+def minimize_losses(
+    network: DetectorNetwork,
+    sample_batch: Callable[[], Batch],
+    schedule: Schedule,
+    *,
+    dtype: torch.dtype,
     replica: Replica,
-    duration_s: float,
-    on_progress: Callable[[int, float, float], None],
+    on_progress: Callable[[Progress], None],
+    start_fraction: float = 0,
 ) -> None:
-    """Train for `duration_s`. `on_progress` receives the step count, the elapsed fraction and the loss."""
-    optimizer = Optimizer(objective.network, weight_decay=WEIGHT_DECAY)
-    autocast = torch.autocast("cpu", enabled=get_fast_dtype() == torch.bfloat16)
-
-    start_s, step_count, elapsed_fraction = time.monotonic(), 0, torch.zeros(())
-    while (fraction := float(elapsed_fraction)) < 1:
-        loss_sum = 0.0
-        for _ in range(_REPORT_STEP_COUNT):
+    """Run the schedule from `start_fraction` on. Afterwards all replicas have equal weights."""
+    optimizer = _Optimizer(network.train())
+    normalizations = [module for module in network.modules() if isinstance(module, nn.BatchNorm2d)]
+    statistics = [buffer for buffer in network.buffers() if buffer.is_floating_point()]
+    elapsed_s = torch.tensor(start_fraction * schedule.duration_s, device=next(network.parameters()).device)
+    start_s, step_count = time.monotonic() - float(elapsed_s), 0
+    while (fraction := float(elapsed_s) / schedule.duration_s) < 1:
+        learning_rate, identity_weight = (
+            first + fraction * (last - first) for first, last in (schedule.learning_rates, schedule.identity_weights)
+        )
+        for normalization in normalizations:
+            normalization.train(fraction < schedule.frozen_fraction)
+        reports, end_s = [], min(float(elapsed_s) + _HOST_AVERAGING_INTERVAL_S, schedule.duration_s)
+        while float(elapsed_s) < end_s:
             step_count += 1
-            optimizer.learning_rate.fill_(compute_learning_rate(step_count, fraction))
-            loss_sum += run_step(objective, optimizer, replica, autocast).item()
-        # Replicas must agree on the learning rate and on the last step.
-        replica.average_within_host([elapsed_fraction.fill_((time.monotonic() - start_s) / duration_s)])
-        on_progress(step_count, min(1, float(elapsed_fraction)), loss_sum / _REPORT_STEP_COUNT)
+            network.zero_grad()
+            losses = compute_losses(network, sample_batch(), dtype, has_pairs=identity_weight > 0)
+            (losses.detection + identity_weight * losses.identity).backward()
+            gradients = [parameter.grad for parameter in network.parameters() if parameter.grad is not None]
+            reports.append(torch.stack(losses).detach())
+            # Replicas must agree on the time, which decides the learning rate and the last step.
+            replica.average_within_host([*gradients, reports[-1], elapsed_s.fill_(time.monotonic() - start_s)])
+            nn.utils.clip_grad_norm_(network.parameters(), _MAX_GRADIENT_NORM)
+            optimizer.apply_gradients(learning_rate * min(1, step_count / _WARM_UP_STEP_COUNT))
+        mean_losses = torch.stack(reports).mean(0)
+        replica.average_within_host([*statistics, mean_losses])
+        replica.average_across_hosts([*network.parameters(), *statistics, mean_losses, elapsed_s])
+        on_progress(Progress(step_count, min(1, float(elapsed_s) / schedule.duration_s), *mean_losses.tolist()))

@@ -4,21 +4,17 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import torch
-import torch.nn.functional as F
 from torch import Tensor, nn
 
 from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, LOGIT_RANGE, Arithmetic, Range
 
 # Without VNNI, x86 sums two products of uint8 and int8 in a saturating int16: 2 x 255 x 64 still fits.
 _MAX_WEIGHT_CODE = 64
-# ONNX Runtime's fastest convolution kernel needs a multiple of this many output channels.
-_CHANNEL_BLOCK_SIZE = 16
 
 
 class QuantizedMap(NamedTuple):
     codes: Tensor  # uint8, of shape (frames, rows, columns, channels)
     value_range: Range
-    padded_codes: Tensor | None = None  # of a convolution: `codes`, and unused channels up to a whole block
 
 
 def _get_step(value_range: Range) -> float:
@@ -41,7 +37,7 @@ def _apply_operator(
     biases: Sequence[Tensor] = (),
     **attributes: Any,
 ) -> QuantizedMap:
-    arguments = [argument for codes, value_range, _ in maps for argument in (codes, *_build_parameters(value_range))]
+    arguments = [argument for codes, value_range in maps for argument in (codes, *_build_parameters(value_range))]
     arguments += [*weights, *_build_parameters(output_range), *biases]
     codes = torch.onnx.ops.symbolic(
         f"com.microsoft::{name}", arguments, attributes, dtype=torch.uint8, shape=shape, version=1
@@ -54,13 +50,12 @@ class QuantizedArithmetic(Arithmetic):
 
     def convolve(self, layer: nn.Conv2d, maps: QuantizedMap, output_range: Range = HIDDEN_RANGE) -> QuantizedMap:
         assert layer.bias is not None
-        padding = (0, -layer.out_channels % _CHANNEL_BLOCK_SIZE)
-        weight, bias = F.pad(layer.weight, (0, 0) * 3 + padding), F.pad(layer.bias, padding)
+        weight, bias = layer.weight, layer.bias
         scales = weight.abs().flatten(1).amax(1).clamp(min=1e-4) / _MAX_WEIGHT_CODE
         weights = (weight / scales.reshape(-1, 1, 1, 1)).round().to(torch.int8)
         biases = (bias / (scales * _get_step(maps.value_range))).round().int()
         sizes = [-(-size // stride) for size, stride in zip(maps.codes.shape[1:3], layer.stride, strict=True)]
-        padded_codes = _apply_operator(
+        return _apply_operator(
             "QLinearConv",
             [maps],
             output_range,
@@ -70,8 +65,8 @@ class QuantizedArithmetic(Arithmetic):
             channels_last=1,
             strides=list(layer.stride),
             pads=[*layer.padding, *layer.padding],
-        ).codes
-        return QuantizedMap(padded_codes[..., : layer.out_channels], output_range, padded_codes)
+            group=layer.groups,
+        )
 
     def compute_logits(self, layer: nn.Conv2d, maps: QuantizedMap) -> QuantizedMap:
         return self.convolve(layer, maps, LOGIT_RANGE)
@@ -79,9 +74,12 @@ class QuantizedArithmetic(Arithmetic):
     def add(self, first: QuantizedMap, second: QuantizedMap, output_range: Range = HIDDEN_RANGE) -> QuantizedMap:
         return _apply_operator("QLinearAdd", [first, second], output_range, first.codes.shape)
 
-    def upsample(self, maps: QuantizedMap, block_width: int = 2) -> QuantizedMap:
+    def upsample(self, maps: QuantizedMap) -> QuantizedMap:
         _, row_count, column_count, channel_count = maps.codes.shape
         order = torch.arange(2 * column_count).reshape(-1, 2).T.flatten()  # Gather is faster than Transpose
         blocks = maps.codes.reshape(-1, 2 * column_count, channel_count // 2).index_select(1, order)
-        shape = (-1, 2 * row_count, block_width * column_count, channel_count // (2 * block_width))
+        shape = (-1, 2 * row_count, 2 * column_count, channel_count // 4)
         return maps._replace(codes=blocks.reshape(shape))
+
+    def join_positions(self, levels: Sequence[QuantizedMap]) -> QuantizedMap:
+        return levels[0]._replace(codes=torch.cat([maps.codes.flatten(1, 2) for maps in levels], 1))

@@ -81,6 +81,12 @@ def _fold_normalization(layer: Any) -> None:
     layer.normalization = nn.Identity()
 
 
+def normalize_image(image: Image.Image) -> Tensor:
+    """Return (1, 3, rows, columns) with the statistics that pretrained models expect."""
+    pixels = torch.tensor(np.asarray(image))
+    return ((pixels - torch.tensor(IMAGENET_MEAN)) / torch.tensor(IMAGENET_DEVIATION))[None].permute(0, 3, 1, 2)
+
+
 @torch.inference_mode()
 def detect_objects(image: Image.Image, *, pixel_count: int = _DEFAULT_PIXEL_COUNT) -> Boxes:
     """Return rows of (x0, y0, x1, y1, score, class index), in fractions of the RGB `image`'s size.
@@ -89,8 +95,7 @@ def detect_objects(image: Image.Image, *, pixel_count: int = _DEFAULT_PIXEL_COUN
     """
     model, scale = load_teacher(), (pixel_count / (image.width * image.height)) ** 0.5 / _BACKBONE_STRIDE
     width, height = (max(1, round(side * scale)) * _BACKBONE_STRIDE for side in image.size)
-    pixels = torch.tensor(np.asarray(image.resize((width, height), Image.Resampling.BICUBIC)))
-    inputs = ((pixels - torch.tensor(IMAGENET_MEAN)) / torch.tensor(IMAGENET_DEVIATION))[None].permute(0, 3, 1, 2)
+    inputs = normalize_image(image.resize((width, height), Image.Resampling.BICUBIC))
     hidden = model.model(inputs.to(get_fast_dtype())).last_hidden_state[0].float()
     probabilities = model.class_labels_classifier(hidden).softmax(1)
     centers, sizes = model.bbox_predictor(hidden).sigmoid().chunk(2, 1)

@@ -2,98 +2,151 @@
 
 import copy
 import functools
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from typing import NamedTuple
+from pathlib import Path
 
+import cv2
+import numpy as np
+import safetensors.torch
 import torch
 
+from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.files import write_file_atomically
 from dpsplit.common.parallel import count_cores
 from dpsplit.detector.basis import attach_basis
-from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import Model
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import Model, build_model
+from dpsplit.detector.spec import ModelSpec
 from dpsplit.detector.training_sample import FrameLabels, FramePair, TrainingSample
-from dpsplit.pretraining.clips import ClipSource, TrainingClip, sample_procedural_clip
-from dpsplit.pretraining.examples import Examples, render_examples
-from dpsplit.pretraining.export import build_base_model, load_network
-from dpsplit.pretraining.network import DetectorNetwork
-from dpsplit.pretraining.objective import Objective
-from dpsplit.pretraining.optimization import minimize_objective
+from dpsplit.pretraining import backbone
+from dpsplit.pretraining.clips import ClipSource, TrainingClip
+from dpsplit.pretraining.examples import Example, generate_examples
+from dpsplit.pretraining.export import extract_weights, load_network
+from dpsplit.pretraining.network import DetectorNetwork, count_class_slots
+from dpsplit.pretraining.optimization import Progress, Schedule, minimize_losses
+from dpsplit.pretraining.replay_buffer import Batch, ReplayBuffer, render_in_process
 from dpsplit.pretraining.replicas import Replica, run_replicas
-from dpsplit.scenes.clips import FIRST_UNSEEN_SEED
+from dpsplit.pretraining.teacher import get_fast_dtype
 
-_BATCH_SIZE = 24  # per step and replica
-_BASIS_CLIP_COUNT = 100
-_SEED_STRIDE = 2**16
-# One core renders a clip in about 1 s, so this takes about a fifth of the time. A clip's examples take 2 MB.
-_CLIPS_PER_CORE_SECOND, _MAX_CLIP_COUNT = 0.2, 5000
+BASIS_SAMPLE_COUNT = 120
+_BATCH_SIZE, _BUFFER_CAPACITY = 4, 256  # examples per replica, of 1 MB each
+_STEM_IMAGE_COUNT, _STEM_BATCH_SIZE = 200, 8
+_FRACTION_NAME = "elapsed_fraction"
 
 
 @dataclass(frozen=True, kw_only=True)
 class TrainingSettings:
-    """Rendering adds about a fifth to `duration_s`. Without `initial_model`, the weights start at random."""
+    """Without `initial_model`, the weights start from the ImageNet backbone. `spec` has the classes of `source`."""
 
     duration_s: float
-    source: ClipSource = sample_procedural_clip
-    initial_model: Model | None = None
+    source: ClipSource
+    spec: ModelSpec
+    graphs: Graphs
+    initial_model: Model | None
+    checkpoint_path: Path
     seed: int = 0
     process_count: int = 8
 
+    @property
+    def schedule(self) -> Schedule:
+        if self.initial_model is None:
+            return Schedule(self.duration_s, (3e-3, 0), (0.5, 4), frozen_fraction=0.7)
+        return Schedule(self.duration_s, (3e-4, 0), (4, 4))
 
-class TrainingProgress(NamedTuple):
-    stage: str  # "clips" or "network"
-    step_count: int
-    fraction: float
-    loss: float | None = None
+    def generate_examples(self, *indexes: int) -> Iterator[Example]:
+        return generate_examples(self.source, np.random.default_rng([self.seed, *indexes]), self.spec.class_names)
 
 
-def train_network(settings: TrainingSettings, on_progress: Callable[[TrainingProgress], None]) -> Model:
+def train_network(
+    settings: TrainingSettings, on_progress: Callable[[Progress], None], *, resume: bool = False
+) -> Model:
     """Return a model that rounds can train. `on_progress` may be called in a forked process."""
-    torch.set_num_threads(1)
+    torch.set_num_threads(1)  # Neither library's threads survive a fork.
+    cv2.setNumThreads(1)
     torch.manual_seed(settings.seed)
-    network = load_network(settings.initial_model) if settings.initial_model else DetectorNetwork()
-    core_seconds = settings.duration_s * min(settings.process_count, count_cores())
-    first_seed = settings.seed * _SEED_STRIDE % FIRST_UNSEEN_SEED
-    seeds = range(first_seed, first_seed + min(2 + round(_CLIPS_PER_CORE_SECOND * core_seconds), _MAX_CLIP_COUNT))
-    examples = render_examples(
-        settings.source,
-        seeds,
-        lambda count, total_count: on_progress(TrainingProgress("clips", count, count / total_count)),
-    )
+    if settings.initial_model is None:
+        network = DetectorNetwork(count_class_slots(len(settings.spec.class_names)))
+        network.add_normalization()
+    else:
+        network = load_network(settings.initial_model, settings.spec.class_names)
+    start_fraction = _load_checkpoint(network, settings.checkpoint_path) if resume else 0
+    if settings.initial_model is None and not resume:
+        examples = itertools.islice(settings.generate_examples(), _STEM_IMAGE_COUNT)
+        images = torch.tensor(np.array([example["image"] for example in examples]))
+        backbone.initialize_network(network, lambda: images[torch.randint(len(images), (_STEM_BATCH_SIZE,))])
     network.share_memory()
-    run_replicas(functools.partial(_train_replica, network, examples, settings, on_progress), settings.process_count)
-    samples = (select_sample(settings.source(seed)) for seed in seeds[:_BASIS_CLIP_COUNT])
-    return attach_basis(load_graphs(), build_base_model(network, {}), samples)
+    train_replica = functools.partial(_train_replica, network, settings, start_fraction, on_progress)
+    run_replicas(train_replica, min(settings.process_count, count_cores()))
+    return finish_model(network, settings.spec, settings.graphs, settings.source)
 
 
-def select_sample(clip: TrainingClip) -> TrainingSample:
-    """Return four pairs of consecutive frames, spread over `clip`."""
-    step = len(clip.frames) // 4
-    pairs = list(zip(clip.frames[::step], clip.frames[1::step], strict=True))
+def finish_model(network: DetectorNetwork, spec: ModelSpec, graphs: Graphs, source: ClipSource) -> Model:
+    """Return the model of `network`, with the basis in which rounds train, estimated on clips of `source`."""
+    network.disable_unused_classes(len(spec.class_names))
+    generator = np.random.default_rng(0)
+    samples = (_select_sample(source(generator)) for _ in range(BASIS_SAMPLE_COUNT))
+    return attach_basis(graphs, build_model(extract_weights(network), spec, {}), samples)
+
+
+def _select_sample(clip: TrainingClip) -> TrainingSample:
+    """A device's background is the median of a sample's first frames, so a collage gives its own as two of three."""
+    pairs = clip.pairs[::4] if len(clip.pairs) > 1 else [*[(clip.history[0], clip.pairs[0][1])] * 2, *clip.pairs]
     return TrainingSample(
-        [FramePair(previous.pixels, frame.pixels) for previous, frame in pairs],
+        [FramePair(previous_pixels, frame.pixels) for previous_pixels, frame in pairs],
         [FrameLabels(frame.labels, frame.ignore_regions) for _, frame in pairs],
     )
 
 
+def _load_checkpoint(network: DetectorNetwork, path: Path) -> float:
+    """Return the fraction of the schedule that had elapsed."""
+    try:
+        tensors = safetensors.torch.load_file(path)
+        fraction = float(tensors.pop(_FRACTION_NAME))
+        network.load_state_dict(tensors)
+    except (OSError, KeyError, RuntimeError, safetensors.SafetensorError) as error:
+        raise InvalidInputError(f"{path}: is no checkpoint of a training with these options: {error!r:.200}") from error
+    return fraction
+
+
 def _train_replica(
     shared_network: DetectorNetwork,
-    examples: Examples,
     settings: TrainingSettings,
-    on_progress: Callable[[TrainingProgress], None],
+    start_fraction: float,
+    on_progress: Callable[[Progress], None],
     replica: Replica,
 ) -> None:
-    def report_progress(step_count: int, fraction: float, loss: float) -> None:
-        if replica.index == 0:
-            on_progress(TrainingProgress("network", step_count, fraction, loss))
+    def sample_batch() -> Batch:
+        collect_examples(buffer)
+        return buffer.sample_batch(_BATCH_SIZE)
 
-    torch.manual_seed(settings.seed * _SEED_STRIDE + replica.index)
+    def report_progress(progress: Progress) -> None:
+        if replica.index % replica.host_replica_count == 0:
+            tensors = {name: tensor.contiguous() for name, tensor in network.state_dict().items()}
+            tensors[_FRACTION_NAME] = torch.tensor(progress.fraction)
+            write_file_atomically(settings.checkpoint_path, safetensors.torch.save(tensors))
+        if replica.index == 0:
+            on_progress(progress)
+
+    torch.manual_seed(int(np.random.default_rng([settings.seed, replica.index]).integers(2**62)))
     torch.set_flush_denormal(True)
     network = copy.deepcopy(shared_network).to(memory_format=torch.channels_last)  # type: ignore[call-overload]
-    replica.join_groups()
-    try:
-        minimize_objective(Objective(network, examples, _BATCH_SIZE), replica, settings.duration_s, report_progress)
-    finally:
-        replica.leave_groups()
+    buffer = ReplayBuffer(_BUFFER_CAPACITY)
+    # A resumed training draws other examples than its first part did.
+    with render_in_process(settings.generate_examples(replica.index, round(1e6 * start_fraction))) as collect_examples:
+        replica.join_groups()
+        try:
+            minimize_losses(
+                network,
+                sample_batch,
+                settings.schedule,
+                dtype=get_fast_dtype(),
+                replica=replica,
+                on_progress=report_progress,
+                start_fraction=start_fraction,
+            )
+        finally:
+            replica.leave_groups()
     if replica.index == 0:
         shared_network.load_state_dict(network.state_dict())

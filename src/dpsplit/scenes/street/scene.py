@@ -30,14 +30,17 @@ class LabelledFrame(NamedTuple):
 
 
 class StreetScene:
-    """A random camera, street and traffic for the times from 0 to `duration_s`. Equal arguments give equal frames."""
+    """A random camera, street and traffic for the times from 0 to `duration_s`. Equal arguments give equal frames.
 
-    def __init__(self, seed: int, duration_s: float) -> None:
+    A `background` of 512 x 384 pixels replaces the procedural one.
+    """
+
+    def __init__(self, seed: int, duration_s: float, background: Pixels | None = None) -> None:
         generator = np.random.default_rng(seed)
         self._seed = seed
         self.is_highway = generator.random() < 0.11
         self.camera = sample_camera(generator, is_highway=self.is_highway)
-        self._background = imaging.sample_background(generator)
+        self._background = imaging.sample_background(generator) if background is None else background
         self._occluder_mask = imaging.sample_occluder_mask(generator)
         self._object_texture = imaging.sample_object_texture(generator)
         self._is_night = generator.random() < 0.12
