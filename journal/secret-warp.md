@@ -25,7 +25,11 @@ In a running camera the caches are cold, and the warp took 1.25 ms. Skipping the
 
 ## Cost in accuracy
 
-The device's own mAP50 on five synthetic clips of each kind, with the first single network: 0.976 without and 0.971 with the warp on fixed cameras, and 0.686 and 0.678 on moving ones. Cyclist recall fell by 0.02 and 0.04. Running the network a second time on the plain frame would avoid that, at twice the cost.
+The device's own mAP50 on five synthetic clips of each kind, with the first single network: 0.976 without and 0.971 with the warp on fixed cameras, and 0.686 and 0.678 on moving ones. Cyclist recall fell by 0.02 and 0.04.
+
+On the ten fixed cameras and the driving one, the mean fell from 0.578 to 0.559 with that network, and from 0.718 to 0.705 with early weights of the network that also reads appearance. There it cost 0.05 to 0.06 on the overhead and the driving camera, 0.02 on the bridge, and at most 0.01 elsewhere. Each figure is one run with one secret.
+
+Running the network a second time on the plain frame would avoid that, at twice the cost.
 
 ## The secret
 

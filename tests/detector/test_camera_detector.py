@@ -65,15 +65,11 @@ def test_each_track_names_the_one_local_box_that_fits_it_best():
     tracks = np.array([[11, 12, 31, 58, 0.9, 0], [100, 50, 160, 90, 0.9, 1], [200, 9, 220, 40, 1, 0]], np.float32)
     boxes = fuse_reply(LOCAL_BOXES, encode_reply(Reply(tracks, np.array([0, 8, 9]), 3)))
     assert boxes[:, 6].tolist() == [0, NO_TRACK, NO_TRACK]
-    assert boxes[0, 4] > LOCAL_BOXES[0, 4] and (boxes[1:, :6] == LOCAL_BOXES[1:]).all()
 
 
 @given(st.binary(max_size=8) | st.binary(min_size=200, max_size=1200))
-def test_no_reply_moves_removes_or_lowers_a_local_box(reply):
-    boxes = fuse_reply(LOCAL_BOXES, reply)
-    boxes, expected = (rows[rows[:, 0].argsort()] for rows in (boxes, LOCAL_BOXES))
-    assert (boxes[:, [0, 1, 2, 3, 5]] == expected[:, [0, 1, 2, 3, 5]]).all()
-    assert ((expected[:, 4] <= boxes[:, 4]) & (boxes[:, 4] <= 1)).all()
+def test_no_reply_changes_a_local_box(reply):
+    np.testing.assert_array_equal(fuse_reply(LOCAL_BOXES, reply)[:, :6], LOCAL_BOXES)
 
 
 @given(arrays(np.float32, (6, 6), elements=st.sampled_from([np.nan, np.inf, -np.inf, 0, -1, 0.5, 1, 40, 1e6])))

@@ -1,4 +1,4 @@
-"""A frame's result: the device's own boxes, with what the edge's tracks add to them."""
+"""A frame's result: the device's own boxes, with the identifiers of the edge's tracks."""
 
 import numpy as np
 
@@ -9,7 +9,6 @@ from dpsplit.detector.replies import decode_reply
 
 NO_TRACK = -1
 _MIN_OVERLAP = 0.15  # a reply's box is coarse: it has passed through the jitter and the grid
-_MAX_ODDS_GAIN = 1.0
 
 
 def compute_local_boxes(candidates: Boxes) -> Boxes:
@@ -18,9 +17,10 @@ def compute_local_boxes(candidates: Boxes) -> Boxes:
 
 
 def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
-    """Append a column of track identifiers to `local_boxes`, and raise the odds of each box that a track supports.
+    """Append a column of track identifiers to `local_boxes`. Each track names the one box that fits it best.
 
-    The local boxes come from the clean frame, so no reply can move or remove one, or add one of its own.
+    The local boxes come from the clean frame, so no reply changes one. Raising the scores of tracked boxes lowered the
+    accuracy on real cameras (journal/fusion.md).
     """
     boxes = np.full((len(local_boxes), 7), NO_TRACK, np.float32)
     boxes[:, :6] = local_boxes
@@ -28,14 +28,11 @@ def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
         return boxes
     tracks, track_ids, _ = decode_reply(reply)
     overlaps = compute_iou(boxes[:, None], tracks) * (boxes[:, 5:6] == tracks[:, 5])
-    supports = overlaps * tracks[:, 4] * (overlaps >= _MIN_OVERLAP)
-    affinities = supports * boxes[:, 4:5]
+    affinities = overlaps * (overlaps >= _MIN_OVERLAP) * tracks[:, 4] * boxes[:, 4:5]
     for _ in range(min(affinities.shape)):
         box_index, track_index = divmod(int(affinities.argmax()), len(tracks))
         if affinities[box_index, track_index] <= 0:
             break
         affinities[box_index] = affinities[:, track_index] = 0
-        score = float(boxes[box_index, 4])
-        increase = _MAX_ODDS_GAIN * float(supports[box_index, track_index]) * score
-        boxes[box_index, 4], boxes[box_index, 6] = (score + increase) / (1 + increase), track_ids[track_index]
-    return boxes.take(np.argsort(-boxes[:, 4], kind="stable"), 0)
+        boxes[box_index, 6] = track_ids[track_index]
+    return boxes
