@@ -72,6 +72,7 @@ def print_counts(
     as_json: JsonOption = False,
 ) -> None:
     """Print stored line crossings and zone occupancy. Time without a feed is missing, never zero."""
+    import asyncio
     import contextlib
 
     import msgspec
@@ -88,7 +89,7 @@ def print_counts(
         row_count = 0
         async for page in counts.fetch_counts(runtime, CountsRequest(boundaries, device_id, shape_name)):
             if csv_file:
-                csv_file.write(counts.format_csv_rows(page, boundaries, now_s))
+                csv_file.write(await asyncio.to_thread(counts.format_csv_rows, page, boundaries, now_s))
             if page.series and as_json:
                 content = msgspec.json.encode(list(counts.generate_rows(page, boundaries, now_s)))
                 typer.echo((b"," if row_count else b'{"rows":[') + content[1:-1], nl=False)

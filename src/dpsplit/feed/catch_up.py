@@ -42,7 +42,8 @@ _GROUP_COMMIT_INTERVAL_S = 0.05
 _TARGET_COMMIT_BYTES = 2**19
 _MAX_QUERY_DELAY_S = 0.5
 _MAX_START_WAIT_S = DEFAULT_TIMEOUT_S + 0.5
-_BACKLOG_TIMEOUT_S = 15  # an edge that is known to hold more is not given up after one slow answer
+# The size and timeout of a read. A large one hides an edge's delay; a short one soon shows that an edge is down.
+_POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
 _PEER_INTERVAL_S = 1
 _PAGE_TIMEOUT_S = 10
 _OPEN_MINUTE_DURATION_S = 75
@@ -110,22 +111,19 @@ class CatchUp:
         await wait_with_timeout(self._wait_for_edges(start_s), _MAX_QUERY_DELAY_S)
 
     async def _follow_edge(self, endpoint: Endpoint) -> NoReturn:
-        progress, tail, answered_at_s = self._edges.setdefault(endpoint.name, _EdgeProgress()), b"", -math.inf
+        progress, tail = self._edges.setdefault(endpoint.name, _EdgeProgress()), b""
         position = await self._thread.run_function(lambda: self._thread.state.read_last_report(endpoint.name))
         while True:
-            start_s, request = time.monotonic(), ReadReportsRequest(*position, self._can_publish())
+            size_bytes, timeout_s = _BACKLOG_LIMITS if progress.remaining_count else _POLL_LIMITS
+            start_s, request = time.monotonic(), ReadReportsRequest(*position, self._can_publish(), size_bytes)
             try:
-                response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request)
+                response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request, timeout_s=timeout_s)
             except DpsplitError:
-                if progress.remaining_count and time.monotonic() < answered_at_s + _BACKLOG_TIMEOUT_S:
-                    await asyncio.sleep(_POLL_INTERVAL_S)
-                    continue
                 progress.is_reachable, progress.remaining_count = False, 0
                 if tail and await self._submit_reports(endpoint.name, tail):
                     tail = b""
             else:
                 progress.is_reachable, progress.remaining_count = True, response.remaining_count
-                answered_at_s = time.monotonic()
                 if response.reports:
                     if not await self._submit_reports(endpoint.name, response.reports):
                         await asyncio.sleep(_POLL_INTERVAL_S)

@@ -78,11 +78,15 @@ def _list_devices(connection: sqlite3.Connection, request: CountsRequest, count:
 def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict[str, list[tuple[int, bytes, int]]]:
     """Return the identifier, names and `is_current` of each device's layouts, the current one first."""
     query = """
-        SELECT device_id, layout_id, names, is_current FROM layouts
-        WHERE device_id IN (SELECT value FROM json_each(?)) ORDER BY device_id, is_current DESC, layout_id
+        SELECT json_group_array(json_array(device_id, -is_current, layout_id, hex(names))) FROM layouts
+        WHERE device_id IN (SELECT value FROM json_each(?))
     """
-    rows = connection.execute(query, [json.dumps(device_ids)]).fetchall()
-    return {name: [row[1:] for row in group] for name, group in itertools.groupby(rows, lambda row: row[0])}
+    layouts: dict[str, list[tuple[int, bytes, int]]] = {}
+    for device_id, is_current, layout_id, names in sorted(
+        json.loads(connection.execute(query, [json.dumps(device_ids)]).fetchone()[0])
+    ):
+        layouts.setdefault(device_id, []).append((layout_id, bytes.fromhex(names), is_current))
+    return layouts
 
 
 @functools.lru_cache(maxsize=1024)

@@ -5,6 +5,7 @@ A commit appends its records to `pending_counts`, unsorted. After a minute they 
 crossing costs a row of its own. `copied_counts` holds the hours that came from another service or from a backup.
 """
 
+import binascii
 import json
 import sqlite3
 from collections.abc import Sequence
@@ -58,8 +59,13 @@ class RecordReader:
         return count_records.join_records(part.tobytes() for part in parts)
 
     def _select_rows(self, table: str, column: str, layout_ids: Sequence[int]) -> list[tuple[int, bytes]]:
-        query = f"SELECT layout_id, records FROM {table} WHERE {column} {_IN_ARRAY} AND layout_id {_IN_ARRAY}"
-        return self._execute(query, [json.dumps(self._keys[table]), json.dumps(layout_ids)]).fetchall()
+        """All rows arrive as one text, since a thread must acquire the interpreter lock again after each row."""
+        query = f"""
+            SELECT json_group_array(layout_id), group_concat(hex(records)) FROM {table}
+            WHERE {column} {_IN_ARRAY} AND layout_id {_IN_ARRAY}
+        """
+        identifiers, text = self._execute(query, [json.dumps(self._keys[table]), json.dumps(layout_ids)]).fetchone()
+        return list(zip(json.loads(identifiers), map(binascii.a2b_hex, text.split(",")), strict=True)) if text else []
 
     def _read_pending_records(self, shard: int) -> Records:
         if shard not in self._pending_records:

@@ -47,7 +47,7 @@ class CountWriter:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
         self._claims = CrossingClaims(connection)
-        self._cameras: dict[bytes, bytes] = {}  # packed results of `_add_camera`, which join into an array
+        self._cameras: dict[bytes, bytes] = {}  # results of `_add_camera`, which join into an array
         self._class_set_ids: dict[tuple[str, ...], int] = {}
         self._records: list[bytes] = []
 
@@ -102,7 +102,8 @@ class CountWriter:
             statement = (
                 "UPDATE layouts SET is_current = layout_id = ?1 WHERE device_id = ?2 AND is_current != (layout_id = ?1)"
             )
-            self._execute(statement, [self._add_camera(encode_camera(device_id, names))[0], device_id])
+            layout_id, _ = _CAMERA_STRUCT.unpack(self._add_camera(encode_camera(device_id, names)))
+            self._execute(statement, [layout_id, device_id])
 
     def add_layout(self, layout_id: int, device_id: str, names: ShapeNames) -> None:
         self._execute(
@@ -112,14 +113,14 @@ class CountWriter:
     def add_class_set(self, class_set_id: int, class_names: tuple[str, ...]) -> None:
         self._execute("INSERT OR IGNORE INTO class_sets VALUES (?, ?)", [class_set_id, encode_message(class_names)])
 
-    def _add_camera(self, camera: bytes) -> tuple[int, int]:
-        """Return the identifier of the layout, and the index of its device among the claims."""
+    def _add_camera(self, camera: bytes) -> bytes:
+        """Return, packed, the identifier of the layout, and the index of its device among the claims."""
         if camera not in self._cameras:
             device_id, names = decode_camera(camera)
             self.add_layout(layout_id := count_records.compute_layout_id(device_id, names), device_id, names)
             device_key = count_records.compute_layout_id(device_id, ShapeNames((), ()))
             self._cameras[camera] = _CAMERA_STRUCT.pack(layout_id, self._claims.get_device_index(device_key))
-        return _CAMERA_STRUCT.unpack(self._cameras[camera])
+        return self._cameras[camera]
 
     def _get_class_set_id(self, class_names: tuple[str, ...]) -> int:
         if class_names not in self._class_set_ids:
@@ -131,9 +132,8 @@ class CountWriter:
         """Return the report without the crossings that another session has supplied, and its records."""
         reported = report.records
         count_records.check_records(reported["series"], reported["total"], reported["peak"])
-        for camera in itertools.filterfalse(self._cameras.__contains__, report.cameras):
-            self._add_camera(camera)
-        content = b"".join(map(self._cameras.__getitem__, report.cameras))
+        get_known = self._cameras.get
+        content = b"".join([get_known(camera) or self._add_camera(camera) for camera in report.cameras])
         layout_ids, device_indexes = np.frombuffer(content, "<i8").reshape(-1, 2).T
         if (is_duplicate := self._claims.claim_crossings(report, device_indexes)).any():
             corrections = [

@@ -65,7 +65,7 @@ _SETUP_STEP_COUNT = 2000
 _MAX_CONCURRENT_QUERY_COUNT = 2
 _MAX_QUERY_WAIT_S = 2
 # SQLite releases the interpreter lock for each row, and the default interval of 5 ms would then stall the state thread.
-_THREAD_SWITCH_INTERVAL_S = 0.0001
+_THREAD_SWITCH_INTERVAL_S = 0.0005
 _GC_THRESHOLD_OBJECT_COUNT = 50_000
 
 ResultT = TypeVar("ResultT")

@@ -1,5 +1,6 @@
 """Queries stored counts as rows, and writes them as CSV."""
 
+import asyncio
 import csv
 import datetime
 import functools
@@ -113,17 +114,25 @@ def _parse_time(name: str, text: str, next_minute: int) -> float:
 
 
 async def fetch_counts(runtime: Runtime, request: CountsRequest) -> AsyncIterator[CountsResponse]:
-    """Yield the pages of a query. A line or zone that no selected camera has is an error."""
+    """Yield the pages of a query, each while the next is on its way. A line or zone that no selected camera has is an error."""
     if request.device_id is not None:
         check_name(request.device_id)
-    first_device_id: str | None = ""
+
+    def request_page(first_device_id: str) -> asyncio.Task[CountsResponse]:
+        page_request = structs.replace(request, first_device_id=first_device_id)
+        return asyncio.create_task(call_feed_service(runtime, QUERY_COUNTS, page_request))
+
+    task: asyncio.Task[CountsResponse] | None = request_page("")
     has_series = False
-    while first_device_id is not None:
-        response = await call_feed_service(
-            runtime, QUERY_COUNTS, structs.replace(request, first_device_id=first_device_id)
-        )
-        first_device_id, has_series = response.next_device_id, has_series or bool(response.series)
-        yield response
+    try:
+        while task:
+            response = await task
+            has_series = has_series or bool(response.series)
+            task = request_page(response.next_device_id) if response.next_device_id else None
+            yield response
+    finally:
+        if task:
+            task.cancel()
     if request.shape_name is not None and not has_series:
         raise InvalidInputError(f"no counts exist for a line or zone named {request.shape_name!r}")
 

@@ -153,6 +153,7 @@ class ReadReportsRequest(Struct, frozen=True):
     run_id: Count = 0
     number: Count = 0
     can_publish: bool = False
+    target_size_bytes: Annotated[int, Meta(ge=1, le=2**22)] = 2**16
 
 
 class ReadReportsResponse(Struct):

@@ -20,7 +20,6 @@ from dpsplit.protocol.count_messages import (
 FILE_NAME = "reports.sqlite"
 FORMAT_VERSION = 1
 _APPLICATION_ID = int.from_bytes(b"dprl")
-_TARGET_RESPONSE_BYTES = 2**18
 _DELETION_STEP_ROW_COUNT = 60
 _SCHEMA = f"""
     BEGIN;
@@ -90,7 +89,7 @@ class ReportLog:
             (position,) = execute(query, [request.run_id, request.number]).fetchone() or (0,)
             query = "SELECT position, run_id, number, content FROM reports WHERE position > ? ORDER BY position"
             with contextlib.closing(execute(query, [position])) as rows:
-                while size_bytes < _TARGET_RESPONSE_BYTES and (row := rows.fetchone()):
+                while size_bytes < request.target_size_bytes and (row := rows.fetchone()):
                     position, run_id, number, content = row
                     should_publish = request.can_publish and position > self._published_position
                     reports.append(NumberedReport(run_id, number, content, should_publish))
