@@ -14,6 +14,10 @@ import tempfile
 import time
 from pathlib import Path
 
+from dpsplit.detector.frames import INPUT_SCALE, Letterbox
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.network import Network
 from dpsplit.launcher.device_runtime import open_device_runtime
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
@@ -47,13 +51,21 @@ def enforce_quota(processes: list[psutil.Process], core_fraction: float, duratio
                 process.resume()
 
 
-def measure_decoding_ms(path: Path) -> float:
-    """Decode at the stream's rate, so that the caches are as cold as a camera's."""
+def measure_stages_ms(path: Path) -> dict[str, float]:
+    """Decode and detect at the stream's rate, so that the caches are as cold as a camera's."""
+    network, totals_s = Network(load_graphs(), load_packaged_model()), collections.Counter()
     with av.open(path) as container:
-        start_s = time.process_time()
-        for _ in zip(container.decode(video=0), range(3 * FPS), strict=False):
+        frames = container.decode(video=0)
+        for index in range(5 * FPS):
             time.sleep(1 / FPS)
-        return 1000 * (time.process_time() - start_s) / (3 * FPS)
+            start_s = time.thread_time()
+            frame = next(frames)
+            totals_s["decoding"] += time.thread_time() - start_s
+            pixels = Letterbox(frame.width, frame.height).resize_image(frame.to_ndarray(format="rgb24"), INPUT_SCALE)
+            start_s = time.thread_time()
+            network.compute_candidates(pixels, index / FPS)
+            totals_s["network"] += time.thread_time() - start_s
+    return {f"{name}_ms_per_frame": round(1000 * total_s / (5 * FPS), 2) for name, total_s in totals_s.items()}
 
 
 def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> dict[str, object]:
@@ -86,7 +98,7 @@ async def run_benchmark(path: Path, arguments: argparse.Namespace) -> dict[str, 
     source = ("-stream_loop", -1, "-i", arguments.video) if arguments.video else ("-f", "lavfi", "-i", "testsrc")
     encoding = ("-pix_fmt", "yuv420p", "-preset", "veryfast", "-bf", 0, "-g", 2 * FPS)
     run_ffmpeg(*source, "-t", arguments.duration_s + 30, "-r", FPS, "-s", arguments.size, *encoding, path)
-    report = {"decoding_ms_per_frame": round(measure_decoding_ms(path), 2)}
+    report = measure_stages_ms(path)
     with RtspServer(path) as server:
         async with open_device_runtime(None, None) as (runtime, _):
             directory = runtime.configuration.credentials_directory.parent
