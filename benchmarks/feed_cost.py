@@ -37,6 +37,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
 from dpsplit.protocol.feed_messages import Crossing, Occupancy, StreamSummary
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.feed_observer import LAYOUT
 from dpsplit.transport.runtime import Runtime
@@ -103,7 +104,9 @@ class District:
         ]
         return crossings, summaries
 
-    def write_backlog(self, directory: Path, end_minute: int, minute_count: int) -> None:
+    def write_backlog(
+        self, directory: Path, end_minute: int, minute_count: int, layout_buckets: dict[int, bytes]
+    ) -> None:
         """One minute of reports is repeated, with later minutes and sequences."""
         builder, reports = ReportBuilder({1: SHAPE_NAMES}), []
         for second in range(60 * (end_minute - minute_count), 60 * (end_minute - minute_count + 1)):
@@ -115,6 +118,7 @@ class District:
             reports.append(builder.take_report())
         self.totals *= minute_count
         with contextlib.closing(ReportLog(directory)) as log:
+            log.write_changes([], b"", layout_buckets)
             for index in range(minute_count):
                 contents = enumerate(map(count_messages.compress_report, reports), 1 + 60 * index)
                 log.write_changes([count_messages.NumberedReport(1, *item) for item in contents], b"", {})
@@ -140,13 +144,23 @@ class District:
 
 
 def run_edges(
-    configuration: Any, districts: dict[str, District], backlog_minutes: int, barrier: Any, results: Any
+    configuration: Any,
+    districts: dict[str, District],
+    all_device_ids: list[str],
+    backlog_minutes: int,
+    barrier: Any,
+    results: Any,
 ) -> None:
     """The barrier is passed when the backlogs are written, and when the load ends."""
     runtimes = {name: Runtime(configuration, Role.EDGE, name) for name in districts}
+    table, empty_table, buckets = LayoutTable(), LayoutTable(), dict[int, bytes]()
+    table.set_layouts(dict.fromkeys(all_device_ids, encode_message(LAYOUT)))
+    while more_buckets := table.select_buckets(empty_table.get_digests()):
+        buckets |= more_buckets
+        empty_table.apply_buckets(more_buckets)
     for name, district in districts.items():
         if backlog_minutes:
-            district.write_backlog(runtimes[name].data_directory, int(time.time() // 60), backlog_minutes)
+            district.write_backlog(runtimes[name].data_directory, int(time.time() // 60), backlog_minutes, buckets)
 
     async def end_load() -> None:
         await asyncio.sleep(1)
@@ -306,6 +320,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
             args=(
                 configuration,
                 dict(list(districts.items())[index :: options.processes]),
+                device_ids,
                 options.backlog_minutes,
                 barrier,
                 results,

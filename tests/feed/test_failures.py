@@ -209,6 +209,7 @@ async def test_a_device_reads_only_its_own_feed_and_only_until_it_is_revoked(roo
 @requires_mosquitto
 async def test_stored_crossings_reach_the_broker_once_from_two_services(tmp_path):
     room = ControlRoom(tmp_path, {"feed": {"port": next(generate_free_ports())}}, service_names=("feed", "second"))
+    ScriptedWorker().add_frames(WALK)  # a first call compiles for longer than a subscriber may be silent
     async with (
         serve_broker(room, tmp_path),
         room.run_servers(),
@@ -217,7 +218,7 @@ async def test_stored_crossings_reach_the_broker_once_from_two_services(tmp_path
         await room.enroll_devices("camera")
         async with room.run_scripted_edge() as worker:
             await wait_until(
-                lambda: all("connected to" in path.read_text() for path in (tmp_path / "logs").glob("feed*"))
+                lambda: sum("connected to" in path.read_text() for path in tmp_path.glob("logs/feed*")) == 2
             )
             worker.add_frames(WALK + WALK[::-1] + WALK[-5:])
             await wait_until(lambda: sum(len(message["crossings"]) for message in received) >= 2)

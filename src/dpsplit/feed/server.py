@@ -298,24 +298,26 @@ class _FeedService:
                 times_s = {name: setup.acknowledged_at_s for name, setup in changes.items()}
                 await self._thread.run_function(lambda: self._table.set_acknowledgements(times_s))
                 self._unapplied_setups |= changes
-            with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
-                while self._unapplied_setups:
-                    await self._store_current_layouts(list(itertools.islice(self._unapplied_setups, _SETUP_STEP_COUNT)))
+            self._are_layouts_current = True
             return self._setups.setups or {}
 
     async def _store_current_layouts(self, device_ids: list[str]) -> None:
-        names = {name: count_messages.get_shape_names(self._unapplied_setups[name].layout) for name in device_ids}
+        setups = {name: self._unapplied_setups[name] for name in device_ids}
+        names = {name: count_messages.get_shape_names(setup.layout) for name, setup in setups.items()}
         await self._thread.run_transaction(lambda _: self._state.counts.set_current_layouts(names))
-        for name in device_ids:
-            del self._unapplied_setups[name]
+        for name, setup in setups.items():
+            if self._unapplied_setups[name] is setup:
+                del self._unapplied_setups[name]
 
     async def _follow_setups(self) -> NoReturn:
         while True:
             try:
                 await self._read_setups()
-                self._are_layouts_current = True
             except DpsplitError:  # the store's own health reports it
                 self._are_layouts_current = False
+            with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
+                while self._unapplied_setups:
+                    await self._store_current_layouts(list(itertools.islice(self._unapplied_setups, _SETUP_STEP_COUNT)))
             await asyncio.sleep(_SETUP_INTERVAL_S + len(self._layouts.layouts) / _SETUP_READS_PER_S)
 
     async def _keep_time(self) -> NoReturn:
