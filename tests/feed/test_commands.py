@@ -1,4 +1,5 @@
 import csv
+import dataclasses
 import datetime
 import itertools
 import json
@@ -17,10 +18,12 @@ import tomli_w
 import yaml
 
 from dpsplit.accountant.ledger import BudgetPlan
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.monitoring.cameras import read_layout_file
 from dpsplit.monitoring.counts import CSV_HEADER, build_boundaries, format_csv_rows, generate_rows
 from dpsplit.protocol.control_room_messages import CountSeries, CountsResponse
+from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
+from dpsplit.protocol.identity import Role
 from tests.support.command import run_command, start_command, wait_for_text
 from tests.support.control_room import poll_until
 from tests.support.deployment import wait_until
@@ -80,6 +83,14 @@ async def test_devices_and_metrics_name_each_state(room):
     assert "new" in await room.run_command("devices", "--search", "Never  seen")
     for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]:
         assert all(f"# TYPE {name} " in metrics for name in re.findall(r"dpsplit_\w+", rule["expr"])), rule
+
+
+async def test_a_camera_that_is_too_old_is_listed_as_outdated(room):
+    device, old_method = room.build_runtime(Role.DEVICE, "camera"), dataclasses.replace(READ_FRAMES, version=1)
+    with pytest.raises(UnavailableError, match="upgrade dpsplit on camera"):
+        await device.client.call_method(room.configuration.accountants[0], old_method, ReadFramesRequest("camera"), timeout_s=30)
+    camera = await poll_until(room.fetch_camera, lambda camera: camera.alerts)
+    assert (camera.state, camera.alerts[0].kind) == ("outdated", "outdated")
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")

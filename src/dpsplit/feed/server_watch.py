@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -21,6 +22,7 @@ from dpsplit.transport.runtime import Runtime
 _POLL_INTERVAL_S = 1
 _LIST_INTERVAL_S = 2
 _LIST_TIMEOUT_S = 1
+_OUTDATED_POLL_COUNT = 10  # between reads of a list of outdated cameras whose length is unchanged
 # A server that is no longer listed is removed after this many unanswered polls.
 _MAX_UNLISTED_FAILURE_COUNT = 3600
 # Servers start in any order, so one that has not answered since this service started gets this many polls.
@@ -65,14 +67,14 @@ async def _watch_server(
 ) -> None:
     role, name, incidents = endpoint.role, endpoint.name, thread.state.incidents
     failure_count, outdated_ids = -_START_FAILURE_COUNT, set[str]()
-    while True:
+    for poll_index in itertools.count():
         record: Callable[[float], None] | None = None
         try:
             health = await runtime.client.call_method(
                 endpoint, GET_HEALTH, Empty(), timeout_s=HEALTH_CHECK_TIMEOUT_S + 1
             )
             failure_count, record = 0, functools.partial(incidents.record_answer, role, name, health)
-            if health.outdated_device_count != len(outdated_ids):
+            if health.outdated_device_count != len(outdated_ids) or (outdated_ids and poll_index % _OUTDATED_POLL_COUNT == 0):
                 known_ids, outdated_ids = (
                     outdated_ids,
                     set(await runtime.client.call_method(endpoint, LIST_OUTDATED_DEVICES, Empty())),

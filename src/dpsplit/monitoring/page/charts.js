@@ -21,11 +21,12 @@ const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 function buildBoundaries({ intervalMinutes, intervalCount }, lastDay) {
   const last = new Date(Math.min(Date.now(), lastDay ? Date.parse(`${lastDay}T23:59`) : Infinity));
   const lastStart = Math.floor(last / 60_000) - (last.getMinutes() % intervalMinutes);
-  return Array.from({ length: intervalCount + 1 }, (_, index) => {
+  const boundaries = Array.from({ length: intervalCount + 1 }, (_, index) => {
     const offset = index + 1 - intervalCount;
     if (intervalMinutes < 1440) return lastStart + offset * intervalMinutes;
     return new Date(last.getFullYear(), last.getMonth(), last.getDate() + offset) / 60_000;
   });
+  return [...new Set(boundaries)]; // a zone may skip a day
 }
 
 /** Describe one class over the intervals from `start` to `end`. */
