@@ -88,7 +88,9 @@ async def test_devices_and_metrics_name_each_state(room):
 async def test_a_camera_that_is_too_old_is_listed_as_outdated(room):
     device, old_method = room.build_runtime(Role.DEVICE, "camera"), dataclasses.replace(READ_FRAMES, version=1)
     with pytest.raises(UnavailableError, match="upgrade dpsplit on camera"):
-        await device.client.call_method(room.configuration.accountants[0], old_method, ReadFramesRequest("camera"), timeout_s=30)
+        await device.client.call_method(
+            room.configuration.accountants[0], old_method, ReadFramesRequest("camera"), timeout_s=30
+        )
     camera = await poll_until(room.fetch_camera, lambda camera: camera.alerts)
     assert (camera.state, camera.alerts[0].kind) == ("outdated", "outdated")
 

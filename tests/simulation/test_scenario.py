@@ -115,8 +115,8 @@ def test_random_schedules_repeat_and_cover_every_action_role_and_event():
     base = load_scenario(EXAMPLE_DIRECTORY / "replicated.toml")
     assert add_random_faults(base, 1) == add_random_faults(base, 1) != add_random_faults(base, 2)
     faults = [fault for seed in range(100) for fault in add_random_faults(base, seed).faults]
-    # `pause_worker` has one role, and `drop_datagrams` two. Three disk faults are refused.
-    assert len({(fault.role, fault.action) for fault in faults}) == len(SIMULATED_ROLES) * (len(Action) - 2) + 3 - 3
+    # `pause_worker` has one role, and `drop_datagrams` two. Wiping the helper is refused.
+    assert len({(fault.role, fault.action) for fault in faults}) == len(SIMULATED_ROLES) * (len(Action) - 2) + 3 - 1
     assert {fault.on_event for fault in faults} == {None}.union(*TRIGGER_EVENTS.values())
 
 

@@ -131,11 +131,18 @@ def test_counts_outlive_the_disks_of_feed_services(tmp_path, service_count):
         {"at_s": at_s, "action": action, "role": "feed", "index": index % service_count, "duration_s": 2}
         for index, (at_s, action) in enumerate([(8, "wipe_disk"), (16, "rollback_disk")])
     ]
-    table = {"seed": 3, "duration_s": 22, "cluster": {"edge_count": 1, "feed_service_count": service_count}, "faults": faults}
+    table = {
+        "seed": 3,
+        "duration_s": 22,
+        "cluster": {"edge_count": 1, "feed_service_count": service_count},
+        "faults": faults,
+    }
     table["fleet"] = {"device_count": 12, "fps": 10, "precomputed_fraction": 1, "bus_fraction": 0, "clip_count": 4}
     with start_simulation(write_scenario(tmp_path, table), tmp_path / "run") as process:
         report = read_report(process)
-    assert report["faults_injected"] == 2 and report["feed"]["crossing_count"] > 0 and "F2" in report["conditions_checked"]
+    assert (
+        report["faults_injected"] == 2 and report["feed"]["crossing_count"] > 0 and "F2" in report["conditions_checked"]
+    )
 
 
 @pytest.mark.cluster

@@ -74,7 +74,9 @@ async def _watch_server(
                 endpoint, GET_HEALTH, Empty(), timeout_s=HEALTH_CHECK_TIMEOUT_S + 1
             )
             failure_count, record = 0, functools.partial(incidents.record_answer, role, name, health)
-            if health.outdated_device_count != len(outdated_ids) or (outdated_ids and poll_index % _OUTDATED_POLL_COUNT == 0):
+            if health.outdated_device_count != len(outdated_ids) or (
+                outdated_ids and poll_index % _OUTDATED_POLL_COUNT == 0
+            ):
                 known_ids, outdated_ids = (
                     outdated_ids,
                     set(await runtime.client.call_method(endpoint, LIST_OUTDATED_DEVICES, Empty())),
