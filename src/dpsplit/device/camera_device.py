@@ -74,7 +74,9 @@ class CameraDevice:
             send_message=self._send_message,
             get_time_s=time.monotonic,
         )
-        self._model_work = ModelWork(processor, graphs, options.camera, send_message=self._send_message, load_model=self._machine.queue_model)
+        self._model_work = ModelWork(
+            processor, graphs, options.camera, send_message=self._send_message, load_model=self._machine.queue_model
+        )
         self._results: collections.deque[asyncio.Future[DetectionResult]] = collections.deque()
         self._has_no_frames = asyncio.Event()
         self._is_online = asyncio.Event()
