@@ -214,6 +214,10 @@ def fill_history(path: Path, device_ids: list[str]) -> None:
             writer.add_coverage(past_hour, "history", 1, stored_count=1)
 
 
+def measure_cpu_s(process: psutil.Process) -> float:
+    return sum(sum(item.cpu_times()[:2]) for item in (process, *process.children()))
+
+
 def describe_durations(durations_s: list[float]) -> dict[str, float]:
     quantiles = np.quantile(durations_s, [0.5, 0.99, 1]).round(2).tolist()
     return dict(zip(("p50", "p99", "max"), quantiles, strict=True)) | {"count": len(durations_s)}
@@ -350,14 +354,14 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         metrics["backlog_mb"] = {"all_edges": round(sum(sizes_mb)), "largest_edge": round(max(sizes_mb))}
         await room.start_server()
         service = psutil.Process(room.launcher.processes[Role.FEED, "feed"].process_id)
-        metrics["drain"] = await measure_drain(room, device_ids) | {"cpu_s": round(sum(service.cpu_times()[:2]))}
+        metrics["drain"] = await measure_drain(room, device_ids) | {"cpu_s": round(measure_cpu_s(service))}
         async with subscribe_to_topic(room, "dpsplit/crossings/+", decode_payload=describe_message) as (_, messages):
-            start_s, start_cpu_s, start_io = time.monotonic(), sum(service.cpu_times()[:2]), service.io_counters()
+            start_s, start_cpu_s, start_io = time.monotonic(), measure_cpu_s(service), service.io_counters()
             metrics["query_s"] = await measure_queries(room, device_ids, options.duration)
             elapsed_s = time.monotonic() - start_s
             metrics["published_per_s"] = round(sum(count for count, _ in messages) / elapsed_s)
             metrics["crossing_latency_s"] = describe_durations([age_s for _, age_s in messages])
-        metrics["service_cores"] = round((sum(service.cpu_times()[:2]) - start_cpu_s) / elapsed_s, 2)
+        metrics["service_cores"] = round((measure_cpu_s(service) - start_cpu_s) / elapsed_s, 2)
         metrics["service_memory_mb"] = service.memory_info().rss // 10**6
         metrics["service_written_mb_per_s"] = round(
             (service.io_counters().write_bytes - start_io.write_bytes) / elapsed_s / 1e6, 1

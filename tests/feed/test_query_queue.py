@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.feed import database, server
+from dpsplit.feed.cameras import CameraTable
 
 
 async def test_query_that_waited_beyond_its_timeout_is_refused_without_running(tmp_path, monkeypatch):
@@ -11,8 +12,9 @@ async def test_query_that_waited_beyond_its_timeout_is_refused_without_running(t
         pass
     clock, is_released = SimpleNamespace(monotonic=lambda: 0), threading.Event()
     monkeypatch.setattr(server, "time", clock)
-    state_thread = SimpleNamespace(state=SimpleNamespace(table=None))
-    service = server._FeedService(SimpleNamespace(data_directory=tmp_path), state_thread, None, None, None)
+    state_thread = SimpleNamespace(state=SimpleNamespace(table=CameraTable({}, 0)))
+    runtime = SimpleNamespace(data_directory=tmp_path, configuration=SimpleNamespace(feed=None))
+    service = server._FeedService(runtime, state_thread, None, None)
     slot_count = server._MAX_CONCURRENT_QUERY_COUNT
     tasks = [asyncio.create_task(service._read_database(lambda _: is_released.wait())) for _ in range(slot_count + 1)]
     await asyncio.sleep(0)

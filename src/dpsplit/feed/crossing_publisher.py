@@ -1,52 +1,73 @@
 """Publishes one MQTT event for each stored crossing. An edge gives each report's events to one service only."""
 
 import functools
-import struct
+from collections.abc import Callable
 
-import msgspec
-
+from dpsplit.common.child_process import ChildProcess, ParentConnection, start_child
+from dpsplit.configuration.feed import FeedSettings
 from dpsplit.protocol.camera_layout import DIRECTIONS
-from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.count_messages import CountReport, ShapeNames, get_line_series
-from dpsplit.transport.mqtt import CrossingMessage, FeedClient, FeedCrossing
+from dpsplit.protocol.count_messages import CountReport, decode_camera, split_line_series
+from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.mqtt import CrossingMessage, FeedClient, FeedCrossing, connect_broker, encode_items
 
-_ARRAY_HEADER = struct.Struct(">BI")  # MessagePack's array 32
-_ARRAY_TAG = 0xDD
-
-
-class _Camera(msgspec.Struct, array_like=True, gc=False):
-    device_id: str
-    names: msgspec.Raw
+_MAX_BACKLOG_BYTES = 2**25
 
 
-_decode_cameras = msgspec.msgpack.Decoder(list[_Camera]).decode
+class CrossingPublisher:
+    """A child process encodes the events, which costs as much as storing them and would halve a backlog's drain."""
+
+    def __init__(self, settings: FeedSettings | None, on_dropped: Callable[[str, int], None]) -> None:
+        self._settings, self._on_dropped = settings, on_dropped
+        self._links: tuple[FeedClient, ChildProcess, str] | None = None
+
+    def can_publish(self) -> bool:
+        return bool(self._links and self._links[0].is_connected())
+
+    def add_report(self, edge_name: str, report: CountReport, *, should_publish: bool) -> None:
+        if not self._links:
+            return
+        broker, child, prefix = self._links
+        if not broker.is_connected() or (should_publish and child.backlog_bytes > _MAX_BACKLOG_BYTES):
+            self._on_dropped(edge_name, len(report.crossings))
+        elif should_publish:
+            child.send_message((edge_name, report, broker.get_max_payload_bytes(prefix + edge_name)))
+
+    async def run_forever(self, credentials: Credentials) -> None:
+        if not self._settings:
+            return
+        with connect_broker(self._settings, credentials) as broker:
+            async with start_child(_encode_crossings) as child:
+                self._links = broker, child, (prefix := f"{self._settings.topic_prefix}/crossings/")
+                async for edge_name, count, payloads in child.read_messages():
+                    if payloads and broker.has_capacity():
+                        broker.publish_payloads(prefix + edge_name, payloads)
+                    else:
+                        self._on_dropped(edge_name, count)
 
 
-def publish_crossings(broker: FeedClient, topic_prefix: str, edge_name: str, report: CountReport) -> None:
-    """Raise KeyError if an event names a line or class that its stream lacks."""
+def _encode_crossings(parent: ParentConnection) -> None:
+    for edge_name, report, max_size_bytes in parent.read_messages():
+        build_message = functools.partial(CrossingMessage, 1, edge_name)
+        try:
+            payloads = encode_items(_list_crossings(report), build_message, max_size_bytes)
+        except IndexError:  # an event names a line or class that its stream lacks
+            payloads = []
+        parent.send_message((edge_name, len(report.crossings), payloads))
+
+
+def _list_crossings(report: CountReport) -> list[FeedCrossing]:
     events, crossings = report.crossings, []
-    # Decoding a report's cameras together is faster than looking each up in a cache of the whole fleet.
-    cameras = _decode_cameras(_ARRAY_HEADER.pack(_ARRAY_TAG, len(report.cameras)) + b"".join(report.cameras))
-    streams, previous_index = report.streams.take(events["stream_index"]), None
+    streams = report.streams.take(events["stream_index"])
     times_s = (60_000 * streams["minute"].astype(int) + events["time_ms"]) / 1000
     columns = events["stream_index"], streams["class_set_index"], events["series"], events["track_id"], times_s
     for index, class_set_index, series, track_id, time_s, incarnation, sequence in zip(
         *(column.tolist() for column in (*columns, streams["incarnation"], events["sequence"])), strict=True
     ):
-        if index != previous_index:
-            device_id, previous_index = cameras[index].device_id, index
-            labels = _label_series(bytes(cameras[index].names), report.class_sets[class_set_index])
-        line, class_name, direction = labels[series]
-        crossings.append(FeedCrossing(device_id, line, class_name, direction, track_id, time_s, incarnation, sequence))
-    build_message = functools.partial(CrossingMessage, 1, edge_name)
-    broker.publish_items(f"{topic_prefix}/crossings/{edge_name}", crossings, build_message)
+        device_id, names = _decode_camera(report.cameras[index])
+        line_index, class_index, direction_index = split_line_series(series)
+        labels = names.lines[line_index], report.class_sets[class_set_index][class_index], DIRECTIONS[direction_index]
+        crossings.append(FeedCrossing(device_id, *labels, track_id, time_s, incarnation, sequence))
+    return crossings
 
 
-@functools.lru_cache(maxsize=2**16)
-def _label_series(names: bytes, class_names: tuple[str, ...]) -> dict[int, tuple[str, str, str]]:
-    return {
-        get_line_series(line_index, class_index, direction_index): (line, class_name, direction)
-        for line_index, line in enumerate(decode_message(names, ShapeNames).lines)
-        for class_index, class_name in enumerate(class_names)
-        for direction_index, direction in enumerate(DIRECTIONS)
-    }
+_decode_camera = functools.lru_cache(maxsize=2**19)(decode_camera)

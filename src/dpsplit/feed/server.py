@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import itertools
-import logging
 import secrets
 import sys
 import time
@@ -26,7 +25,7 @@ from dpsplit.feed.cameras import list_alert_kinds
 from dpsplit.feed.catch_up import CatchUp
 from dpsplit.feed.clock import FeedClock
 from dpsplit.feed.count_writer import StoredReport
-from dpsplit.feed.crossing_publisher import publish_crossings
+from dpsplit.feed.crossing_publisher import CrossingPublisher
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.live_frames import LiveFrames
@@ -51,7 +50,6 @@ from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store
-from dpsplit.transport.mqtt import FeedClient, connect_broker
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
@@ -70,11 +68,9 @@ _GC_THRESHOLD_OBJECT_COUNT = 50_000
 
 ResultT = TypeVar("ResultT")
 
-_logger = logging.getLogger(__name__)
-
 
 async def run_feed_service(runtime: Runtime) -> None:
-    endpoint, settings, clock = runtime.endpoint, runtime.configuration.feed, FeedClock(runtime.get_wall_time_s)
+    endpoint, clock = runtime.endpoint, FeedClock(runtime.get_wall_time_s)
     assert isinstance(endpoint, FeedServiceEndpoint)
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
@@ -82,20 +78,20 @@ async def run_feed_service(runtime: Runtime) -> None:
         connection = stack.enter_context(database.open_writer(runtime.data_directory / database.FILE_NAME))
         state = FeedState(connection, endpoint.retention_days, clock.get_time_s)
         thread = StateThread(state, stack.enter_context(ThreadPoolExecutor(1)))
-        broker = stack.enter_context(connect_broker(settings, runtime.credentials)) if settings else None
         async with connect_store(runtime) as store:
-            await _FeedService(runtime, thread, clock, store, broker).serve_forever()
+            await _FeedService(runtime, thread, clock, store).serve_forever()
 
 
 class _FeedService:
-    def __init__(
-        self, runtime: Runtime, thread: StateThread, clock: FeedClock, store: Store, broker: FeedClient | None
-    ) -> None:
-        self._runtime, self._thread, self._clock, self._store, self._broker = runtime, thread, clock, store, broker
+    def __init__(self, runtime: Runtime, thread: StateThread, clock: FeedClock, store: Store) -> None:
+        self._runtime, self._thread, self._clock, self._store = runtime, thread, clock, store
         self._state, self._table = thread.state, thread.state.table
         self._instance_id = secrets.randbits(52)
+        self._publisher = CrossingPublisher(
+            runtime.configuration.feed, lambda edge_name, count: self._unpublished_counter.labels(edge_name).inc(count)
+        )
         self._catch_up = CatchUp(
-            runtime, thread, can_publish=lambda: bool(broker and broker.is_connected()), on_stored=self._handle_report
+            runtime, thread, can_publish=self._publisher.can_publish, on_stored=self._handle_report
         )
         self._live_frames = LiveFrames()
         self._setups, self._setup_lock = SetupReader(store), asyncio.Lock()
@@ -144,6 +140,7 @@ class _FeedService:
             await run_concurrently(
                 self._maintain_state(),
                 self._keep_time(),
+                self._publisher.run_forever(self._runtime.credentials),
                 self._follow_accounts(),
                 self._follow_setups(),
                 watch_servers(self._runtime, self._thread, self._catch_up),
@@ -182,14 +179,7 @@ class _FeedService:
             return
         self._runtime.emit_event(CrossingsStored(stored.report))
         self._crossing_counter.labels(edge_name).inc(count)
-        if self._broker and (settings := self._runtime.configuration.feed):
-            if not self._broker.has_capacity():
-                self._unpublished_counter.labels(edge_name).inc(count)
-            elif stored.should_publish:
-                try:
-                    publish_crossings(self._broker, settings.topic_prefix, edge_name, stored.report)
-                except KeyError as error:
-                    _logger.error("cannot publish the crossings of a report of %s: no series %s", edge_name, error)
+        self._publisher.add_report(edge_name, stored.report, should_publish=stored.should_publish)
 
     async def _read_coverage(self, caller: Identity, request: CoverageRequest) -> CoverageResponse:
         """A peer gets whatever is here, since two services may start together. A backup waits as a query does."""

@@ -85,18 +85,33 @@ class FeedClient(mqtt.Client):
             self._queued_bytes = 0
         return self.is_connected() and self._queued_bytes < _MAX_PACKET_BYTES
 
+    def get_max_payload_bytes(self, topic: str) -> int:
+        return self.max_packet_bytes - _MAX_PUBLISH_HEADER_BYTES - len(topic.encode())
+
     def publish_items(self, topic: str, items: list[ItemT], build_message: Callable[[list[ItemT]], Struct]) -> None:
-        """Publish `items` in one message, or in halves until each fits the maximum packet size."""
-        payload, middle_index = msgspec.json.encode(build_message(items)), len(items) // 2
-        if len(payload) <= self.max_packet_bytes - _MAX_PUBLISH_HEADER_BYTES - len(topic.encode()):
-            self.publish(topic, payload)
-            self._queued_bytes += len(payload)
-        elif middle_index:
-            self.publish_items(topic, items[:middle_index], build_message)
-            self.publish_items(topic, items[middle_index:], build_message)
-        elif not self._is_drop_logged:
-            self._is_drop_logged = True
-            _logger.warning("dropping frames above the broker's maximum packet size of %d bytes", self.max_packet_bytes)
+        self.publish_payloads(topic, encode_items(items, build_message, self.get_max_payload_bytes(topic)))
+
+    def publish_payloads(self, topic: str, payloads: list[bytes]) -> None:
+        for payload in payloads:
+            if len(payload) <= self.get_max_payload_bytes(topic):
+                self.publish(topic, payload)
+                self._queued_bytes += len(payload)
+            elif not self._is_drop_logged:
+                self._is_drop_logged = True
+                _logger.warning(
+                    "dropping frames above the broker's maximum packet size of %d bytes", self.max_packet_bytes
+                )
+
+
+def encode_items(
+    items: list[ItemT], build_message: Callable[[list[ItemT]], Struct], max_size_bytes: int
+) -> list[bytes]:
+    """Return `items` as one payload, or in halves until each has one item or at most `max_size_bytes`."""
+    payload, middle_index = msgspec.json.encode(build_message(items)), len(items) // 2
+    if len(payload) <= max_size_bytes or not middle_index:
+        return [payload]
+    halves = items[:middle_index], items[middle_index:]
+    return [payload for half in halves for payload in encode_items(half, build_message, max_size_bytes)]
 
 
 @contextlib.contextmanager
