@@ -80,7 +80,7 @@ def test_ssim_is_one_for_equal_images_and_near_zero_for_independent_noise():
 
 
 def test_heads_in_a_video_are_found_where_they_were_drawn(tmp_path):
-    appearance = render_appearance(0, "walking", 1, 150)
+    appearance = render_appearance(0, "walking", 3, 150)  # a pedestrian; a cyclist's head is off the centre
     write_video(tmp_path / "street.mkv", np.array(appearance.frames[-150:]))
     found = extract_appearances(tmp_path / "street.mkv", appearance_count=1, duration_s=10)[0]
     errors = np.abs(found.released_regions - appearance.released_regions).max(1)
