@@ -197,7 +197,7 @@ def test_validation_uses_the_operators_images_whatever_their_classes(tmp_path, c
     samples = [select_training_sample(sequence.load_clip()) for sequence in load_dataset(path).sequences]
     if class_names != network.model.class_names:
         samples = [sample._replace(labels=label_frames(network, sample.pairs)) for sample in samples]
-    examples = [example for sample in samples for example in build_examples(network, sample)]
+    examples = [example for sample in samples for example in build_examples(network, sample)[::-2]]
     builder = ModelBuilder(Deployment(tmp_path, overrides={"rounds": {"validation_data": "set"}}).configuration)
     expected_loss, _ = GradientFunction(load_graphs(), network.model).compute_gradient(examples)
     assert 0 < builder.compute_loss(network.model) == pytest.approx(expected_loss, rel=1e-4)

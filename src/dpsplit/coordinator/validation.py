@@ -15,6 +15,7 @@ from dpsplit.scenes.training_samples import SAMPLE_CLIP_LENGTH, render_training_
 
 STEP_FRACTIONS = (1.0, 0.5, 0.25)
 LOSS_TOLERANCE = 0.15
+_EXAMPLE_STEP = 2  # A frame's gradient takes about 70 ms, and each round's close waits for the validation.
 
 
 class PublicData:
@@ -46,7 +47,7 @@ class PublicData:
                 sample = self._load_sample(index)
                 if not self._has_labels:
                     sample = sample._replace(labels=label_frames(self._network, sample.pairs))
-                self._examples[index] = build_examples(self._network, sample)
+                self._examples[index] = build_examples(self._network, sample)[::-_EXAMPLE_STEP]
         return self._examples[index]
 
     def _load_sample(self, index: int) -> TrainingSample:
