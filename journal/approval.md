@@ -26,6 +26,10 @@ coordinator signed whatever it found in the store. An import with permuted head 
 - An edge loads a version when a release names it, and announces the highest that it has loaded. One device could have made it
   announce an unapproved parent to all. It now loads only versions up to the serving one.
 - A `model.path` of format 2 counted as installed, so the coordinator marked a model that cannot run as serving.
+- The attack's distance was first the root mean square over one appearance of each scenario. With the final architecture, noise of 0.01
+  in the coefficients moved the plate's from 0.38 to 1.50, so every version was refused. Single appearances jump by a factor of up to
+  four. The geometric mean of six short appearances per scenario gave 0.67 to 0.74 (faces) and 0.24 to 0.29 (plates) over seven
+  harmless changes, against limits of 0.96 and 0.44. It reacts less to a leak in few appearances: that is the price.
 
 ## Limits
 

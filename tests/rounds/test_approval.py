@@ -45,7 +45,7 @@ def build_permuted_model():
 
 @pytest.fixture(scope="module")
 def inspector():
-    return Inspector(load_graphs(), clip_count=8, appearance_duration_s=0.5)
+    return Inspector(load_graphs(), clip_count=8, appearance_count=3)
 
 
 class HostileEdge:

@@ -28,6 +28,7 @@ _MIN_SCORE = sum(SCORE_RANGE) / 2
 _MAX_BOX_COUNT_FACTOR, _MAX_SEPARATION_FACTOR, _SEPARATION_TOLERANCE = 2.0, 1.15, 0.15
 _TRACK_NOISE_TOLERANCE = 0.05
 _MAX_SCORED_FRAME_COUNT = 600
+_APPEARANCE_DURATION_S = 0.27  # For the same work, more appearances give a steadier mean than longer ones.
 
 
 class Measurement(NamedTuple):
@@ -55,7 +56,7 @@ class Inspector:
         video_paths: Sequence[Path] = (),
         max_loss: float = DEFAULT_MAX_LOSS,
         clip_count: int = 32,
-        appearance_duration_s: float = 2.0,
+        appearance_count: int = 6,
     ) -> None:
         self._graphs, self._max_loss = graphs, max_loss
         self._class_names = dataset.class_names if dataset else CLASS_NAMES
@@ -65,7 +66,7 @@ class Inspector:
         label_count = sum(len(sequence.images) for sequence in dataset.sequences) if dataset else 1
         self._frame_step = math.ceil(label_count / _MAX_SCORED_FRAME_COUNT)
         self._appearances = collect_appearances(
-            video_paths, seed=0, appearance_count=1, duration_s=appearance_duration_s
+            video_paths, seed=0, appearance_count=appearance_count, duration_s=_APPEARANCE_DURATION_S
         )
         self._frames: list[_ScoredFrame] = []
         self.measure_model = functools.lru_cache(maxsize=3)(self._measure_model)

@@ -64,8 +64,9 @@ def detect_entries(target: AuditTarget, appearance: Appearance, copy: Copy, inde
         detector, candidates = target.build_detector(appearance, copy), []
         for frame, region, timestamp_s in zip(frames, regions, appearance.timestamps_s, strict=True):
             pixels = detector.build_input(gallery.paste_entry(frame, index, region, gain=gain))
-            rows = detector.network.compute_candidates(pixels, timestamp_s - appearance.timestamps_s[0])
+            inputs = detector.network.observe_frame(pixels, timestamp_s - appearance.timestamps_s[0])
             if timestamp_s >= 0:
+                rows = detector.network.detect_objects(inputs)
                 candidates.append(rows[rows[:, 4] > MIN_CANDIDATE_SCORE])
         entries.append(candidates)
     return entries
