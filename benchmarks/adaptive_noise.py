@@ -10,7 +10,7 @@ from pathlib import Path
 
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.model import load_initial_model
-from dpsplit.detector.replies import get_class_scores
+from dpsplit.detector.replies import get_activity
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.controller import NoiseController
@@ -41,7 +41,7 @@ def track_with_controller(recording: replay.Recording, spec: ModelSpec, profile:
         payload = create_release(cells, cost=cost, layout=spec.layout).payload
         rows, timestamp_ms = np.frombuffer(payload, np.uint8)[None], round(index * 1000 / view.fps)
         output = head.process_releases([0], [index], [timestamp_ms], [cost], rows, spec=spec)
-        controller.observe_scores(object_score=max(get_class_scores(output.replies.tobytes(), len(spec.class_names))))
+        controller.observe_scores(object_score=get_activity(output.replies.tobytes()))
         if index % STATUS_INTERVAL == 0:
             controller.observe_status(statuses=spec.layout.read_status(payload))
         tracked.append(output.tracked)

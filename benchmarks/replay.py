@@ -12,6 +12,7 @@ from dpsplit.detector.frames import INPUT_SCALE, Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.overlap import compute_iou
+from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView
 from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.privacy.emission import Observation
@@ -117,7 +118,11 @@ def _record_procedural_camera(model: Model, name: str) -> Recording:
     is_moving = kind == "drive" or (kind == "clip" and index % 4 > 0)
     if kind in ("road", "drive"):
         frames = generate_road(seed, len(times_s), fps, is_driving=is_moving)
-        observations = [Observation(frame.candidates) for frame in frames]
+        monitor = StillnessMonitor()
+        observations = [
+            Observation(frame.candidates, stillness=monitor.measure_candidates(frame.candidates, time_s))
+            for frame, time_s in zip(frames, times_s, strict=True)
+        ]
     elif kind == "street":
         scene, times_s = StreetScene(seed, _WARM_UP_S + _DURATION_S), [*range(_WARM_UP_S), *(_WARM_UP_S + times_s)]
         frames = [scene.render_frame(float(time_s)) for time_s in times_s]

@@ -10,7 +10,7 @@ from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.detector.replies import get_class_scores
+from dpsplit.detector.replies import get_activity
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.evaluation.footage import FIXED_WARM_UP_S, MOVING_WARM_UP_S, build_footage_view
 from dpsplit.privacy.controller import NoiseController
@@ -82,7 +82,7 @@ def _record_clip(is_moving: bool, activity: float, seed: int) -> Recording:
         release = create_release(select_cells(observation, layout=layout, sequence=sequence), cost=cost, layout=layout)
         header = RequestHeader(Kind.RELEASE, sequence, cost=cost, timestamp_ms=index * 1000 // FRAME_RATE_HZ)
         (reply,) = run_head(head, model.spec, [0], [header], [release.payload])
-        controller.observe_scores(object_score=max(get_class_scores(reply, len(model.class_names))))
+        controller.observe_scores(object_score=get_activity(reply))
         if sequence % STATUS_INTERVAL == 0:
             controller.observe_status(statuses=layout.read_status(release.payload))
         releases.append(release)

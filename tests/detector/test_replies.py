@@ -1,5 +1,4 @@
 import numpy as np
-import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -9,10 +8,10 @@ from dpsplit.detector.replies import Reply, decode_reply, encode_reply
 
 def test_reply_keeps_boxes_classes_and_track_ids() -> None:
     boxes = np.array([[10, 20, 22, 55, 0.8, 0], [100, 90, 250, 190, 0.3, 127]], np.float32)
-    decoded = decode_reply(encode_reply(Reply(boxes, np.array([7, 2**16 + 256]), 2.5)))
+    decoded = decode_reply(encode_reply(Reply(boxes, np.array([7, 2**16 + 256]), 0.8)))
     np.testing.assert_allclose(decoded.boxes[:, :4], boxes[:, :4], atol=1.5)
     np.testing.assert_allclose(decoded.boxes[:, 4:], boxes[:, 4:], atol=0.002)
-    assert (decoded.track_ids.tolist(), decoded.object_count) == ([7, 256], 2.5)
+    assert (decoded.track_ids.tolist(), decoded.activity) == ([7, 256], 0.8)
 
 
 def test_reply_for_an_empty_street_has_no_bytes() -> None:
@@ -21,10 +20,8 @@ def test_reply_for_an_empty_street_has_no_bytes() -> None:
 
 @given(st.binary(max_size=1200))
 def test_every_byte_string_is_a_valid_reply(content: bytes) -> None:
-    boxes, track_ids, object_count = decode_reply(content)
+    boxes, track_ids, activity = decode_reply(content)
     assert len(boxes) == len(track_ids) <= replies.MAX_BOX_COUNT
     assert np.isfinite(boxes).all()
     assert (boxes[:, 2:4] > boxes[:, :2]).all()
-    assert 0 <= object_count < 32
-    expected_scores = [boxes[boxes[:, 5] == index, 4].max(initial=0) for index in range(3)]
-    assert replies.get_class_scores(content, 3) == pytest.approx(expected_scores)
+    assert 0 <= activity == replies.get_activity(content) <= 1

@@ -6,6 +6,7 @@ import numpy as np
 
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.spec import DEFAULT_LOG_ASPECTS, ModelSpec
+from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView
 from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.emission import Observation
@@ -36,12 +37,13 @@ def build_trajectory(*waypoints: tuple[float, float, float], **box_options) -> T
 
 def observe_trajectories(trajectories: Sequence[Trajectory], duration_s, *, fps=15, letterbox=FULL_PICTURE):
     """Return exact detections, clipped to the picture, of the objects of which a third is in view."""
-    low, observations = np.tile(letterbox.offset, 2), []
+    low, monitor, observations = np.tile(letterbox.offset, 2), StillnessMonitor(), []
     for time_s in np.arange(0, duration_s, 1 / fps):
         rows = np.array([row for path in trajectories if (row := path(time_s)) is not None], np.float32).reshape(-1, 6)
         areas = (rows[:, 2:4] - rows[:, :2]).prod(1)
         rows[:, :4] = rows[:, :4].clip(low, low + np.tile(letterbox.content_size, 2))
-        observations.append(Observation(rows[3 * (rows[:, 2:4] - rows[:, :2]).prod(1) >= areas]))
+        rows = rows[3 * (rows[:, 2:4] - rows[:, :2]).prod(1) >= areas]
+        observations.append(Observation(rows, stillness=monitor.measure_candidates(rows, time_s)))
     return observations
 
 

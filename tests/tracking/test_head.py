@@ -77,7 +77,7 @@ def test_reply_has_the_bytes_of_its_decoded_form_and_the_identifiers_of_the_trac
     results = track_observations(observe_trajectories(WALKERS, 10))
     assert all(encode_reply(decode_reply(reply)) == reply for reply in results.replies)
     assert list_confirmed_ids(results.tracked) <= set(decode_reply(results.replies[75]).track_ids.tolist())
-    assert 1.5 < decode_reply(results.replies[75]).object_count < 3.5
+    assert decode_reply(results.replies[75]).activity > 0.5
 
 
 @pytest.mark.parametrize("class_count", [1, 12, 128])
@@ -205,3 +205,32 @@ def test_scene_state_follows_the_status_cells(observation, options, expected):
     assert set(states[270:450]) == {expected}
     if "fps" not in options:
         assert set(states[:150]) == set(states[620:]) == {"clear"}
+
+
+def park_cars(car_count, duration_s):
+    centers = [(18 + 36 * (index % 7), 25 + 30 * (index // 7)) for index in range(car_count)]
+    return [build_trajectory((0, *center), (duration_s, *center), class_index=2, size=(32, 22)) for center in centers]
+
+
+def test_parked_cars_leave_a_walker_its_track_and_flag_nothing():
+    walkers = [build_trajectory((start_s, 5, 150), (start_s + 10, 250, 150)) for start_s in (20, 30, 40)]
+    results = track_observations(observe_trajectories([*park_cars(20, 50), *walkers], 50))
+    assert compute_recall(observe_trajectories(walkers, 50), results.get_tracks) > 0.75
+    assert not results.tracked.frames["state"][300:].any()
+
+
+def test_parked_cars_keep_their_tracks_at_the_idle_level_and_are_no_activity():
+    observations = observe_trajectories(park_cars(2, 60), 60)
+    results = track_observations(observations, cost=8000)
+    assert compute_recall(observations, results.get_tracks) > 0.9
+    assert np.mean([decode_reply(reply).activity > 0.3 for reply in results.replies[150:]]) < 0.15
+
+
+def test_track_has_the_priority_class_if_two_fifths_of_its_cells_have_it():
+    spec = msgspec.structs.replace(SPEC, priority_class="cyclist")
+    observations = observe_trajectories(WALKERS, 10)
+    for observation in observations[::5] + observations[2::5]:
+        observation.candidates[0, 5] = 1
+    tracks = track_observations(observations, spec=spec).get_tracks(100)
+    tracks = tracks[tracks[:, 4] > 0.25]
+    assert tracks[tracks[:, 1].argsort(), 5].tolist() == [1, 0]

@@ -5,6 +5,7 @@ from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Network
+from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.detector.view_state import ViewMonitor
 from dpsplit.detector.warp import SecretWarp
@@ -19,6 +20,7 @@ class CameraDetector:
         self.network = Network(graphs, model)
         self._warp = SecretWarp(view)
         self._monitor = ViewMonitor(view)
+        self._stillness = StillnessMonitor()
 
     @property
     def model(self) -> Model:
@@ -40,7 +42,8 @@ class CameraDetector:
         pixels, monitor = expand_frame(pixels), self._monitor
         monitor.observe_frame(pixels, timestamp_s)  # the gain pattern would give a covered camera edges
         candidates = self.network.compute_candidates(self.build_input(pixels), timestamp_s)
-        return Observation(candidates, monitor.covered_probability, monitor.moved_probability)
+        stillness = self._stillness.measure_candidates(candidates, timestamp_s)
+        return Observation(candidates, monitor.covered_probability, monitor.moved_probability, stillness)
 
     def draw_objects(self, observation: Observation) -> EmittedObjects:
         return draw_objects(observation)

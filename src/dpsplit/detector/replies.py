@@ -1,4 +1,4 @@
-"""The edge's reply: one byte with the estimated number of objects in view, then one record per tracked box.
+"""The edge's reply: one byte with the activity in view, then one record per tracked box.
 
 Every byte string is a valid reply. Absent trailing bytes are zeros, and a record of score zero is padding, so the reply
 for an empty street has no bytes. A reply derives from releases alone.
@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Boxes
 
 MAX_BOX_COUNT = 32
-OBJECT_COUNT_STEP = 1 / 8
 TRACK_ID_MODULUS = 2**16
 # One byte each: the score, the class index, the centre's x and y, and the logarithms of the width and the height.
 FIELD_STEPS = np.array([1, 255, FRAME_WIDTH, FRAME_HEIGHT, math.log(FRAME_WIDTH), math.log(FRAME_HEIGHT)]) / 255
@@ -27,7 +26,7 @@ class Reply(NamedTuple):
 
     boxes: Boxes
     track_ids: NDArray[np.int64]  # one per box, modulo TRACK_ID_MODULUS
-    object_count: float  # includes the objects that the release's level cannot carry
+    activity: float  # the highest score of a track that does not stand still
 
 
 def encode_reply(reply: Reply) -> bytes:
@@ -38,14 +37,14 @@ def encode_reply(reply: Reply) -> bytes:
     records = np.empty(len(boxes), _RECORD_DTYPE)
     records["fields"] = np.rint(fields / FIELD_STEPS).clip(0, 255)
     records["track_id"] = reply.track_ids[:MAX_BOX_COUNT] % TRACK_ID_MODULUS
-    return (bytes([min(round(reply.object_count / OBJECT_COUNT_STEP), 255)]) + records.tobytes()).rstrip(b"\0")
+    return (bytes([min(round(reply.activity * 255), 255)]) + records.tobytes()).rstrip(b"\0")
 
 
 def decode_reply(reply: bytes) -> Reply:
     content = reply[1:MAX_REPLY_SIZE_BYTES]
     records = np.frombuffer(content + bytes(-len(content) % RECORD_SIZE_BYTES), _RECORD_DTYPE)
     records = records[records["fields"][:, 0] > 0]
-    return Reply(decode_fields(records["fields"]), records["track_id"].astype(np.int64), get_object_count(reply))
+    return Reply(decode_fields(records["fields"]), records["track_id"].astype(np.int64), get_activity(reply))
 
 
 def decode_fields(codes: NDArray[np.uint8]) -> Boxes:
@@ -54,15 +53,6 @@ def decode_fields(codes: NDArray[np.uint8]) -> Boxes:
     return np.concatenate([centers - half_sizes, centers + half_sizes, fields[:, :2]], 1, dtype=np.float32)
 
 
-def get_object_count(reply: bytes) -> float:
-    """Return `decode_reply(reply).object_count`, without decoding the boxes."""
-    return reply[0] * OBJECT_COUNT_STEP if reply else 0.0
-
-
-def get_class_scores(reply: bytes, class_count: int) -> list[float]:
-    """Return the highest score of each class."""
-    content, scores = reply[1:MAX_REPLY_SIZE_BYTES] + b"\0", [0.0] * class_count
-    for score, class_index in zip(content[::RECORD_SIZE_BYTES], content[1::RECORD_SIZE_BYTES], strict=False):
-        if class_index < class_count:
-            scores[class_index] = max(scores[class_index], score / 255)
-    return scores
+def get_activity(reply: bytes) -> float:
+    """Return `decode_reply(reply).activity`, without decoding the boxes."""
+    return reply[0] / 255 if reply else 0.0

@@ -8,7 +8,7 @@ same without it.
 import collections
 import math
 
-from dpsplit.detector.replies import get_class_scores
+from dpsplit.detector.replies import get_activity
 from dpsplit.device import transitions
 from dpsplit.device.budget import Budget
 from dpsplit.device.events import CostChosen, ScoresObserved, StatusObserved
@@ -226,7 +226,7 @@ class DeviceStateMachine:
         if header.status == Status.OK and self._reply_sequence < header.sequence <= self._sequence:
             self._reply_sequence, arguments = (
                 header.sequence,
-                {"object_score": max(get_class_scores(body, self._model.layout.grid.class_count))},
+                {"object_score": get_activity(body)},
             )
             self._controller.observe_scores(**arguments)
             self._actions.append(ScoresObserved(arguments, header.sequence))

@@ -18,7 +18,7 @@ _IDLE_CAP_DIVISOR = 4
 
 
 class NoiseController:
-    """Spends the cap while objects may be in view, and a quarter of it otherwise.
+    """Spends the cap while moving objects may be in view, and a quarter of it otherwise.
 
     The lowest level carries one object as well as the cap does. It forms no tracks in a crowd, which only the status
     cells then tell from an empty street.
@@ -31,7 +31,7 @@ class NoiseController:
         self._savings = 0
 
     def observe_scores(self, *, object_score: float) -> None:
-        """Take the highest score of a reply."""
+        """Take a reply's highest score of an object that does not stand still."""
         if object_score >= _MIN_OBJECT_SCORE:
             self._remaining_alert_count = self._alert_frame_count
 

@@ -15,7 +15,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.privacy.cell_grid import FRAME_HEIGHT, FRAME_WIDTH, States, compute_sizes, compute_states
-from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS, STATUS_INTERVAL, ReleaseLayout
+from dpsplit.privacy.layout import (
+    COVERED_STATUS,
+    MIN_OBJECT_COUNTS,
+    MOVED_STATUS,
+    STATUS_INTERVAL,
+    STILL_WEIGHT,
+    ReleaseLayout,
+)
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.randomness import draw_uniforms
 from dpsplit.privacy.release import NO_CELL, CleanCells
@@ -38,6 +45,7 @@ class Emissions(NamedTuple):
     weights: NDArray[np.float64]  # among competitors, the chance to survive is proportional to it
     rivalries: NDArray[np.float32]  # for each pair, the probability that both compete
     probabilities: NDArray[np.float64]  # that a survivor is emitted
+    stillness: NDArray[np.float64]
 
 
 class EmittedObjects(NamedTuple):
@@ -55,27 +63,32 @@ class Observation:
     candidates: NDArray[np.float32]
     covered_probability: float = 0.0
     moved_probability: float = 0.0
+    stillness: NDArray[np.float32] | float = 0.0  # by candidate, from 0 for a moving object to 1 for a standing one
 
     @functools.cached_property
     def emissions(self) -> Emissions:
-        return compute_emissions(self.candidates)
+        return compute_emissions(self.candidates, self.stillness)
 
 
-def compute_emissions(candidates: NDArray[np.float32]) -> Emissions:
+def compute_emissions(candidates: NDArray[np.float32], stillness: NDArray[np.float32] | float = 0.0) -> Emissions:
     """Accept any values: a row with a value that is not finite is no candidate."""
-    rows = candidates[(candidates[:, 4] > MIN_CANDIDATE_SCORE) & np.isfinite(candidates).all(1)]
+    rows = np.column_stack([candidates[:, :6], np.broadcast_to(stillness, len(candidates)).astype(np.float32)])
+    rows = rows[(rows[:, 4] > MIN_CANDIDATE_SCORE) & np.isfinite(rows).all(1)]
     if len(rows) > MAX_CANDIDATE_COUNT:
         rows = rows[rows[:, 4].argsort()[-MAX_CANDIDATE_COUNT:]]
     boxes, scores = rows[:, :4].clip(0, _MAX_CORNERS).astype(np.float32), np.minimum(rows[:, 4], 1)
-    rivalries = _compute_ramp(_compute_overlaps(boxes), OVERLAP_RANGE)
+    rivalries = compute_ramp(compute_overlaps(boxes, boxes), OVERLAP_RANGE)
     np.fill_diagonal(rivalries, 1)
     weights = (scores.astype(np.float64) - MIN_CANDIDATE_SCORE) ** 4 + 1e-30
     # Competitors stand for one object, so each takes their weighted mean box and their highest score.
     states = compute_states(rivalries @ (boxes * weights[:, None]) / (rivalries @ weights)[:, None])
-    probabilities = np.sin(_compute_ramp((rivalries * scores).max(1, initial=0), SCORE_RANGE) * (np.pi / 2)) ** 2
+    probabilities = np.sin(compute_ramp((rivalries * scores).max(1, initial=0), SCORE_RANGE) * (np.pi / 2)) ** 2
     deviations = np.concatenate([compute_sizes(states[:, 2:]), np.ones((len(rows), 2))], 1) * JITTER_DEVIATIONS
     class_indexes = rows[:, 5].clip(0, 2**15).astype(np.intp)
-    return Emissions(states, deviations, class_indexes, weights, rivalries, probabilities.astype(np.float64))
+    shared_stillness = (rivalries * rows[:, 6].clip(0, 1)).max(1, initial=0).astype(np.float64)
+    return Emissions(
+        states, deviations, class_indexes, weights, rivalries, probabilities.astype(np.float64), shared_stillness
+    )
 
 
 def select_cells(observation: Observation, *, layout: ReleaseLayout, sequence: int) -> CleanCells:
@@ -85,7 +98,7 @@ def select_cells(observation: Observation, *, layout: ReleaseLayout, sequence: i
 
 def draw_objects(observation: Observation) -> EmittedObjects:
     indexes = draw_emitted_indexes(emissions := observation.emissions)
-    status, indexes = _draw_status(observation, object_count=len(indexes)), indexes[:MAX_CELL_COUNT]
+    status, indexes = _draw_status(observation, emissions.stillness[indexes]), indexes[:MAX_CELL_COUNT]
     radii, angles = draw_uniforms(2, len(indexes), 4)
     jitter = np.sqrt(-2 * np.log(radii)) * np.cos(2 * np.pi * angles) * emissions.jitter_deviations[indexes]
     return EmittedObjects(status, emissions.states[indexes] + jitter, emissions.class_indexes[indexes])
@@ -102,7 +115,7 @@ def encode_objects(objects: EmittedObjects, *, layout: ReleaseLayout, sequence: 
 
 
 def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
-    """Return the emitted candidates, in a random order that favours the more probable and the larger ones."""
+    """Return the emitted candidates, in a random order that favours the probable, large and moving ones."""
     if not (count := len(emissions.weights)):
         return np.zeros(0, np.intp)
     uniforms = draw_uniforms(2 * count + 1)
@@ -113,26 +126,31 @@ def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
     (indexes,) = (keys < 1).nonzero()
     # An emitted candidate's key is uniform. In a crowd, this order leaves the near objects enough cells for tracks.
     rates = emissions.probabilities[indexes] * np.exp(emissions.states[indexes, 2])
+    rates *= 1 - (1 - STILL_WEIGHT) * emissions.stillness[indexes]
     return indexes[(-np.log(keys[indexes]) / (rates + 1e-30)).argsort()]
 
 
-def _draw_status(observation: Observation, *, object_count: int) -> int:
-    covered_uniform, moved_uniform = draw_uniforms(2).tolist()
+def _draw_status(observation: Observation, stillness: NDArray[np.float64]) -> int:
+    uniforms = draw_uniforms(2 + len(stillness))
+    covered_uniform, moved_uniform = uniforms[:2].tolist()
     if covered_uniform < observation.covered_probability:
         return COVERED_STATUS
     if moved_uniform < observation.moved_probability:
         return MOVED_STATUS
-    return bisect.bisect(MIN_OBJECT_COUNTS, object_count) - 1
+    still_count = np.count_nonzero(uniforms[2:] < stillness)
+    return bisect.bisect(MIN_OBJECT_COUNTS, len(stillness) - still_count + STILL_WEIGHT * still_count) - 1
 
 
-def _compute_overlaps(boxes: NDArray[np.float32]) -> NDArray[np.float32]:
+def compute_overlaps(boxes: NDArray[np.float32], other_boxes: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each pair's intersection, relative to the geometric mean of both areas."""
-    x0, y0, x1, y1 = np.ascontiguousarray(boxes.T)
-    widths = np.maximum(np.minimum.outer(x1, x1) - np.maximum.outer(x0, x0), 0)
-    intersections = widths * np.maximum(np.minimum.outer(y1, y1) - np.maximum.outer(y0, y0), 0)
-    extents = np.sqrt(intersections.diagonal() + 1e-6)
-    return intersections / np.multiply.outer(extents, extents)
+    first, second = (np.ascontiguousarray(rows[:, :4].T) for rows in (boxes, other_boxes))
+    sides = np.maximum(
+        np.minimum(first[2:, :, None], second[2:, None]) - np.maximum(first[:2, :, None], second[:2, None]), 0
+    )
+    extents, other_extents = (np.sqrt(np.maximum(rows[2:] - rows[:2], 0).prod(0) + 1e-6) for rows in (first, second))
+    overlaps: NDArray[np.float32] = sides[0] * sides[1] / np.multiply.outer(extents, other_extents)
+    return overlaps
 
 
-def _compute_ramp(values: NDArray[np.float32], limits: tuple[float, float]) -> NDArray[np.float32]:
+def compute_ramp(values: NDArray[np.float32], limits: tuple[float, float]) -> NDArray[np.float32]:
     return np.minimum(np.maximum((values - limits[0]) / (limits[1] - limits[0]), 0), 1)

@@ -121,7 +121,7 @@ def start_track(
         track.visibility, create_vector(1 - weight, 0, weight * (1 - strong_fraction), weight * strong_fraction)
     )
     track.log_odds, track.peak_score, track.track_id = math.log(weight / (1.001 - weight)), 0, NO_TRACK_ID
-    track.is_confirmed = False
+    track.is_confirmed, track.stillness, track.hit_count, track.trial_count = False, 0, 1, 1.5
     for index in range(CLASS_SLOT_COUNT):
         track.class_votes[index], track.class_indexes[index] = 0, -1
     mean, anchor, track.parent_age_s = load_vector(cell.mean), grid.anchors[cell.anchor_index], 0

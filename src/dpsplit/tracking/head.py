@@ -54,7 +54,7 @@ class Head:
             np.zeros(cells.MASK_SHAPE, np.int64),
             np.zeros(records.MAX_PAIR_COUNT, records.PAIR_DTYPE),
         )
-        self._settings = _build_settings_record(HeadSettings())
+        self._settings = _build_settings_record(HeadSettings(), None)
 
     def reset_session(self, session_id: int, *, fps: float, letterbox: Letterbox, first_track_id: int = 0) -> None:
         """Discard the session's tracks, and the frames that wait for the smoother."""
@@ -98,7 +98,10 @@ class Head:
         )
         if any(len(column) != len(session_ids) for column in batch):
             raise ValueError(f"every argument must have one row per release, got {[len(column) for column in batch]}")
-        grid, self._settings = cells.build_grid_tables(spec.layout, spec.head), _build_settings_record(spec.head)
+        grid, self._settings = (
+            cells.build_grid_tables(spec.layout, spec.head),
+            _build_settings_record(spec.head, spec.priority_class_index),
+        )
         replies = np.zeros((len(session_ids), MAX_REPLY_SIZE_BYTES), np.uint8)
         sizes, (output, counts) = np.empty(len(session_ids), np.int64), _allocate_output(len(session_ids))
         kernel.process_batch(self._arrays, batch, self._scratch, grid, self._settings, replies, sizes, output, counts)
@@ -142,8 +145,9 @@ def _build_levels(layout: ReleaseLayout) -> Array:
 
 
 @functools.lru_cache(maxsize=16)
-def _build_settings_record(settings: HeadSettings) -> Record:
+def _build_settings_record(settings: HeadSettings, priority_class_index: int | None) -> Record:
     values = msgspec.structs.asdict(settings)
     values["model_priors"] = np.divide(settings.model_priors, sum(settings.model_priors))
+    values["priority_class_index"] = -2 if priority_class_index is None else priority_class_index  # -1 is no vote
     dtype = records.build_dtype(**{name: (np.float32, np.shape(value)) for name, value in values.items()})
     return np.array([tuple(values.values())], dtype)[0]

@@ -45,7 +45,9 @@ def _select_session(arrays: SessionArrays, index: int) -> SessionArrays:
 
 
 @compile_inline
-def _predict_tracks(camera: SessionArrays, is_continuous: bool, settings: Record) -> int:
+def _predict_tracks(
+    camera: SessionArrays, is_continuous: bool, clip_probabilities: tuple[float, float], level: Record, settings: Record
+) -> int:
     """Advance the tracks that go on to the session's current frame, and return their slots as bits."""
     session, tracks = camera.sessions[0], camera.tracks
     frame, live_bits, senior_bits = camera.pending[session.frame_count % session.history_length], 0, 0
@@ -68,6 +70,8 @@ def _predict_tracks(camera: SessionArrays, is_continuous: bool, settings: Record
         track = tracks[slot]
         rate_hz = steps.compute_death_rate(track, tracks, senior_bits, session.picture, settings)
         track.survival = 1 / (1 + rate_hz * frame.interval_s)
+        clip_probability = steps.estimate_clip(track, session, clip_probabilities, frame.interval_s, settings)
+        track.send_probability = clip_probability * (1 - level.dropout_probability)
         steps.predict_track(track, session.picture, frame, settings)
         smoothing.record_step(
             track, camera.histories[slot, track.last_frame % session.history_length], frame.interval_s
@@ -76,9 +80,7 @@ def _predict_tracks(camera: SessionArrays, is_continuous: bool, settings: Record
 
 
 @compile_inline
-def _update_tracks(
-    camera: SessionArrays, live_bits: int, scratch: Scratch, send_probability: float, grid: GridTables, settings: Record
-) -> int:
+def _update_tracks(camera: SessionArrays, live_bits: int, scratch: Scratch, grid: GridTables, settings: Record) -> int:
     """Apply the release's cells to the tracks of `live_bits`, start new tracks, and return the bits of both."""
     session, tracks, cells, pairs = camera.sessions[0], camera.tracks, scratch.cells, scratch.pairs
     bits, pair_count = live_bits, 0
@@ -86,14 +88,14 @@ def _update_tracks(
         track = tracks[find_lowest_bit(bits)]
         bits &= bits - 1
         track.pair_start = pair_count
-        steps.gate_track(track, cells, scratch.masks, pairs, send_probability, grid, settings)
+        steps.gate_track(track, cells, scratch.masks, pairs, grid, settings)
         pair_count = track.pair_end
     steps.propagate_beliefs(tracks, live_bits, cells, pairs)
     bits = live_bits
     while bits:
         track = tracks[find_lowest_bit(bits)]
         bits &= bits - 1
-        steps.correct_track(track, cells, pairs[track.pair_start : track.pair_end], send_probability, grid, settings)
+        steps.correct_track(track, cells, pairs[track.pair_start : track.pair_end], grid, settings)
     for index in range(len(cells)):
         weight = births.compute_birth_weight(cells[index])
         slot = births.find_slot(session, tracks, weight) if weight > settings.min_birth_weight else births.NO_SLOT
@@ -114,11 +116,11 @@ def _has_area(box: Vector) -> bool:
 
 
 @compile_inline
-def _write_record(record: Array, track: Record, box: Vector, score: float) -> None:
+def _write_record(record: Array, track: Record, box: Vector, score: float, settings: Record) -> None:
     width, height = box[2] - box[0], box[3] - box[1]
     values = (
         score,
-        track.class_indexes[0] * 1.0,
+        steps.choose_class(track, settings) * 1.0,
         box[0] + width / 2,
         box[1] + height / 2,
         math.log(width * 1.0),
@@ -133,23 +135,34 @@ def _write_record(record: Array, track: Record, box: Vector, score: float) -> No
 def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings: Record) -> int:
     """Enter the current frame into the tracks' histories, write its reply, and return the reply's size in bytes."""
     session, size_bytes = camera.sessions[0], 1
+    activity = still_count = total_weight = total_log_extent = 0.0
     while live_bits:
         slot = find_lowest_bit(live_bits)
         live_bits &= live_bits - 1
         track, entry = camera.tracks[slot], camera.histories[slot, session.frame_count % session.history_length]
         smoothing.record_frame(track, entry)
         mean, size = load_vector(entry.mean), load_vector(track.size)
-        score = smoothing.compute_score(load_vector(entry.visibility), entry.relative_variance, settings)
+        score = smoothing.compute_score(track, load_vector(entry.visibility), entry.relative_variance, settings)
         track.last_frame, track.peak_score = session.frame_count, max(track.peak_score, score)
         track.is_confirmed |= track.log_odds > settings.confirmation_log_odds
         if track.track_id == NO_TRACK_ID and score > MIN_TRACK_SCORE:
             track.track_id = session.next_track_id
             session.next_track_id += 1
+        visible_probability = track.visibility[2] + track.visibility[3]
+        activity, still_count = (
+            max(activity, score * (1 - track.stillness)),
+            still_count + visible_probability * track.stillness,
+        )
+        total_weight, total_log_extent = (
+            total_weight + visible_probability,
+            total_log_extent + visible_probability * mean[2],
+        )
         box = smoothing.compute_box(mean, size, session.picture)
         if score > MIN_REPLY_SCORE and size_bytes < len(reply) and _has_area(box):
-            _write_record(reply[size_bytes:], track, box, score)
+            _write_record(reply[size_bytes:], track, box, score, settings)
             size_bytes += replies.RECORD_SIZE_BYTES
-    reply[0] = min(session.object_count / replies.OBJECT_COUNT_STEP + 0.5, 255)
+    session.still_count, session.mean_log_extent = still_count, total_log_extent / (total_weight + 1e-9)
+    reply[0] = activity * 255 * (activity > MIN_REPLY_SCORE)
     while size_bytes and not reply[size_bytes - 1]:
         size_bytes -= 1
     session.frame_count += 1
@@ -181,16 +194,15 @@ def _process_release(
     if has_status:
         status.update_status(session, status_bits, level)
     frame.state = session.state = status.judge_scene(session, level, frame.interval_s)
-    send_probability = status.compute_send_probability(session, level.max_cell_count - has_status, level)
+    clip_probabilities = status.compute_send_probabilities(session, level.max_cell_count - has_status)
+    send_probability = clip_probabilities[0] * (1 - level.dropout_probability)
     index_cells(cells, scratch.masks)
     births.start_densities(camera, cells, level, frame, send_probability, grid, settings)
     session.candidate_count *= is_continuous and session.anchor_count == len(grid.anchors)
     session.anchor_count = len(grid.anchors)
     births.advance_candidates(camera, cells, scratch.masks, frame.interval_s, send_probability, grid, settings)
-    live_bits = _predict_tracks(camera, is_continuous, settings)
-    live_bits = _update_tracks(
-        camera, live_bits, Scratch(cells, scratch.masks, scratch.pairs), send_probability, grid, settings
-    )
+    live_bits = _predict_tracks(camera, is_continuous, clip_probabilities, level, settings)
+    live_bits = _update_tracks(camera, live_bits, Scratch(cells, scratch.masks, scratch.pairs), grid, settings)
     return _finish_frame(camera, live_bits, reply, settings)
 
 
@@ -220,7 +232,7 @@ def _output_frame(
             row = output.tracks[counts[1]]
             track.first_sequence = min(track.first_sequence, pending.sequence)
             row.frame_index, row.track_id, row.first_sequence = counts[0], track.track_id, track.first_sequence
-            row.score, row.class_index, row.slot = score, track.class_indexes[0], slot
+            row.score, row.class_index, row.slot = score, steps.choose_class(track, settings), slot
             row.is_confirmed = track.is_confirmed
             row.velocity[0], row.velocity[1] = velocity[0], velocity[1]
             store_vector(row.box, box)

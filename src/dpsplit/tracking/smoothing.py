@@ -40,10 +40,11 @@ def record_frame(track: Record, entry: Record) -> None:
 
 
 @compile_inline
-def compute_score(visibility: Vector, relative_variance: float, settings: Record) -> float:
+def compute_score(track: Record, visibility: Vector, relative_variance: float, settings: Record) -> float:
     """Return an estimate of the probability that the box matches a visible object."""
     scores = settings.visibility_scores
     score = sum_lanes(visibility * create_vector(0, scores[0], scores[1], scores[2]))
+    score *= 1 - settings.confidence_weight * max(1 - track.hit_count / track.trial_count, 0)
     return score / (1 + settings.deviation_penalty * relative_variance)
 
 
@@ -80,7 +81,7 @@ def smooth_track(
         )
         visibility = filtered * (supports * entry.survival + ratios[0] * (1 - entry.survival))
         min_variance = min(min_variance, entry.relative_variance)
-    score = compute_score(visibility, math.sqrt(min_variance * entry.relative_variance), settings)
+    score = compute_score(track, visibility, math.sqrt(min_variance * entry.relative_variance), settings)
     return mean, velocity, score / (1 + settings.backfill_rate_hz * max(backfill_s - track.parent_age_s, 0)) ** 2
 
 

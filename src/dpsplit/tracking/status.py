@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS, STATUS_COUNT
+from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS, STATUS_COUNT, STILL_WEIGHT
 from dpsplit.tracking.compilation import Record, compile_inline
 from dpsplit.tracking.scene_states import CLEAR, COVERED, CROWDED, LOW_FRAME_RATE, LOW_LEVEL, MOVED
 
@@ -47,20 +47,24 @@ def update_status(session: Record, status_bits: int, level: Record) -> None:
 
 
 @compile_inline
-def compute_send_probability(session: Record, capacity: int, level: Record) -> float:
-    """Return the probability that an emitted object's cell survives a clip to `capacity` cells, and the dropout."""
-    probability = 0.0
+def compute_send_probabilities(session: Record, capacity: int) -> tuple[float, float]:
+    """Return the probabilities that a clip to `capacity` cells keeps a moving and a still object, without dropout."""
+    moving_probability = still_probability = 0.0
+    still_load = STILL_WEIGHT * session.still_count
     for index in range(STATUS_COUNT):
-        probability += session.status_probabilities[index] * min(1, capacity / max(1, _STATUS_OBJECT_COUNTS[index]))
-    send_probability: float = probability * (1 - level.dropout_probability)
-    return send_probability
+        moving_count, weight = max(_STATUS_OBJECT_COUNTS[index] - still_load, 0), session.status_probabilities[index]
+        probability = min(1, capacity / (max(1, moving_count) + still_load))
+        moving_probability += weight * probability
+        spare_share = (capacity - moving_count * probability) / max(1, session.still_count)
+        still_probability += weight * min(max(spare_share, STILL_WEIGHT * probability), probability)
+    return moving_probability, still_probability
 
 
 @compile_inline
 def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     """Return an index into SCENE_STATES. The averages over time keep a short peak from flagging the counts."""
     weight = 1 - math.exp(-interval_s / _LOAD_TIME_CONSTANT_S)
-    load = 1 / compute_send_probability(session, level.max_cell_count, level)
+    load = 1 / (compute_send_probabilities(session, level.max_cell_count)[0] * (1 - level.dropout_probability))
     session.mean_load += weight * (load - session.mean_load)
     session.mean_interval_s += weight * (interval_s - session.mean_interval_s)
     if session.covered_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == COVERED):

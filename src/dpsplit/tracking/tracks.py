@@ -27,6 +27,7 @@ _CELL_VARIANCES = (0.05, 0.05, 0.04, 0.1)  # typical of a cell, relative to the 
 _ITERATION_COUNT = 3
 _MIN_PAIR_RATIO = 0.01  # of a pair's likelihood to the density of clutter
 _OUTSIDE_DEATH_RATE_HZ = 12.0
+_STARTING_RATE_HZ = 2.0  # at which the stillness of an object falls once it moves
 _TINY = 1e-12
 
 
@@ -91,6 +92,26 @@ def predict_track(track: Record, picture: Array, frame: Record, settings: Record
 
 
 @compile_inline
+def estimate_clip(
+    track: Record, session: Record, probabilities: tuple[float, float], interval_s: float, settings: Record
+) -> float:
+    """Update the track's stillness, and return the probability that the clip keeps its cell.
+
+    `probabilities` are those of a moving and of a still object of the usual extent.
+    """
+    velocity, size = load_vector(track.combined[1]), load_vector(track.size)
+    squared_speed = (velocity[0] ** 2 + velocity[1] ** 2) / (size[0] * size[1] * settings.still_speed**2)
+    stillness = 1 / (1 + squared_speed**2)
+    rate_hz = _STARTING_RATE_HZ if stillness < track.stillness else 1 / settings.stillness_time_constant_s
+    track.stillness += min(rate_hz * interval_s, 1) * (stillness - track.stillness)
+    probability: float = probabilities[0] + track.stillness * (probabilities[1] - probabilities[0])
+    preference = math.exp(
+        min(max(settings.extent_preference * (track.combined[0, 2] - session.mean_log_extent), -2), 2)
+    )
+    return probability * preference / (1 + probability * (preference - 1))
+
+
+@compile_inline
 def compute_class_probability(track: Record, class_index: int, class_count: int, settings: Record) -> float:
     """Return the probability that the track's next cell has this class, from the votes of its earlier cells."""
     votes = total_votes = 0.0
@@ -116,6 +137,15 @@ def add_class_vote(track: Record, class_index: int, weight: float, settings: Rec
 
 
 @compile_inline
+def choose_class(track: Record, settings: Record) -> int:
+    for index in range(1, CLASS_SLOT_COUNT):
+        is_favoured = track.class_votes[index] * settings.priority_vote_weight > track.class_votes[0]
+        if is_favoured and track.class_indexes[index] == settings.priority_class_index:
+            return int(track.class_indexes[index])
+    return int(track.class_indexes[0])
+
+
+@compile_inline
 def evaluate_pair(pair: Record, track: Record, cell: Record, grid: GridTables, settings: Record) -> float:
     """Write each model's part of the probability that the track's object has this cell, and return their sum."""
     anchor, total = grid.anchors[cell.anchor_index], 0.0
@@ -130,11 +160,9 @@ def evaluate_pair(pair: Record, track: Record, cell: Record, grid: GridTables, s
 
 
 @compile_inline
-def gate_track(
-    track: Record, cells: Array, masks: Array, pairs: Array, send_probability: float, grid: GridTables, settings: Record
-) -> None:
+def gate_track(track: Record, cells: Array, masks: Array, pairs: Array, grid: GridTables, settings: Record) -> None:
     """Append a pair for each cell that the track may explain, from `track.pair_start` on."""
-    hit_probability = send_probability * sum_lanes(load_vector(track.visibility) * get_hit_rates(settings))
+    hit_probability = track.send_probability * sum_lanes(load_vector(track.visibility) * get_hit_rates(settings))
     track.miss_weight, track.pair_end = 1 - hit_probability, track.pair_start
     predicted, size = motion.combine_models(track), load_vector(track.size)
     radii = compute_radii(predicted.variance + size * size * create_vector(*_CELL_VARIANCES), _GATE_DEVIATION_COUNT)
@@ -200,11 +228,9 @@ def correct_models(track: Record, miss_weight: float, cells: Array, pairs: Array
 
 
 @compile_inline
-def correct_track(
-    track: Record, cells: Array, pairs: Array, send_probability: float, grid: GridTables, settings: Record
-) -> None:
+def correct_track(track: Record, cells: Array, pairs: Array, grid: GridTables, settings: Record) -> None:
     visibility, hit_weight = load_vector(track.visibility), 0.0
-    hits = visibility * get_hit_rates(settings) * send_probability
+    hits = visibility * get_hit_rates(settings) * track.send_probability
     misses = visibility - hits
     for pair in pairs:
         hit_weight += pair.weight
@@ -215,4 +241,9 @@ def correct_track(
     correct_models(track, miss_weight, cells, pairs, grid)
     visibility = misses + hits * (hit_weight / (sum_lanes(hits) + _TINY))
     track.log_odds += math.log((miss_weight + hit_weight) / (miss_weight + sum_lanes(hits)))
-    store_vector(track.visibility, visibility / sum_lanes(visibility))
+    visibility = visibility / sum_lanes(visibility)
+    store_vector(track.visibility, visibility)
+    trial_count = track.send_probability * (1 - visibility[0] - visibility[1] / 2)
+    decay = 1 - trial_count * (1 - settings.confidence_memory)
+    track.hit_count = decay * track.hit_count + (1 - visibility[0]) * hit_weight / (miss_weight + hit_weight)
+    track.trial_count = decay * track.trial_count + trial_count

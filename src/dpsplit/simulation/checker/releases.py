@@ -2,8 +2,7 @@
 
 import numpy as np
 
-from dpsplit.detector.replies import get_class_scores
-from dpsplit.detector.spec import MAX_CLASS_COUNT
+from dpsplit.detector.replies import get_activity
 from dpsplit.device.events import CostChosen, StatusObserved
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
@@ -174,8 +173,7 @@ def _replay_controller(history: DeviceHistory, run: ProcessRun, summary: Summary
         controller.observe_scores(**event.arguments)
         summary.check_item(
             "P5",
-            event.reply is not None
-            and set(event.arguments.values()) <= set(get_class_scores(event.reply, MAX_CLASS_COUNT)),
+            event.reply is not None and event.arguments == {"object_score": get_activity(event.reply)},
             f"{run.label}: the controller read {event.arguments}, which reply {event.sequence} does not hold",
         )
     replayed_costs = np.array([cost for cost in costs if cost][: len(run.releases)], np.uint64)
