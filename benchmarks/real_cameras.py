@@ -33,7 +33,6 @@ class RealCamera(NamedTuple):
 
     file_name: str
     frame_step: int = 1  # brings the frame rate to 15 frames/s or less
-    is_held_out: bool = False
     has_boxes: bool = True
     lines: tuple[tuple[float, float, float, float], ...] = ()
     line_counts: tuple[tuple[int, int], ...] = ()
@@ -69,12 +68,19 @@ CAMERAS = {
     "motorway": RealCamera("video2.avi", 2, lines=_build_rows(0.5, 0.7, left=0.28), line_counts=((0, 23),) * 2),
     "warehouse": RealCamera("worker-zone-detection.mp4", 4),
     "shopfront": RealCamera("zara01.avi", 2, lines=_build_columns(0.25, 0.5, top=0.38, bottom=0.8)),
-    "bridge": RealCamera("Traffic2.mp4", 2, is_held_out=True, lines=_build_rows(0.7), line_counts=((78, 72),)),
-    "aisle": RealCamera("store-aisle-detection.mp4", 4, is_held_out=True),
+    "bridge": RealCamera("Traffic2.mp4", 2, lines=_build_rows(0.7), line_counts=((78, 72),)),
+    "aisle": RealCamera("store-aisle-detection.mp4", 4),
     "approach": RealCamera("Traffic.mp4", 2, has_boxes=False, lines=_build_rows(0.4, 0.6), line_counts=((11, 0),) * 2),
     "entrance": RealCamera("seq_eth.avi", 2, has_boxes=False, lines=_build_rows(0.45, 0.65, left=0.25, right=0.8)),
     "tram_stop": RealCamera("seq_hotel.avi", 2, has_boxes=False, lines=_build_columns(0.4, 0.6, top=0.27, bottom=0.88)),
     "driving": RealCamera("camvid/val.json", min_height=0.25),
+    # These ran once, after the packaged weights were final.
+    "night_street": RealCamera("ADL-Rundle-8.avi", 2),
+    "square": RealCamera("Venice-2.avi", 2),
+    "stroller": RealCamera("ETH-Pedcross2.avi"),
+    "platform": RealCamera("WalkingPeople2.mp4", 2),
+    "crossing": RealCamera("pedestrian.mp4", 2),
+    "dark_yard": RealCamera("night.mp4", 2),
 }
 CAMVID_FRAME_RATE_HZ = 15
 
@@ -156,6 +162,8 @@ def load_labels(data_directory: Path, name: str) -> dict[int, FrameLabels]:
     if name == "driving":
         return _read_coco_labels(data_directory / CAMERAS[name].file_name)
     camera = CAMERAS[name]
+    if (mot_path := (data_directory / camera.file_name).with_suffix(".gt.txt")).exists():
+        return _read_mot_labels(mot_path, camera.frame_step)
     cache_path = data_directory / f"{camera.file_name}.labels.json"
     if not cache_path.exists():
         cache_path.write_text(json.dumps(_label_with_teacher(data_directory / camera.file_name, camera.frame_step)))
@@ -182,6 +190,16 @@ def _read_pets_labels(path: Path) -> dict[int, FrameLabels]:
     rows = _read_pets_rows(path)
     boxes = np.column_stack([np.zeros(len(rows)), rows[:, 2:4] - rows[:, 4:] / 2, rows[:, 2:4] + rows[:, 4:] / 2])
     return {int(index): FrameLabels(boxes[rows[:, 0] == index], np.empty((0, 5))) for index in np.unique(rows[:, 0])}
+
+
+def _read_mot_labels(path: Path, frame_step: int) -> dict[int, FrameLabels]:
+    """Read MOT15's rows of (frame number, identity, left, top, width, height, whether it is scored)."""
+    rows = np.loadtxt(path, delimiter=",")
+    boxes = np.column_stack([np.zeros(len(rows)), rows[:, 2:4], rows[:, 2:4] + rows[:, 4:6]])
+    return {
+        index: FrameLabels(*(boxes[(rows[:, 0] == number) & (rows[:, 6] == is_scored)] for is_scored in (1, 0)))
+        for index, number in enumerate(range(1, int(rows[:, 0].max()) + 1, frame_step))
+    }
 
 
 def _read_coco_labels(path: Path) -> dict[int, FrameLabels]:

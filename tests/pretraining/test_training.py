@@ -15,7 +15,7 @@ from dpsplit.pretraining import backbone, training
 from tests.support.datasets import write_file, write_image, write_synthetic_yolo_dataset
 
 MODEL = load_packaged_model()
-OUTPUT_NAME = "middle.output.weight"
+OUTPUT_NAME, HIDDEN_NAME = "middle.output.weight", "middle.hidden.weight"
 
 
 def run_training(*options, process_count=1):
@@ -63,14 +63,15 @@ def test_interrupted_training_resumes_from_its_checkpoint(tmp_path, monkeypatch)
     finished_weights = []
 
     def interrupt_training(network, *_):
-        finished_weights.append(network.get_parameter(OUTPUT_NAME).detach().half().numpy())
+        finished_weights.append(network.get_parameter(HIDDEN_NAME).detach().half().numpy())
         raise OSError("interrupted")
 
     with monkeypatch.context() as patch, pytest.raises(OSError, match="interrupted"):
         patch.setattr(training, "finish_model", interrupt_training)
         run_training("--output", tmp_path / "model")
     run_training("--output", tmp_path / "model", "--resume")
-    np.testing.assert_array_equal(load_model(tmp_path / "model").weights[OUTPUT_NAME], finished_weights[0])
+    np.testing.assert_array_equal(load_model(tmp_path / "model").weights[HIDDEN_NAME], finished_weights[0])
+    assert not np.array_equal(finished_weights[0], MODEL.weights[HIDDEN_NAME])
 
 
 def test_corrupt_image_stops_the_training_with_its_name(tmp_path):

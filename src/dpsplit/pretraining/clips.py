@@ -9,9 +9,11 @@ import numpy as np
 
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, INPUT_SCALE, Boxes, Pixels
 from dpsplit.scenes.clips import FIRST_UNSEEN_SEED, Condition, SceneSettings, build_scene, render_scene
+from dpsplit.scenes.sprites import VEHICLE
 from dpsplit.scenes.street.camera import IMAGE_HEIGHT, IMAGE_WIDTH, sample_log_uniform
 from dpsplit.scenes.street.imaging import shift_image
 from dpsplit.scenes.street.scene import LabelledFrame, StreetScene
+from dpsplit.scenes.tracks import Track
 
 PAIR_COUNT = 10
 _DURATION_S = 40.0
@@ -45,7 +47,8 @@ def _render_clip(
 
 def sample_street_clip(generator: np.random.Generator, background: LabelledFrame | None = None) -> TrainingClip:
     """Return a procedural street, or its traffic in front of `background`, whose own objects are ignored."""
-    scene = StreetScene(int(generator.integers(FIRST_UNSEEN_SEED)), _DURATION_S, background and background.pixels)
+    seed, is_overhead = int(generator.integers(FIRST_UNSEEN_SEED)), generator.random() < 0.3
+    scene = StreetScene(seed, _DURATION_S, background and background.pixels, is_overhead=is_overhead)
     frame_rate_ranges_hz = ((0.96, 6), (6, 16), (16, 30))
     gap_s = 1 / sample_log_uniform(generator, *frame_rate_ranges_hz[generator.choice(3, p=(0.12, 0.82, 0.06))])
     history, pairs, _ = _render_clip(generator, scene.render_frame, gap_s)
@@ -64,7 +67,7 @@ def sample_street_clip(generator: np.random.Generator, background: LabelledFrame
 
 
 def sample_synthetic_clip(generator: np.random.Generator) -> TrainingClip:
-    """Return one of the simulator's scenes, from a fixed or a moving camera. Half are enlarged, for near objects."""
+    """Return one of the simulator's scenes, from a fixed or a moving camera. Some of its people are near."""
 
     def render_frame(time_s: float) -> LabelledFrame:
         index = round(time_s * FRAME_RATE_HZ)
@@ -75,29 +78,24 @@ def sample_synthetic_clip(generator: np.random.Generator) -> TrainingClip:
         ]
         frame_settings, camera_lefts = replace(settings, seed=seed + index, frame_count=1), scene.camera_lefts[[index]]
         clip = render_scene(replace(scene, settings=frame_settings, camera_lefts=camera_lefts, tracks=tracks))
-        return _enlarge_frame(LabelledFrame(clip.frames[0], clip.labels[0], clip.ignore_regions[0]), area)
+        pixels = cv2.resize(clip.frames[0], (IMAGE_WIDTH, IMAGE_HEIGHT), interpolation=cv2.INTER_NEAREST)
+        return LabelledFrame(np.asarray(pixels, np.uint8), clip.labels[0], clip.ignore_regions[0])
 
     seed, condition = int(generator.integers(FIRST_UNSEEN_SEED)), _CONDITIONS[generator.integers(len(_CONDITIONS))]
     frame_count = round(_DURATION_S * FRAME_RATE_HZ) + 1
     settings = SceneSettings(seed, frame_count, condition, is_moving=generator.random() < 0.45)
-    scene, zoom = build_scene(settings), max(1, generator.uniform(-0.3, 2.3))
-    width, height = round(FRAME_WIDTH / zoom), round(FRAME_HEIGHT / zoom)
-    left, top = (
-        round(generator.random() * (FRAME_WIDTH - width)),
-        round(generator.uniform(0.4, 1) * (FRAME_HEIGHT - height)),
-    )
-    area = (left, top, left + width, top + height)
+    scene = build_scene(settings)
+    if generator.random() < 0.6:
+        scene = replace(scene, tracks=[_enlarge_person(generator, track) for track in scene.tracks])
     return _render_clip(generator, render_frame, generator.choice([1, 3, 7], p=(0.9, 0.07, 0.03)) / FRAME_RATE_HZ)
 
 
-def _enlarge_frame(frame: LabelledFrame, area: tuple[int, int, int, int]) -> LabelledFrame:
-    """Return the input frame that shows `area` of a frame of 256 x 192 pixels."""
-    left, top, right, bottom = area
-    interpolation = cv2.INTER_NEAREST_EXACT if right - left == FRAME_WIDTH else cv2.INTER_LINEAR
-    pixels = cv2.resize(frame.pixels[top:bottom, left:right], (IMAGE_WIDTH, IMAGE_HEIGHT), interpolation=interpolation)
-    offset, factor = np.array([0, left, top, left, top], np.float32), FRAME_WIDTH / (right - left)
-    labels, ignore_regions = (scale_boxes(boxes - offset, factor) for boxes in (frame.labels, frame.ignore_regions))
-    return LabelledFrame(np.asarray(pixels, np.uint8), labels, ignore_regions)
+def _enlarge_person(generator: np.random.Generator, track: Track) -> Track:
+    appearance, height = track.appearance, int(generator.integers(90, FRAME_HEIGHT))
+    if appearance.class_index == VEHICLE or generator.random() < 0.35:
+        return track
+    appearance = replace(appearance, width=appearance.width * height // appearance.height, height=height)
+    return replace(track, appearance=appearance, top=int(generator.integers(min(60, FRAME_HEIGHT + 8 - height))))
 
 
 def crop_boxes(boxes: Boxes, bounds: tuple[float, ...]) -> tuple[Boxes, Boxes]:

@@ -136,8 +136,16 @@ class _Collage:
         generator = self._generator
         weights = np.array(_CLASS_MIXES[generator.integers(len(_CLASS_MIXES))]) + 1e-9
         weights *= [len(images) > 0 for images in cutouts]
-        middle_height = sample_log_uniform(generator, 14, min(260, 420 / math.sqrt(count)))
+        middle_height = sample_log_uniform(generator, 14, min(340, 480 / math.sqrt(count)))
         slope, squash = generator.uniform(0, 1.8), 1 - 0.35 * generator.random() ** 2
+        tilt_degrees = 9.0
+        if generator.random() < 0.25 and self._moving_probability > 0.5:  # From above, people are short and tilted.
+            middle_height, slope, squash = (
+                sample_log_uniform(generator, 13, 50),
+                0.3 * slope,
+                generator.uniform(0.35, 0.7),
+            )
+            tilt_degrees, weights = 50.0, weights * (1, 0.1, 0.1) + 0.5 * (weights > 0) * (1, 0, 0)
         shadow = (generator.uniform((0, -1.2, -0.4), (0.6, 1.2, 0.4)) * (generator.random() < 0.5)).tolist()
         positions = generator.uniform((-10, 20), (IMAGE_WIDTH + 10, IMAGE_HEIGHT + 0.4 * middle_height), (count, 2))
         for index in np.flatnonzero(generator.random(count) < generator.uniform(0, 0.6)):
@@ -146,7 +154,7 @@ class _Collage:
             class_index = int(generator.choice(len(cutouts), p=weights / weights.sum()))
             image = cutouts[class_index][int(generator.integers(len(cutouts[class_index])))]
             height = max(9, middle_height * (1 + slope * (bottom / IMAGE_HEIGHT - 0.55)) * generator.lognormal(0, 0.1))
-            cutout = _transform_cutout(generator, image, min(height, 2.5 * len(image)), squash)
+            cutout = _transform_cutout(generator, image, min(height, 2.5 * len(image)), squash, tilt_degrees)
             self._paste_object(cutout, class_index, round(x - cutout.shape[1] / 2), round(bottom) - len(cutout), shadow)
 
     def _paste_object(self, image: MatLike, class_index: int, left: int, top: int, shadow: Sequence[float]) -> None:
@@ -173,7 +181,7 @@ class _Collage:
     def paste_distractors(self, texture: MatLike) -> None:
         """Paste patches and patches of light that are no objects, so that neither a seam nor a change implies one."""
         generator = self._generator
-        for _ in range(generator.poisson(2.5)):
+        for _ in range(generator.poisson(1.5)):
             width, height = (round(sample_log_uniform(generator, 8, 130)) for _ in range(2))
             corners = generator.integers(np.subtract(_IMAGE_SIZE, (width, height)), size=(2, 2))
             left, top, source_left, source_top = corners.ravel().tolist()
@@ -188,6 +196,15 @@ class _Collage:
             # It is in the background only, or in the frames only, or in all.
             for layer in [[self.background], [self.frame, self.previous], self._list_layers()][generator.integers(3)]:
                 _blend_image(layer, colors, alpha, left, top)
+
+    def draw_caption(self) -> None:
+        """Draw a camera's caption, whose clock differs from the background's."""
+        generator, digits = self._generator, self._generator.integers(10**6, 10**10, 3)
+        x, y = generator.integers((-20, 10), (IMAGE_WIDTH - 60, IMAGE_HEIGHT)).tolist()
+        scale, thickness = generator.uniform(0.4, 1.1), int(generator.integers(1, 3))
+        for layer, clock in zip(self._list_layers(), digits[[1, 1, 2]], strict=True):
+            for color, width in (((0, 0, 0), thickness + 3), ((235, 235, 235), thickness)):
+                cv2.putText(layer, f"CAM {digits[0]} {clock}", (x, y), cv2.FONT_HERSHEY_SIMPLEX, scale, color, width)
 
     def _list_layers(self) -> list[Pixels]:
         return [self.frame, self.previous, self.background]
@@ -218,7 +235,9 @@ def _blend_image(layer: Pixels, colors: MatLike, alpha: MatLike, left: int, top:
         layer[target] = cv2.blendLinear(colors[source], layer[target], weights, 1 - weights)
 
 
-def _transform_cutout(generator: np.random.Generator, image: Pixels, height: float, squash: float) -> MatLike:
+def _transform_cutout(
+    generator: np.random.Generator, image: Pixels, height: float, squash: float, tilt_degrees: float
+) -> MatLike:
     """Scale, mirror, tilt and tint an RGBA image, and crop it to its opaque pixels."""
     width = height * image.shape[1] / len(image) * generator.lognormal(0, 0.07) / squash
     resized = cv2.resize(image, (max(3, round(width)), round(height)), interpolation=cv2.INTER_AREA)
@@ -226,10 +245,10 @@ def _transform_cutout(generator: np.random.Generator, image: Pixels, height: flo
     gains = generator.lognormal(-0.05, 0.22) * generator.lognormal(0, 0.06, 3)
     resized = cv2.transform(resized, np.diag([*gains, 1]))
     if generator.random() < 0.35:
-        margin = 1 + max(resized.shape) // 5
+        margin = 1 + max(resized.shape) // 3
         padded = cv2.copyMakeBorder(resized, margin, margin, margin, margin, cv2.BORDER_REPLICATE)
         padded[..., 3] = np.pad(resized[..., 3], margin)
-        rotation = cv2.getRotationMatrix2D((padded.shape[1] / 2, len(padded) / 2), generator.normal(0, 9), 1)
+        rotation = cv2.getRotationMatrix2D((padded.shape[1] / 2, len(padded) / 2), generator.normal(0, tilt_degrees), 1)
         rotated = cv2.warpAffine(padded, rotation, padded.shape[1::-1])
         left, top, column_count, row_count = cv2.boundingRect((rotated[..., 3] > 40).astype(np.uint8))
         return rotated[top : top + row_count, left : left + column_count] if row_count else resized
@@ -297,6 +316,8 @@ class CollageSampler:
         collage.paste_distractors(other_image)
         if is_staged or (self._cutouts and generator.random() < 0.3):
             collage.paste_objects(self._cutouts, round(sample_log_uniform(generator, 1.5, 36 if is_staged else 6)))
+        if generator.random() < 0.15:
+            collage.draw_caption()
         frame = collage.build_frame()
         background: MatLike = collage.background
         previous: MatLike = collage.previous

@@ -46,7 +46,10 @@ def mark_identities(
     It also marks areas elsewhere, so that a repainted area is no sign of an object.
     """
     mask = np.zeros((FRAME_HEIGHT, FRAME_WIDTH), np.uint8)
-    ellipses = [(*generator.uniform(0, mask.shape[::-1]), *generator.uniform(1, 5, 2)) for _ in range(3)]
+    ellipses = [
+        (*generator.uniform(0, mask.shape[::-1]), *generator.uniform(1, 1.4, 2) * 9 ** generator.random())
+        for _ in range(3)
+    ]
     for number, (class_index, left, top, right, bottom) in enumerate(labels.tolist(), 1):
         x, width, height = (left + right) / 2, right - left, bottom - top
         name = class_names[int(class_index)].casefold()

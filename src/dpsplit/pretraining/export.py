@@ -29,7 +29,7 @@ _INPUT_SHAPES = {
 def extract_weights(network: DetectorNetwork) -> Weights:
     """Return the weights of a model without a basis. They run as int8, so they are stored as float16."""
     state = network.fold_normalization().state_dict()
-    return {name: weight.cpu().half().contiguous().numpy() for name, weight in state.items()}
+    return {name: weight.half().contiguous().numpy() for name, weight in state.items()}
 
 
 def load_network(model: Model, class_names: Sequence[str]) -> DetectorNetwork:

@@ -1,7 +1,5 @@
 """The detection loss, and the penalty on outputs that depend on a face or a plate."""
 
-import functools
-
 import torch
 import torch.nn.functional as F
 from torch import Tensor
@@ -13,23 +11,17 @@ from dpsplit.detector.targets import IGNORED
 
 # A purely focal loss pulls clear objects and clutter towards a score of 0.5, where the emission is most sensitive.
 _MIN_FOCAL_WEIGHT = 0.3
+# The edge forms no track from scores below about 0.4, and it discards false boxes that do not persist.
+_POSITIVE_WEIGHT = 2.0
 _SENSITIVE_SCORES = (0.2, 0.7)  # the emission's ramp, with a margin
+_STRIDES = torch.tensor(geometry.STRIDES[:, 0])
 
 
 def _decode_boxes(predictions: Tensor) -> tuple[Tensor, Tensor, Tensor]:
     """Return the shifts, the log sizes, and the sizes without a gradient. Each is (frames, 2, positions)."""
-    strides = _get_strides(predictions.device)
-    log_sizes = geometry.LOG_SIZE_GAIN * predictions[:, 2:BOX_VALUE_COUNT] + (geometry.BASE_SIZE * strides).log()
+    log_sizes = geometry.LOG_SIZE_GAIN * predictions[:, 2:BOX_VALUE_COUNT] + (geometry.BASE_SIZE * _STRIDES).log()
     sizes = log_sizes.detach().clamp(0, 6).exp()
-    return predictions[:, :2] * (geometry.BASE_SHIFT * strides + geometry.RELATIVE_SHIFT * sizes), log_sizes, sizes
-
-
-_CPU_STRIDES = torch.tensor(geometry.STRIDES[:, 0])
-
-
-@functools.cache
-def _get_strides(device: torch.device) -> Tensor:
-    return _CPU_STRIDES.to(device)
+    return predictions[:, :2] * (geometry.BASE_SHIFT * _STRIDES + geometry.RELATIVE_SHIFT * sizes), log_sizes, sizes
 
 
 def compute_detection_losses(predictions: Tensor, targets: Tensor, negative_weights: Tensor | float = 1) -> Tensor:
@@ -45,11 +37,11 @@ def compute_detection_losses(predictions: Tensor, targets: Tensor, negative_weig
 
     overlaps = ((sizes + target_sizes) / 2 - center_errors.detach()).minimum(sizes.minimum(target_sizes)).clamp(min=0)
     qualities = (2 * compute_iou_from_sizes(overlaps, sizes, target_sizes, axis=-2) - 0.35).clamp(0.1, 1.0)
-    is_positive = (classes == torch.arange(logits.shape[1], device=logits.device)[:, None]).float()
+    is_positive = (classes == torch.arange(logits.shape[1])[:, None]).float()
     scores = qualities * is_positive
     weights = ((logits.sigmoid() - scores).square() + _MIN_FOCAL_WEIGHT) * (classes != IGNORED)
     weights = weights * (is_positive + (1 - is_positive) * negative_weights)
-    score_losses = (F.softplus(logits) - logits * scores) * weights
+    score_losses = (_POSITIVE_WEIGHT * scores * F.softplus(-logits) + (1 - scores) * F.softplus(logits)) * weights
     return score_losses.sum((1, 2)) + (box_errors * (classes >= 0)).sum((1, 2))
 
 

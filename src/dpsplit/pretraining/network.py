@@ -70,7 +70,7 @@ class Convolution(nn.Conv2d):
         return self._convolve(maps, *self.fold_weights())
 
     def _convolve(self, maps: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
-        if self.groups > 1 and self.training and maps.is_cpu:
+        if self.groups > 1 and self.training:
             return convolve_depthwise(maps, weight, bias, self.stride[0])
         return self._conv_forward(maps, weight, bias)
 

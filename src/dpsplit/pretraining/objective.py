@@ -12,7 +12,7 @@ from dpsplit.detector.frames import INPUT_SCALE, PADDING_VALUE
 from dpsplit.detector.geometry import CENTERS, LEVEL_SHAPES
 from dpsplit.pretraining.arithmetic import Arithmetic
 from dpsplit.pretraining.loss import compute_detection_losses, compute_identity_losses
-from dpsplit.pretraining.network import DetectorNetwork, convert_codes
+from dpsplit.pretraining.network import INPUT_RANGES, DetectorNetwork, convert_codes
 from dpsplit.pretraining.replay_buffer import Batch
 
 _SIGNED_PLANE_ZERO = 128
@@ -24,32 +24,32 @@ class Losses(NamedTuple):
 
 
 @functools.cache
-def _get_mirrored_positions(device: torch.device) -> Tensor:
+def _get_mirrored_positions() -> Tensor:
     levels = np.split(np.arange(len(CENTERS)), np.cumsum(np.prod(LEVEL_SHAPES, 1))[:-1])
     mirrored = [level.reshape(shape)[:, ::-1].ravel() for level, shape in zip(levels, LEVEL_SHAPES, strict=True)]
-    return torch.tensor(np.concatenate(mirrored), device=device)
+    return torch.tensor(np.concatenate(mirrored))
 
 
 def mirror_examples(batch: Batch, selection: slice) -> None:
     for name in ("image", "motion", "identities"):
         batch[name][selection] = batch[name][selection].flip(-1)
     targets = batch["targets"]
-    targets[selection] = targets[selection].index_select(-1, _get_mirrored_positions(targets.device))
+    targets[selection] = targets[selection].index_select(-1, _get_mirrored_positions())
     targets[selection, 0] *= -1
 
 
 def _draw_normals(like: Tensor, *shape: int) -> Tensor:
     """Return (frames, *shape), padded with axes of length 1 to four axes."""
-    return torch.randn((len(like), *shape, 1, 1, 1)[:4], dtype=like.dtype, device=like.device)
+    return torch.randn((len(like), *shape, 1, 1, 1)[:4], dtype=like.dtype)
 
 
 def _draw_events(like: Tensor, probability: float) -> Tensor:
-    return (torch.rand((len(like), 1, 1, 1), device=like.device) < probability).to(like.dtype)
+    return (torch.rand((len(like), 1, 1, 1)) < probability).to(like.dtype)
 
 
 def _change_colors(image: Tensor) -> Tensor:
     """Vary the hue, saturation, contrast and brightness. Some frames are grey, as a camera's are at night."""
-    identity = torch.eye(3, dtype=image.dtype, device=image.device)[..., None]
+    identity = torch.eye(3, dtype=image.dtype)[..., None]
     saturation = (1 + 0.3 * _draw_normals(image)).clamp(min=0) * _draw_events(image, 0.93)
     mixing = 0.1 * _draw_normals(image, 3, 3)
     matrix = saturation * (identity + mixing - mixing.mean(2, keepdim=True)) + (1 - saturation) / 3
@@ -92,18 +92,19 @@ def stack_planes(planes: Tensor) -> Tensor:
     return words.permute(0, 2, 4, 1, 3, 5).flatten(3).view(planes.dtype).permute(0, 3, 1, 2)
 
 
-def compute_losses(network: DetectorNetwork, batch: Batch, dtype: torch.dtype, *, has_pairs: bool) -> Losses:
-    """Return the mean losses of a frame. With `has_pairs`, half of `batch` also runs with other faces and plates."""
+def compute_losses(network: DetectorNetwork, batch: Batch, dtype: torch.dtype) -> Losses:
+    """Return the mean losses of a frame. The first half of `batch` also runs with other faces and plates."""
     mirror_examples(batch, slice(int(torch.randint(2, ())), None, 2))
     image, motion, targets = _change_colors(batch["image"].to(dtype)), batch["motion"].to(dtype), batch["targets"]
-    frame_count, pair_count = len(image), (len(image) + 1) // 2 * has_pairs
-    if pair_count:
-        repainted = repaint_identities(image[:pair_count], motion[:pair_count], batch["identities"][:pair_count])
-        image, motion, targets = map(
-            torch.cat, zip((image, motion, targets), (*repainted, targets[:pair_count]), strict=True)
-        )
-    inputs = stack_planes(convert_codes(image, "image", dtype)), stack_planes(convert_codes(motion, "motion", dtype))
-    with torch.autocast(image.device.type, torch.bfloat16, enabled=dtype == torch.bfloat16):
+    pair_count = len(image) // 2
+    repainted = repaint_identities(image[:pair_count], motion[:pair_count], batch["identities"][:pair_count])
+    inputs = [
+        stack_planes(convert_codes(torch.cat(parts), name, dtype))
+        for name, *parts in zip(INPUT_RANGES, (image, motion), repainted, strict=True)
+    ]
+    with torch.autocast("cpu", enabled=dtype == torch.bfloat16):
         predictions = network(Arithmetic(), *inputs).float()
-    identity_losses = compute_identity_losses(predictions[:pair_count], predictions[frame_count:])
-    return Losses(compute_detection_losses(predictions, targets).mean(), identity_losses.sum() / max(1, pair_count))
+    return Losses(
+        compute_detection_losses(predictions, torch.cat([targets, targets[:pair_count]])).mean(),
+        compute_identity_losses(predictions[:pair_count], predictions[len(image) :]).mean(),
+    )

@@ -1,4 +1,4 @@
-"""The optimisation loop, which runs on a GPU or in each replica on its own core."""
+"""The optimisation loop, which each replica runs on its own core."""
 
 import time
 from collections.abc import Callable
@@ -14,7 +14,7 @@ from dpsplit.pretraining.replicas import Replica
 
 _WEIGHT_DECAY, _MAX_GRADIENT_NORM = 0.05, 200.0
 _WARM_UP_STEP_COUNT = 40
-_HOST_AVERAGING_INTERVAL_S = 4.0
+_REPORT_INTERVAL_S = 4.0
 
 
 class Schedule(NamedTuple):
@@ -76,7 +76,7 @@ def minimize_losses(
     optimizer = _Optimizer(network.train())
     normalizations = [module for module in network.modules() if isinstance(module, nn.BatchNorm2d)]
     statistics = [buffer for buffer in network.buffers() if buffer.is_floating_point()]
-    elapsed_s = torch.tensor(start_fraction * schedule.duration_s, device=next(network.parameters()).device)
+    elapsed_s = torch.tensor(start_fraction * schedule.duration_s)
     start_s, step_count = time.monotonic() - float(elapsed_s), 0
     while (fraction := float(elapsed_s) / schedule.duration_s) < 1:
         learning_rate, identity_weight = (
@@ -84,19 +84,18 @@ def minimize_losses(
         )
         for normalization in normalizations:
             normalization.train(fraction < schedule.frozen_fraction)
-        reports, end_s = [], min(float(elapsed_s) + _HOST_AVERAGING_INTERVAL_S, schedule.duration_s)
+        reports, end_s = [], min(float(elapsed_s) + _REPORT_INTERVAL_S, schedule.duration_s)
         while float(elapsed_s) < end_s:
             step_count += 1
             network.zero_grad()
-            losses = compute_losses(network, sample_batch(), dtype, has_pairs=identity_weight > 0)
+            losses = compute_losses(network, sample_batch(), dtype)
             (losses.detection + identity_weight * losses.identity).backward()
             gradients = [parameter.grad for parameter in network.parameters() if parameter.grad is not None]
             reports.append(torch.stack(losses).detach())
             # Replicas must agree on the time, which decides the learning rate and the last step.
-            replica.average_within_host([*gradients, reports[-1], elapsed_s.fill_(time.monotonic() - start_s)])
+            replica.average_tensors([*gradients, reports[-1], elapsed_s.fill_(time.monotonic() - start_s)])
             nn.utils.clip_grad_norm_(network.parameters(), _MAX_GRADIENT_NORM)
             optimizer.apply_gradients(learning_rate * min(1, step_count / _WARM_UP_STEP_COUNT))
+        replica.average_tensors(statistics)
         mean_losses = torch.stack(reports).mean(0)
-        replica.average_within_host([*statistics, mean_losses])
-        replica.average_across_hosts([*network.parameters(), *statistics, mean_losses, elapsed_s])
         on_progress(Progress(step_count, min(1, float(elapsed_s) / schedule.duration_s), *mean_losses.tolist()))

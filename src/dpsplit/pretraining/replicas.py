@@ -1,16 +1,12 @@
-"""Data-parallel training on CPU cores: each process is a replica with its own clips. Threads would gain nothing.
+"""Data-parallel training on CPU cores: each process is a replica with its own clips. Threads would gain nothing."""
 
-The replicas of a host average their gradients at every step. Under `torchrun`, hosts average their weights now and
-then, so neither the network's latency nor a slow host holds back a step.
-"""
-
+import contextlib
 import ctypes
 import os
 import tempfile
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import torch
 import torch.distributed
@@ -23,36 +19,32 @@ from dpsplit.common.parallel import count_cores, map_in_processes
 _MALLOC_OPTIONS = {-1: 2**30, -3: 2**25}
 
 
-@dataclass
+@dataclass(frozen=True)
 class Replica:
     index: int = 0
     count: int = 1
     host_replica_count: int = 1
     rendezvous_url: str = "env://"
-    _host_group: Any = None
-    _peer_group: Any = None
 
-    def join_groups(self) -> None:
-        if self.count == 1:
-            return
-        torch.distributed.init_process_group("gloo", self.rendezvous_url, rank=self.index, world_size=self.count)
-        indexes = torch.arange(self.count).reshape(-1, self.host_replica_count)
-        self._host_group, self._peer_group = (
-            torch.distributed.new_subgroups_by_enumeration(members.tolist())[0] if members.shape[1] > 1 else None
-            for members in (indexes, indexes.T)
-        )
+    @contextlib.contextmanager
+    def join_group(self) -> Iterator[None]:
+        """The exit closes the connections, so that a replica that waits for this one fails."""
+        if self.count > 1:
+            torch.distributed.init_process_group("gloo", self.rendezvous_url, rank=self.index, world_size=self.count)
+        try:
+            yield
+        finally:
+            if self.count > 1:
+                torch.distributed.destroy_process_group()
 
-    def leave_groups(self) -> None:
-        """Close the connections, so that a replica that waits for this one fails."""
-        self._host_group = self._peer_group = None
-        if torch.distributed.is_initialized():
-            torch.distributed.destroy_process_group()
-
-    def average_within_host(self, tensors: Sequence[Tensor]) -> None:
-        _average_tensors(tensors, self._host_group)
-
-    def average_across_hosts(self, tensors: Sequence[Tensor]) -> None:
-        _average_tensors(tensors, self._peer_group)
+    @torch.no_grad()
+    def average_tensors(self, tensors: Sequence[Tensor]) -> None:
+        """Replace each tensor by its mean over the replicas, in one exchange."""
+        if self.count > 1 and tensors:
+            values = torch.cat([tensor.flatten() for tensor in tensors]) / self.count
+            torch.distributed.all_reduce(values)
+            for tensor, mean in zip(tensors, values.split([tensor.numel() for tensor in tensors]), strict=True):
+                tensor.copy_(mean.view(tensor.shape))
 
 
 def get_launched_replica() -> Replica:
@@ -88,13 +80,3 @@ def run_replicas(function: Callable[[Replica], None], process_count: int) -> Non
     if errors:
         # One replica's failure breaks the others' connections: report the cause.
         raise min(errors, key=lambda error: isinstance(error, RuntimeError))
-
-
-@torch.no_grad()
-def _average_tensors(tensors: Sequence[Tensor], group: Any) -> None:
-    """Replace each tensor by its mean over `group`, in one exchange."""
-    if group is not None:
-        values = torch.cat([tensor.flatten() for tensor in tensors]) / group.size()
-        torch.distributed.all_reduce(values, group=group)
-        for tensor, mean in zip(tensors, values.split([tensor.numel() for tensor in tensors]), strict=True):
-            tensor.copy_(mean.view(tensor.shape))

@@ -21,8 +21,8 @@ def build_packaged_source(collages: CollageSampler | None = None) -> ClipSource:
         assert collages is not None
         return sample_street_clip(generator, collages.sample_background(generator))
 
-    entries: list[tuple[ClipSource, float]] = [(sample_street_clip, 0.12 / PAIR_COUNT)]
-    entries.append((sample_synthetic_clip, 0.15 / PAIR_COUNT))
+    entries: list[tuple[ClipSource, float]] = [(sample_street_clip, 0.1 / PAIR_COUNT)]
+    entries.append((sample_synthetic_clip, 0.18 / PAIR_COUNT))
     if collages is not None:
-        entries += [(sample_staged_clip, 0.11 / PAIR_COUNT), (collages.sample_clip, 0.62)]
+        entries += [(sample_staged_clip, 0.15 / PAIR_COUNT), (collages.sample_clip, 0.57)]
     return mix_sources(entries)

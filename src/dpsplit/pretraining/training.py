@@ -52,8 +52,8 @@ class TrainingSettings:
     @property
     def schedule(self) -> Schedule:
         if self.initial_model is None:
-            return Schedule(self.duration_s, (3e-3, 0), (0.5, 4), frozen_fraction=0.7)
-        return Schedule(self.duration_s, (3e-4, 0), (4, 4))
+            return Schedule(self.duration_s, (1.6e-3, 0), (2, 7), frozen_fraction=0.15)
+        return Schedule(self.duration_s, (2e-4, 0), (7, 7))
 
     def generate_examples(self, *indexes: int) -> Iterator[Example]:
         return generate_examples(self.source, np.random.default_rng([self.seed, *indexes]), self.spec.class_names)
@@ -134,19 +134,16 @@ def _train_replica(
     network = copy.deepcopy(shared_network).to(memory_format=torch.channels_last)  # type: ignore[call-overload]
     buffer = ReplayBuffer(_BUFFER_CAPACITY)
     # A resumed training draws other examples than its first part did.
-    with render_in_process(settings.generate_examples(replica.index, round(1e6 * start_fraction))) as collect_examples:
-        replica.join_groups()
-        try:
-            minimize_losses(
-                network,
-                sample_batch,
-                settings.schedule,
-                dtype=get_fast_dtype(),
-                replica=replica,
-                on_progress=report_progress,
-                start_fraction=start_fraction,
-            )
-        finally:
-            replica.leave_groups()
+    examples = settings.generate_examples(replica.index, round(1e6 * start_fraction))
+    with render_in_process(examples) as collect_examples, replica.join_group():
+        minimize_losses(
+            network,
+            sample_batch,
+            settings.schedule,
+            dtype=get_fast_dtype(),
+            replica=replica,
+            on_progress=report_progress,
+            start_fraction=start_fraction,
+        )
     if replica.index == 0:
         shared_network.load_state_dict(network.state_dict())

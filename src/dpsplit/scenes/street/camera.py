@@ -60,10 +60,11 @@ def sample_log_uniform(generator: np.random.Generator, low: float, high: float) 
     return math.exp(generator.uniform(math.log(low), math.log(high)))
 
 
-def sample_camera(generator: np.random.Generator, *, is_highway: bool) -> PinholeCamera:
+def sample_camera(generator: np.random.Generator, *, is_highway: bool, is_overhead: bool = False) -> PinholeCamera:
     """Return a camera near head height, on a wall, on a pole or overhead. A highway's is on a high pole."""
     focal_length, roll = sample_log_uniform(generator, 380, 1300), generator.normal(0, 0.025)
     mounting = generator.choice(["head height", "wall", "pole", "overhead"], p=(0.05, 0.09, 0.75, 0.11))
+    mounting = "overhead" if is_overhead else mounting
     if is_highway or mounting == "pole":
         horizon_distance = sample_log_uniform(generator, 130, 400 if is_highway else 600)
         pitch = min(MAX_POLE_PITCH_RADIANS, math.atan(horizon_distance / focal_length))

@@ -35,11 +35,13 @@ class StreetScene:
     A `background` of 512 x 384 pixels replaces the procedural one.
     """
 
-    def __init__(self, seed: int, duration_s: float, background: Pixels | None = None) -> None:
+    def __init__(
+        self, seed: int, duration_s: float, background: Pixels | None = None, *, is_overhead: bool = False
+    ) -> None:
         generator = np.random.default_rng(seed)
         self._seed = seed
-        self.is_highway = generator.random() < 0.11
-        self.camera = sample_camera(generator, is_highway=self.is_highway)
+        self.is_highway = generator.random() < 0.11 and not is_overhead
+        self.camera = sample_camera(generator, is_highway=self.is_highway, is_overhead=is_overhead)
         self._background = imaging.sample_background(generator) if background is None else background
         self._occluder_mask = imaging.sample_occluder_mask(generator)
         self._object_texture = imaging.sample_object_texture(generator)
