@@ -27,8 +27,15 @@ from real_cameras import Crossings, compute_count_error
 REPLY_WEIGHT, COUNT_ERROR_WEIGHT, PRIOR_WEIGHT = 0.4, 0.25, 0.0001
 # The cameras of a kind are pooled. Sparse streets are apart, so that the crowded ones do not decide alone.
 GROUP_WEIGHTS = {"sparse": 2, "street": 1, "clip": 1, "road": 1, "drive": 1}
-# These trade accuracy for time or for false counts, which the objective does not measure.
-FIXED_NAMES = ("birth_rate_hz", "min_candidate_weight", "min_birth_weight", "min_existence", "confirmation_log_odds")
+# These trade accuracy for time, false counts or false cyclists, which the objective hardly measures.
+FIXED_NAMES = (
+    "priority_vote_weight",
+    "birth_rate_hz",
+    "min_candidate_weight",
+    "min_birth_weight",
+    "min_existence",
+    "confirmation_log_odds",
+)
 MAX_FRACTION = 0.99
 
 

@@ -125,9 +125,13 @@ def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
     keys = uniforms[count:-1] / (emissions.probabilities + 1e-12) + is_suppressed
     (indexes,) = (keys < 1).nonzero()
     # An emitted candidate's key is uniform. In a crowd, this order leaves the near objects enough cells for tracks.
-    rates = emissions.probabilities[indexes] * np.exp(emissions.states[indexes, 2])
-    rates *= 1 - (1 - STILL_WEIGHT) * emissions.stillness[indexes]
-    return indexes[(-np.log(keys[indexes]) / (rates + 1e-30)).argsort()]
+    return indexes[(-np.log(keys[indexes]) / compute_order_rates(emissions)[indexes]).argsort()]
+
+
+def compute_order_rates(emissions: Emissions) -> NDArray[np.float64]:
+    """Return the rate of each candidate's exponential time, by which the emitted ones are ordered."""
+    motion_weights = 1 - (1 - STILL_WEIGHT) * emissions.stillness
+    return emissions.probabilities * np.exp(emissions.states[:, 2]) * motion_weights + 1e-30
 
 
 def _draw_status(observation: Observation, stillness: NDArray[np.float64]) -> int:
