@@ -172,6 +172,24 @@ def test_pages_of_a_fleet_equal_the_queries_of_its_cameras(service):
     assert total == 20 * sum(index % 4 for index in range(30))
 
 
+@pytest.mark.parametrize("age_s", [0, 100, 7200])
+def test_an_hour_is_copied_whole_in_pages_that_skip_cameras_without_counts(service, monkeypatch, age_s):
+    monkeypatch.setattr(count_copies, "_PAGE_LAYOUT_COUNT", 4)
+    for index in range(10):
+        service.edge.add_second(service.time_s, [1], device_id=f"camera-{index}")
+    with service.state.run_transaction():
+        service.state.counts.set_current_layouts({f"idle-{index}": SHAPE_NAMES[1] for index in range(50)})
+    service.store_reports(service.edge.reports)
+    service.advance_time(age_s)
+    pages = [count_copies.read_hour(service.connection, HourRequest(START_MINUTE // 60))]
+    while pages[-1].next_layout_id:
+        pages.append(count_copies.read_hour(service.connection, HourRequest(pages[0].hour, pages[-1].next_layout_id)))
+    assert sorted(camera.device_id for page in pages for camera in page.cameras) == [
+        f"camera-{index}" for index in range(10)
+    ]
+    assert len(pages) == (3 if age_s == 7200 else 16)
+
+
 def test_a_line_or_class_that_did_not_exist_is_missing(service):
     service.report_interval(2)
     service.advance_time(55)

@@ -10,6 +10,7 @@ from msgspec import Struct, structs
 
 from dpsplit.accountant.client import check_reason
 from dpsplit.common.errors import ConflictError
+from dpsplit.common.tasks import run_concurrently
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import encode_message
@@ -19,8 +20,10 @@ from dpsplit.store.records import decode_record, read_record
 
 CAMERA_PREFIX = "feed/cameras/"
 _ACTION_PREFIX = "feed/actions/"
-_CHANGE_KEY = "feed/change"  # rewritten with every change of a camera, so that a service polls one key
+# Each change of a camera rewrites one of a few keys, which services poll. A single key would serialise the changes.
+_CHANGE_PREFIX, _CHANGE_KEY_COUNT = "feed/changes/", 64
 _TRANSACTION_CAMERA_COUNT = 16  # the largest layouts then fit one entry of the log
+_CONCURRENT_TRANSACTION_COUNT = 8
 
 
 class CameraSetup(Struct):
@@ -41,8 +44,12 @@ def build_action_put(operator: str, name: str, reason: str, changes: dict[str, A
 
 
 async def list_actions(store: Store) -> list[OperatorAction]:
-    entries = await store.scan_prefix(_ACTION_PREFIX)
-    return [decode_record(key, entry.value, OperatorAction) for key, entry in entries.items()]
+    """Return the log in time order, with the entries of one request merged."""
+    actions: dict[tuple[float, str, str], OperatorAction] = {}
+    for key, entry in (await store.scan_prefix(_ACTION_PREFIX)).items():
+        action = decode_record(key, entry.value, OperatorAction)
+        actions.setdefault((action.time_s, action.operator, action.action), action).changes.update(action.changes)
+    return list(actions.values())
 
 
 async def change_cameras(
@@ -80,9 +87,15 @@ async def change_cameras(
             return await change_group(device_ids)
         return layout_changes.keys() | alert_changes.keys()
 
-    device_ids, changed_ids = sorted(request.layouts.keys() | alerts.keys()), set()
-    for start in range(0, len(device_ids), _TRANSACTION_CAMERA_COUNT):
-        changed_ids |= await change_group(device_ids[start : start + _TRANSACTION_CAMERA_COUNT])
+    device_ids, size = sorted(request.layouts.keys() | alerts.keys()), _TRANSACTION_CAMERA_COUNT
+    groups = [device_ids[start : start + size] for start in range(0, len(device_ids), size)]
+    changed_ids: set[str] = set()
+
+    async def change_groups() -> None:
+        while groups:
+            changed_ids.update(await change_group(groups.pop()))
+
+    await run_concurrently(*(change_groups() for _ in range(_CONCURRENT_TRANSACTION_COUNT)))
     return sorted(changed_ids)
 
 
@@ -95,7 +108,7 @@ async def add_absent_entries(store: Store, entries: Mapping[str, bytes]) -> None
 
 
 def _build_change_put() -> dict[str, bytes]:
-    return {_CHANGE_KEY: secrets.token_bytes(16)}
+    return {f"{_CHANGE_PREFIX}{secrets.randbelow(_CHANGE_KEY_COUNT)}": secrets.token_bytes(16)}
 
 
 class SetupReader:
@@ -103,13 +116,13 @@ class SetupReader:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._change: Entry | None = None
+        self._change: dict[str, Entry] = {}
         self._contents: dict[str, bytes] = {}
         self.setups: dict[str, CameraSetup] | None = None
 
     async def read_changes(self) -> dict[str, CameraSetup]:
         """Update `setups`, and return those that changed. A camera that a restore removed gets an empty one."""
-        change = await self._store.get_entry(_CHANGE_KEY)
+        change = await self._store.scan_prefix(_CHANGE_PREFIX)
         if self.setups is not None and change == self._change:
             return {}
         entries = await self._store.scan_prefix(CAMERA_PREFIX)

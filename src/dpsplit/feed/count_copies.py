@@ -13,6 +13,15 @@ from dpsplit.protocol.count_messages import CameraHour, Coverage, HourPage, Hour
 
 _PAGE_LAYOUT_COUNT = 500
 _TARGET_PAGE_BYTES = 2**22
+_HAS_UNARCHIVED_COUNTS = """
+    SELECT 1 FROM recent_counts WHERE minute BETWEEN 60 * ?1 AND 60 * ?1 + 59 UNION ALL
+    SELECT 1 FROM pending_counts WHERE ?1 BETWEEN min_minute / 60 AND max_minute / 60 LIMIT 1
+"""
+_SELECT_ALL_LAYOUTS = "SELECT layout_id FROM layouts WHERE layout_id >= ?2"
+_SELECT_STORED_LAYOUTS = " UNION ".join(
+    f"SELECT layout_id FROM {table} WHERE hour = ?1 AND layout_id >= ?2"
+    for table in ("archived_counts", "copied_counts")
+)
 
 
 def read_coverage(connection: sqlite3.Connection, after_change_number: int) -> tuple[int, list[Coverage]]:
@@ -42,8 +51,14 @@ def read_class_sets(connection: sqlite3.Connection) -> dict[int, tuple[str, ...]
 
 
 def read_hour(connection: sqlite3.Connection, request: HourRequest) -> HourPage:
-    query = "SELECT layout_id, device_id, names FROM layouts WHERE layout_id >= ? ORDER BY layout_id LIMIT ?"
-    layouts = {row[0]: row[1:] for row in connection.execute(query, [request.first_layout_id, _PAGE_LAYOUT_COUNT])}
+    parameters = [request.hour, request.first_layout_id, _PAGE_LAYOUT_COUNT]
+    selection = (
+        _SELECT_ALL_LAYOUTS
+        if connection.execute(_HAS_UNARCHIVED_COUNTS, [request.hour]).fetchone()
+        else _SELECT_STORED_LAYOUTS
+    )
+    query = f"SELECT layout_id, device_id, names FROM layouts WHERE layout_id IN ({selection} ORDER BY 1 LIMIT ?3)"
+    layouts = {row[0]: row[1:] for row in connection.execute(query, parameters)}
     next_layout_id = max(layouts) + 1 if len(layouts) == _PAGE_LAYOUT_COUNT else None
     page, size_bytes = HourPage(request.hour, read_class_sets(connection), [], next_layout_id), 0
     records = RecordReader(connection, 60 * request.hour, 60 * request.hour + 60).read_records(list(layouts))
