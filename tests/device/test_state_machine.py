@@ -116,6 +116,7 @@ class World:
         while self.machine.timer_s <= end_s:
             self.now_s = max(self.now_s, self.machine.timer_s)
             self.give_input(transitions.TimerExpired())
+            assert self.machine.timer_s > self.now_s, "the expired timer is still due"
         self.now_s = end_s
         assert all(self.now_s < tick.captured_at_s + REPLY_TIMEOUT_S for tick in self.ticks[len(self.outcomes) :][:1])
 

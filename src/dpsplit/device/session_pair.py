@@ -77,6 +77,7 @@ class SessionPair:
             self._standby = None
         elif self.primary and self.primary.number == number:
             self.primary = None
+            self._end_silence()
             self._promote_standby("it answers no datagram", now_s)
 
     def discard_releases(self) -> None:
