@@ -110,8 +110,8 @@ def test_deployment_of_the_first_release_keeps_every_charge_and_version(
 
     result = run_json_command("restore", "first.backup")
     assert (result["device_count"], result["repeated_action_count"], result["max_training_charge"]) == (2, 2, 0)
-    (directory / "logs/coordinator-coordinator-0.log").unlink()
-    with run_servers(directory, replace_model):
+    assert (result["repeated_model_count"], result["lost_model_count"]) == (has_trained_model, 0)
+    with run_servers(directory):
         accounts, versions = read_state()
         assert "aggregation_helper.public_keys" in run_command("status", "--json", cwd=directory).stdout
     assert accounts[0][1:3] == ["active", expected_accounts[0][2]] and accounts[1][1] == "revoked"

@@ -47,6 +47,8 @@ class DatagramClient:
 
     async def send_request(self, endpoint: Endpoint, path: str, body: bytes, *, timeout_s: float) -> bytes:
         """Return the response, or raise the server's DpsplitError or an OSError. The caller applies the timeout."""
+        if time.time() > self._credentials.expires_at_s:  # no edge would admit it, so its grant would be forfeited
+            raise ConnectionAbortedError("the device's certificate has expired")
         server = self._servers.setdefault(endpoint, _Server())
         deadline_s = time.monotonic() + min(timeout_s, datagram_calls.MAX_REQUEST_LIFETIME_S / 2)
         addresses = await resolve_host(endpoint.host)
