@@ -67,6 +67,22 @@ def test_attack_reaches_the_rate_that_the_separation_predicts(change):
     assert attack_candidates(candidates) == pytest.approx(norm.cdf(separation**0.5), abs=0.09)
 
 
+def build_crowd():
+    """Return nine small people who stand close together."""
+    return np.array([(100 + 7 * index, 20, 110 + 7 * index, 45, 0.9, 0) for index in range(9)], np.float32)
+
+
+def test_attackers_model_of_the_clip_favours_near_objects_as_the_device_does():
+    emissions = compute_emissions(np.concatenate([build_crowd(), np.float32([(10, 40, 70, 180, 0.9, 0)])]))
+    frequencies = np.bincount(np.concatenate([draw_emitted_indexes(emissions)[:4] for _ in range(5000)])) / 5000
+    assert compute_sent_probabilities(emissions, 4) == pytest.approx(frequencies, abs=0.06)
+
+
+def test_attack_in_a_crowd_is_not_misled_by_the_cells_of_neighbours():
+    crowds = [build_crowd() + np.outer(np.eye(9)[0], (shift, 0, shift, 0, 0, 0)) for shift in (0, 0.4)]
+    assert attack_candidates([[crowd.astype(np.float32)] * 150 for crowd in crowds]) > 0.66
+
+
 def test_equal_entries_stay_at_chance_and_a_small_shift_shows_in_a_long_stay():
     assert attack_candidates(build_candidates(np.zeros((4, 6)), 30), repeat_count=1000) == pytest.approx(0.25, abs=0.07)
     shifts = np.outer(range(4), (0.1, 0, 0.1, 0, 0, 0))

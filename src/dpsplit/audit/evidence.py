@@ -28,6 +28,7 @@ _MIN_MEMBER_IOU = 0.45
 _OVERLAP_QUANTILES = (0.125, 0.375, 0.625, 0.875)
 _LOGISTIC_SLOPE = 1.702  # of the logistic function that is nearest to the normal distribution function
 _MIN_INFORMATION = 0.01
+_NEWTON_STEP_COUNT = 6
 _TYPICAL_INFORMATION = 0.35  # of one cell about an offset, where the jitter alone would leave 1
 
 
@@ -54,7 +55,14 @@ def compute_sent_probabilities(emissions: Emissions, max_cell_count: int) -> Val
     """Return each candidate's probability to survive its competitors, be emitted, and pass the clip."""
     totals = [(emissions.rivalries > quantile) @ emissions.weights for quantile in _OVERLAP_QUANTILES]
     probabilities = emissions.probabilities * (emissions.weights / np.array(totals)).mean(0)
-    return probabilities * min(1, max_cell_count / (probabilities.sum() + 1e-9))
+    if probabilities.sum() <= max_cell_count:
+        return probabilities
+    # The order is that of exponential times. Newton's method finds the time by which the clip is full on average.
+    rates, time = emissions.probabilities * np.exp(emissions.states[:, 2]), 0.0
+    for _ in range(_NEWTON_STEP_COUNT):
+        remainders = probabilities * np.exp(-rates * time)
+        time += (max_cell_count - (probabilities - remainders).sum()) / (remainders @ rates)
+    return probabilities * -np.expm1(-rates * time)
 
 
 def compute_boxes(states: Values) -> Values:
@@ -79,6 +87,7 @@ def collect_evidence(
         ]
         means = features["camera"].mean(0)
         gradients = _compute_gradients(cells, states, means[:, STATE_SIZE:], layout, level, index + 1)
+        gradients -= gradients.mean(0)  # The cells of neighbours bias them, which an attacker can simulate and remove.
         informations = (gradients**2).mean(0) + _MIN_INFORMATION
         frames.append(
             Evidence(np.full(len(states), index), states, features, means + gradients / informations, informations)
