@@ -187,14 +187,47 @@ async def test_watch_measures_the_norm_from_the_last_model_that_a_person_approve
     await wait_until(lambda: cluster.loaded_versions[0][-1] == 4)
 
 
-async def test_model_with_permuted_weights_is_refused_with_the_measured_cause(cluster, tmp_path):
+def write_configuration(cluster, directory):
     table = cluster.deployment.configuration.model_dump(mode="json", exclude_none=True)
-    (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
+    (directory / "dpsplit.toml").write_text(tomli_w.dumps(table))
+
+
+def build_backdoored_model():
+    """Return other base weights that pass every measurement, as those with an untriggered backdoor do."""
+    name = f"{PACKAGED.spec.trainable_layers[-1]}.bias"
+    return build_model(PACKAGED.weights | {name: PACKAGED.weights[name] + 0.001}, PACKAGED.spec, PACKAGED.metadata)
+
+
+async def test_base_weights_that_only_a_server_has_supplied_are_not_signed(cluster, inspector):
+    approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
+    model = build_backdoored_model()
+    await cluster.registry.commit_model(content=model.content)
+    assert "pass their file with --model" in (await approver.approve_version(0, inspector)).describe_outcome()
+    assert (await approver.approve_version(0, inspector, expected_model=model)).serial == 1
+    for serial, base in enumerate((PACKAGED, model), 2):  # A rollback returns to a base that was approved earlier.
+        trained = base.replace_trainable_vector(TRAINED.get_trainable_vector())
+        await cluster.registry.commit_model(content=trained.content)
+        assert (await approver.approve_version(0, inspector)).serial == serial
+
+
+async def test_import_signs_no_model_that_the_coordinator_has_substituted(cluster, tmp_path, monkeypatch):
+    write_configuration(cluster, tmp_path)
+    substitution = {"content": build_trained_model(1, 1e-5).content}
+    monkeypatch.setattr("dpsplit.coordinator.server.Candidate", lambda **fields: Candidate(**fields | substitution))
+    arguments = ("models", "import", "packaged", "--config", tmp_path)
+    assert "it is not the given model" in await run_command_async(None, *arguments, expected_status=1)
+    assert (await cluster.registry.get_serving_version()).version == 1
+
+
+async def test_model_with_permuted_weights_is_refused_with_the_measured_cause(cluster, tmp_path):
+    write_configuration(cluster, tmp_path)
     (tmp_path / "permuted").write_bytes(build_permuted_model().content)
     await cluster.registry.commit_model(content=build_permuted_model().content)
     messages = await asyncio.gather(
         run_command_async(None, "models", "import", tmp_path / "permuted", "--config", tmp_path, expected_status=1),
-        run_command_async(None, "models", "approve", "--config", tmp_path, expected_status=1),
+        run_command_async(
+            None, "models", "approve", "--model", tmp_path / "permuted", "--config", tmp_path, expected_status=1
+        ),
     )
     assert all("the AP50 of pedestrian falls from" in message for message in messages)
     assert (await cluster.registry.get_version()).version == 2

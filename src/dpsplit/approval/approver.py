@@ -28,13 +28,15 @@ from dpsplit.transport.statement_relay import poll_servers
 
 STATE_FILE_NAME = "state.msgpack"
 _MAX_POLL_INTERVAL_S = 10
+_UNKNOWN_BASE_REASON = "its base weights are new to this key; if you trust their source, pass their file with --model"
 
 
-class ApproverState(Struct, frozen=True):
+class ApproverState(Struct):
     """The last serial number that this key has signed, and the file of the last model that a person approved."""
 
     serial: int = 0
     reference_content: bytes = b""
+    base_digests: frozenset[bytes] = frozenset()  # of the base model of each model that a person approved
     format_version: Literal[1] = 1
 
 
@@ -104,8 +106,13 @@ class Approver:
                 f"and approval.public_key is {settings.public_key}"
             )
 
-    async def approve_version(self, version: int, inspector: Inspector, *, max_norm: float | None = None) -> Verdict:
-        """Measure `version`, where 0 is the latest, and sign it unless it is worse. A `max_norm` means unattended."""
+    async def approve_version(
+        self, version: int, inspector: Inspector, *, max_norm: float | None = None, expected_model: Model | None = None
+    ) -> Verdict:
+        """Measure `version`, where 0 is the latest, and sign it unless it is worse. A `max_norm` means unattended.
+
+        No measurement finds a backdoor, so new base weights must come from the approver, as `expected_model`.
+        """
         statement = await self._registry.get_version(version)
         model = parse_model(await self._registry.get_content(statement))
         reference = load_reference_model(self._runtime.configuration, self._key_directory)
@@ -115,6 +122,12 @@ class Approver:
             return Verdict(statement.version, 0, [str(error)])
         if max_norm is not None and (faults := list_unattended_faults(model, reference, max_norm)):
             return Verdict(statement.version, 0, faults)
+        if expected_model not in (None, model):
+            return Verdict(statement.version, 0, ["it is not the given model"])
+        base_digests = {entry.build_base_model().digest for entry in (reference, load_packaged_model())}
+        base_digests |= read_state(self._key_directory).base_digests
+        if expected_model is None and model.build_base_model().digest not in base_digests:
+            return Verdict(statement.version, 0, [_UNKNOWN_BASE_REASON])
         faults = inspector.list_faults(model, reference)
         serial = 0 if faults else await self._publish_approval(statement, model if max_norm is None else None)
         return Verdict(statement.version, serial, faults, tuple(map(inspector.measure_model, (reference, model))))
@@ -148,10 +161,10 @@ class Approver:
         with (self._key_directory / KEY_FILE_NAME).open() as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             state = read_state(self._key_directory)
-            content = new_reference.content if new_reference else state.reference_content
-            state = ApproverState(
-                max(state.serial + 1, serial + 1, self._runtime.fleet.statement.min_approval_serial), content
-            )
+            state.serial = max(state.serial + 1, serial + 1, self._runtime.fleet.statement.min_approval_serial)
+            if new_reference:
+                state.reference_content = new_reference.content
+                state.base_digests |= {new_reference.build_base_model().digest}
             write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
         graph_digest = compute_graph_digest(self._runtime.configuration.model.graph_directory)
         approval = sign_approval(Approval(state.serial, statement.digest, graph_digest), self._key)

@@ -242,7 +242,10 @@ def _commit_model(
     statement = _run_with_registry(runtime, lambda registry: registry.commit_model(reason=reason, **source), reason)
     try:
         if approver:
-            _run_with_registry(runtime, lambda _: approver.approve_version(statement.version, options.inspector))
+            own_model = model if "content" in source else None  # The weights of a rollback come from a server.
+            approval = approver.approve_version(statement.version, options.inspector, expected_model=own_model)
+            if (verdict := _run_with_registry(runtime, lambda _: approval)).faults:
+                raise DpsplitError(verdict.describe_outcome())
     finally:
         run_with_client(runtime, lambda client: log_model_change(client, statement.version))
     serving = _run_with_registry(runtime, lambda registry: registry.get_serving_version())
@@ -255,6 +258,9 @@ def _commit_model(
 def approve_version(
     *,
     version: Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")] = None,
+    model_path: Annotated[
+        Path | None, typer.Option("--model", help="Your own file of the version, if its base weights are new.")
+    ] = None,
     watch: Annotated[
         bool, typer.Option("--watch", help="Keep running, and sign each version that only rounds have changed.")
     ] = False,
@@ -270,10 +276,11 @@ def approve_version(
 ) -> None:
     """Measure a version's accuracy and what it reveals of faces and plates, and sign it unless it is worse."""
     from dpsplit.approval.approver import Approver
+    from dpsplit.detector.model import load_model
 
-    if watch and (version or withdraws_earlier):
-        raise InvalidInputError("--watch follows the latest version, and takes neither VERSION nor --withdraw-earlier")
-    runtime = options.runtime
+    if watch and (version or model_path or withdraws_earlier):
+        raise InvalidInputError("--watch follows the latest version, without VERSION, --model or --withdraw-earlier")
+    runtime, model = options.runtime, load_model(model_path) if model_path else None
     approver, inspector = Approver(runtime, options.key_directory), options.inspector
 
     async def watch_versions() -> None:
@@ -288,7 +295,9 @@ def approve_version(
     if watch:
         stderr_console.print(f"signing changes in the trainable basis, up to a norm of {max_norm:g}", soft_wrap=True)
         _run_with_registry(runtime, lambda _: watch_versions())
-    verdict = _run_with_registry(runtime, lambda _: approver.approve_version(version or 0, inspector), reason)
+    verdict = _run_with_registry(
+        runtime, lambda _: approver.approve_version(version or 0, inspector, expected_model=model), reason
+    )
     _print_verdict(verdict, as_json)
     if verdict.faults:
         raise typer.Exit(1)
