@@ -28,7 +28,7 @@ from dpsplit.privacy import emission
 from dpsplit.privacy.cell_grid import SHAPE_STEPS
 from dpsplit.privacy.release import create_release
 
-COST, TRIALS_PER_HEAD, EMISSION_DRAW_COUNT = 32_000, 4, 24
+COST, TRIAL_COUNT, EMISSION_DRAW_COUNT = 32_000, 400, 24
 COPIES = ("camera", "first_warp", "second_warp")
 
 
@@ -62,7 +62,7 @@ def score_frame(model: Model, rows: dict[str, list[np.ndarray]], head_x: float, 
     """Return the log likelihoods by attacker, trial and head."""
     layout, head_count = model.spec.layout, len(rows["camera"])
     observations, level = list(map(emission.Observation, rows["camera"])), layout.get_level(COST)
-    is_present = np.zeros((TRIALS_PER_HEAD * head_count, layout.grid.cell_count), bool)
+    is_present = np.zeros((TRIAL_COUNT, layout.grid.cell_count), bool)
     for trial, row in enumerate(is_present):
         cells = emission.select_cells(observations[trial % head_count], layout=layout, sequence=sequence)
         row[layout.decode_payload(create_release(cells, cost=COST, layout=layout).payload)] = True
@@ -102,8 +102,8 @@ def attack_heads(
 
         def run_job(index: int):
             if index < 0:
-                costs, trial_count = [COST] * len(regions), TRIALS_PER_HEAD * head_count
-                return collect_evidence(candidates, layout=model.spec.layout, costs=costs, trial_count=trial_count)
+                costs = [COST] * len(regions)
+                return collect_evidence(candidates, layout=model.spec.layout, costs=costs, trial_count=TRIAL_COUNT)
             rows = {copy: [entry[index] for entry in entries] for copy, entries in candidates.items()}
             return score_frame(model, rows, regions[index, ::2].mean() / 2, index + 1)
 
@@ -112,7 +112,7 @@ def attack_heads(
         own_scores.append(np.sum(frame_scores, 0))
         print(f"an appearance with heads of {np.median(regions[:, 3] - regions[:, 1]):.0f} input pixels", flush=True)
 
-    count, truth = len(appearances), np.arange(TRIALS_PER_HEAD * head_count) % head_count
+    count, truth = len(appearances), np.arange(TRIAL_COUNT) % head_count
     print(f"{video.name}: {count} appearances of 10 s, chance {1 / head_count:.1%}")
     for index, attacker in enumerate(("known_secret", "exact_video")):
         own = np.array(own_scores)[:, index]

@@ -31,7 +31,9 @@ def write_videos(street_path: Path, directory: Path, size: tuple[int, int], fram
         if path.exists():
             continue
         with av.open(street_path) as source, av.open(path, "w") as output:
-            stream = output.add_stream("libx264", FPS, {"preset": "superfast", "threads": "1"}, width=width, height=height)
+            stream = output.add_stream(
+                "libx264", FPS, {"preset": "superfast", "threads": "1"}, width=width, height=height
+            )
             for index, frame in enumerate(itertools.islice(source.decode(video=0), frame_count)):
                 image = change(frame.to_ndarray(width=width, height=height, format="rgb24"), index)
                 output.mux(stream.encode(av.VideoFrame.from_ndarray(image)))
@@ -55,7 +57,9 @@ def print_capture(path: Path) -> None:
         counts[name] += 1
     times_s, headers, _ = zip(*releases.values())
     print(f"  {dict(sorted(counts.items()))}")
-    print(f"  steps of the timestamps: {dict(collections.Counter(np.diff([h.timestamp_ms for h in headers]).tolist()))}")
+    print(
+        f"  steps of the timestamps: {dict(collections.Counter(np.diff([h.timestamp_ms for h in headers]).tolist()))}"
+    )
     periods_ms = [f"{1000 * np.median(part):.1f}" for part in np.array_split(np.diff(times_s), 4)]
     print(f"  {len(releases)} releases in {times_s[-1] - times_s[0]:.1f} s; period by quarter: {periods_ms} ms")
 

@@ -75,7 +75,9 @@ def collect_examples(appearance: Appearance, gallery: Gallery, generator: np.ran
     """Each frame has other entries. The warp is the attacker's own."""
     view = CameraView(fps=appearance.fps, warp_secret=generator.bytes(32), letterbox=appearance.letterbox)
     detectors, examples = [CameraDetector(load_graphs(), MODEL, view) for _ in range(2)], []
-    for index, (frame, region, time_s) in enumerate(zip(appearance.frames, appearance.regions, appearance.timestamps_s)):
+    for index, (frame, region, time_s) in enumerate(
+        zip(appearance.frames, appearance.regions, appearance.timestamps_s)
+    ):
         if index % 2 == 0:
             entry_indexes = generator.choice(len(gallery), 2, replace=False).tolist()
         inputs = [
@@ -97,7 +99,9 @@ def collect_public_examples(generator: np.random.Generator) -> list[Example]:
         network = CameraDetector(load_graphs(), MODEL, footage.view).network
         frames = enumerate(footage.generate_frames())
         inputs = [network.observe_frame(expand_frame(frame[0]), index / footage.view.fps) for index, frame in frames]
-        examples += [build_example([inputs[generator.integers(len(inputs))]] * 2, np.zeros(4), [0, 0]) for _ in range(4)]
+        examples += [
+            build_example([inputs[generator.integers(len(inputs))]] * 2, np.zeros(4), [0, 0]) for _ in range(4)
+        ]
     return examples
 
 
@@ -139,7 +143,10 @@ def train_coefficients(
     print(f"{len(real)} real and {len(public)} public examples", flush=True)
     bases = {layer: tuple(map(torch.tensor, basis)) for layer, basis in MODEL.get_bases().items()}
     coefficients = {layer: torch.zeros(left.shape[1], right.shape[1]) for layer, (left, right) in bases.items()}
-    optimizer, start_s = torch.optim.Adam([value.requires_grad_() for value in coefficients.values()]), time.process_time()
+    optimizer, start_s = (
+        torch.optim.Adam([value.requires_grad_() for value in coefficients.values()]),
+        time.process_time(),
+    )
     for step in itertools.count():
         if (progress := (time.process_time() - start_s) / duration_s) >= 1:
             break
