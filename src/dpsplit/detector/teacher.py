@@ -3,66 +3,53 @@
 import itertools
 from collections.abc import Sequence
 
+import cv2
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.detector.boxes import merge_candidates
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, PADDING_VALUE, Boxes, Pixels, get_planes
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, Boxes, Pixels, get_planes
 from dpsplit.detector.gradients import compute_inputs
 from dpsplit.detector.network import Network
 from dpsplit.detector.training_sample import FrameLabels, FramePair
 
 MIN_LABEL_SCORE, MIN_IGNORED_SCORE = 0.5, 0.3
-# Sizes are the square root of a box's area. The second scale is 2 if the median box is small, and 0.5 otherwise.
-_SMALL_MEDIAN_SIZE, _MAX_ENLARGED_SIZE, _MIN_REDUCED_SIZE = 20, 24, 40
+_ZOOM = 1.5
+# Sizes are the square root of a box's area. Each scale labels the objects that it finds better.
+_MAX_ENLARGED_SIZE, _MIN_ORIGINAL_SIZE = 23, 17
 _MAX_CONTAINED_FRACTION = 0.7
-_HALF_SIZE = np.array([FRAME_WIDTH, FRAME_HEIGHT]) // 2
+_FRAME_SIZE = np.array([FRAME_WIDTH, FRAME_HEIGHT])
+_TILE_SIZE = np.rint(_FRAME_SIZE / _ZOOM).astype(int)
+_BORDER_WIDTH = 2
 
 
 def label_frames(teacher: Network, pairs: Sequence[FramePair]) -> list[FrameLabels]:
     """Label the second frame of each pair. `teacher` has the base model: a trained one's labels erase the gain."""
-    detections = _detect_boxes(teacher, pairs)
-    sizes = _compute_sizes(np.concatenate([boxes[boxes[:, 4] >= MIN_LABEL_SCORE] for boxes in detections]))
-    if len(sizes) and np.median(sizes) >= _SMALL_MEDIAN_SIZE:
-        further_detections = [_detect_large_objects(teacher, pairs)]
-    else:
-        corners = itertools.product(*((0, size) for size in _HALF_SIZE))
-        further_detections = [_detect_small_objects(teacher, pairs, *corner) for corner in corners]
-    return [_select_labels(np.concatenate(parts)) for parts in zip(detections, *further_detections, strict=True)]
+    large_boxes = [boxes[_compute_sizes(boxes) > _MIN_ORIGINAL_SIZE] for boxes in _detect_objects(teacher, pairs)]
+    corners = itertools.product(*((0, size) for size in _FRAME_SIZE - _TILE_SIZE))
+    small_boxes = [_detect_small_objects(teacher, pairs, np.array(corner)) for corner in corners]
+    return [_select_labels(np.concatenate(parts)) for parts in zip(large_boxes, *small_boxes, strict=True)]
 
 
-def _detect_boxes(teacher: Network, pairs: Sequence[FramePair]) -> list[Boxes]:
-    return [merge_candidates(teacher.detect_objects(inputs)) for inputs in compute_inputs(teacher, pairs)]
+def _detect_objects(teacher: Network, pairs: Sequence[FramePair]) -> list[Boxes]:
+    return [teacher.detect_objects(inputs) for inputs in compute_inputs(teacher, pairs)]
 
 
-def _detect_small_objects(teacher: Network, pairs: Sequence[FramePair], left: int, top: int) -> list[Boxes]:
-    """Detect in one quarter of each frame, enlarged. A box at its border may be part of an object, and is dropped."""
+def _detect_small_objects(teacher: Network, pairs: Sequence[FramePair], corner: NDArray[np.int64]) -> list[Boxes]:
+    """Detect in one enlarged, mirrored tile of each frame. A box at an inner border may be cut, and is dropped."""
+    (left, top), (right, bottom) = INPUT_SCALE * corner, INPUT_SCALE * (corner + _TILE_SIZE)
 
-    def enlarge_quarter(pixels: Pixels) -> Pixels:
-        quarter = pixels[top * INPUT_SCALE :, left * INPUT_SCALE :][: len(pixels) // 2, : pixels.shape[1] // 2]
-        pixel_pairs = np.multiply(quarter.transpose(2, 0, 1), np.uint16(0x0101), order="C")
-        return pixel_pairs.view(np.uint8).repeat(2, 1).transpose(1, 2, 0)
+    def enlarge_tile(pixels: Pixels) -> Pixels:
+        planes = get_planes(pixels)[:, top:bottom, left:right]
+        enlarged_planes = [cv2.resize(cv2.flip(plane, 1), pixels.shape[1::-1]) for plane in planes]
+        return np.array(enlarged_planes, np.uint8).transpose(1, 2, 0)
 
     detections = []
-    for boxes in _detect_boxes(teacher, [FramePair(*map(enlarge_quarter, pair)) for pair in pairs]):
-        is_inside = ((boxes[:, :2] > 1) & (boxes[:, 2:4] < 2 * _HALF_SIZE - 1)).all(1)
-        boxes[:, :4] = boxes[:, :4] / 2 + (left, top) * 2
-        detections.append(boxes[is_inside & (_compute_sizes(boxes) < _MAX_ENLARGED_SIZE)])
-    return detections
-
-
-def _detect_large_objects(teacher: Network, pairs: Sequence[FramePair]) -> list[Boxes]:
-    """Detect in each frame at half its size, in the middle of a padded one."""
-
-    def reduce_frame(pixels: Pixels) -> Pixels:
-        planes, (height, width) = np.full_like(get_planes(pixels), PADDING_VALUE), pixels.shape[:2]
-        planes[:, height // 4 : -height // 4, width // 4 : -width // 4] = get_planes(pixels[::2, ::2])
-        return planes.transpose(1, 2, 0)
-
-    detections = []
-    for boxes in _detect_boxes(teacher, [FramePair(*map(reduce_frame, pair)) for pair in pairs]):
-        boxes[:, :4] = 2 * boxes[:, :4] - np.tile(_HALF_SIZE, 2)
-        detections.append(boxes[_compute_sizes(boxes) > _MIN_REDUCED_SIZE])
+    for boxes in _detect_objects(teacher, [FramePair(*map(enlarge_tile, pair)) for pair in pairs]):
+        boxes[:, [0, 2]] = FRAME_WIDTH - boxes[:, [2, 0]]
+        is_whole = np.where(corner > 0, boxes[:, :2], _FRAME_SIZE - boxes[:, 2:4]).min(1) > _BORDER_WIDTH
+        boxes[:, :4] = boxes[:, :4] * np.tile(_TILE_SIZE / _FRAME_SIZE, 2) + np.tile(corner, 2)
+        detections.append(boxes[is_whole & (_compute_sizes(boxes) < _MAX_ENLARGED_SIZE)])
     return detections
 
 
