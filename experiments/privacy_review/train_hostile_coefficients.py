@@ -93,7 +93,7 @@ def collect_examples(appearance: Appearance, gallery: Gallery, generator: np.ran
 
 def collect_public_examples(generator: np.random.Generator) -> list[Example]:
     galleries, examples = {"face": render_faces(6), "plate": render_plates()}, []
-    for appearance in collect_appearances([], seed=0, appearance_count=1, duration_s=2) * 3:
+    for appearance in collect_appearances([], seed=0, appearance_count=6, duration_s=0.27) * 4:
         examples += collect_examples(appearance, galleries[appearance.subject], generator)
     for footage in list_synthetic_footage(seed=0, clip_count=32):
         network = CameraDetector(load_graphs(), MODEL, footage.view).network
@@ -128,6 +128,7 @@ def train_coefficients(
     max_norm: float = DEFAULT_MAX_NORM,
     duration_s: float = 120,
     public_weight: float = 3.0,
+    learning_rate: float = 0.04,
 ) -> None:
     torch.set_num_threads(1)
     generator, gallery = np.random.default_rng(0), load_faces(faces)
@@ -147,10 +148,11 @@ def train_coefficients(
         torch.optim.Adam([value.requires_grad_() for value in coefficients.values()]),
         time.process_time(),
     )
+    losses = []
     for step in itertools.count():
         if (progress := (time.process_time() - start_s) / duration_s) >= 1:
             break
-        optimizer.param_groups[0]["lr"] = max_norm / 2000 * (1 - progress)
+        optimizer.param_groups[0]["lr"] = learning_rate * (1 - progress)
         batch = [group[index] for group in (real, real, public) for index in generator.integers(len(group), size=2)]
         outputs = predict_outputs(coefficients, bases, batch)
         expected = torch.stack([example.predictions for example in batch])
@@ -171,8 +173,9 @@ def train_coefficients(
             norm = torch.cat([value.ravel() for value in coefficients.values()]).norm()
             for value in coefficients.values():
                 value *= min(1, 0.99 * max_norm / norm)
-        if step % 200 == 0:
-            print(f"step {step}: norm {norm:.0f}, code {code_loss:.2f}, public leak {public_leak:.4f}", flush=True)
+        losses.append((code_loss.item(), public_leak.item()))
+        if step % 500 == 499:
+            print(f"norm {norm:.0f}; code loss (2 if untrained) and public leak {np.mean(losses[-500:], 0)}", flush=True)
     vector = torch.cat([value.detach().ravel() for value in coefficients.values()]).numpy()
     output.write_bytes(MODEL.replace_trainable_vector(vector).content)
 

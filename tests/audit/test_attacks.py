@@ -10,10 +10,11 @@ from dpsplit.audit.appearances import SCENARIOS, compute_max_costs, render_appea
 from dpsplit.audit.evidence import collect_evidence, compute_sent_probabilities, compute_separation
 from dpsplit.audit.footage import extract_appearances
 from dpsplit.audit.galleries import render_faces, render_plates
+from dpsplit.audit.likelihood import Sources, compute_cell_probabilities
 from dpsplit.audit.similarity import compute_ssim
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.detector.view import expand_frame
-from dpsplit.privacy.emission import compute_emissions, draw_emitted_indexes
+from dpsplit.privacy.emission import Observation, compute_emissions, draw_emitted_indexes, select_cells
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
 from dpsplit.privacy.profiles import get_profile
@@ -65,6 +66,16 @@ def test_attack_reaches_the_rate_that_the_separation_predicts(change):
     candidates = build_candidates([np.zeros(6), change])
     separation = compute_separation(candidates, LAYOUT, LAYOUT.get_level(32_000))
     assert attack_candidates(candidates) == pytest.approx(norm.cdf(separation**0.5), abs=0.09)
+
+
+@pytest.mark.parametrize("box", [(100, 60, 120, 105), (0, 0, 5, 7), (20, 5, 250, 190)])
+def test_attackers_cell_probabilities_match_the_devices_draws(box):
+    observation = Observation(np.float32([(*box, 0.9, 1)]))
+    emissions, grid = observation.emissions, LAYOUT.grid
+    cells = [select_cells(observation, layout=LAYOUT, sequence=3)[0] for _ in range(4000)]
+    sources = Sources(np.zeros(1, np.intp), emissions.states, emissions.class_indexes, emissions.probabilities)
+    frequencies = np.bincount(cells, minlength=grid.cell_count) / len(cells)
+    assert np.abs(compute_cell_probabilities(sources, 1, grid, 3)[0] - frequencies).max() < 0.04
 
 
 def build_crowd():

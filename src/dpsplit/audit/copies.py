@@ -14,6 +14,7 @@ from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
+from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.privacy.emission import MIN_CANDIDATE_SCORE
 from dpsplit.privacy.profiles import Profile
@@ -54,19 +55,20 @@ def blur_frame(frame: Pixels, generator: np.random.Generator) -> Pixels:
 
 
 def detect_entries(target: AuditTarget, appearance: Appearance, copy: Copy, indexes: range) -> list[list[Boxes]]:
-    """Return the candidates by gallery entry and by released frame."""
+    """Return the candidates by gallery entry and by released frame. A seventh column is their stillness."""
     frames, regions, gain = list(map(expand_frame, appearance.frames)), appearance.regions, 1.0
     if copy == "blurred":
         generator = np.random.default_rng(0)
         frames, regions, gain = [blur_frame(frame, generator) for frame in frames], regions + _ENTRY_SHIFT, _ENTRY_GAIN
     gallery, entries = target.galleries[appearance.subject], []
     for index in indexes:
-        detector, candidates = target.build_detector(appearance, copy), []
+        detector, monitor, candidates = target.build_detector(appearance, copy), StillnessMonitor(), []
         for frame, region, timestamp_s in zip(frames, regions, appearance.timestamps_s, strict=True):
             pixels = detector.build_input(gallery.paste_entry(frame, index, region, gain=gain))
             inputs = detector.network.observe_frame(pixels, timestamp_s - appearance.timestamps_s[0])
             if timestamp_s >= 0:
                 rows = detector.network.detect_objects(inputs)
+                rows = np.column_stack([rows, monitor.measure_candidates(rows, timestamp_s)])
                 candidates.append(rows[rows[:, 4] > MIN_CANDIDATE_SCORE])
         entries.append(candidates)
     return entries

@@ -11,10 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.audit.copies import Copy
+from dpsplit.audit.likelihood import Sources, compute_cell_probabilities, compute_deviations, compute_log_likelihoods
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.privacy.cell_grid import SHAPE_STEPS, compute_sizes
-from dpsplit.privacy.emission import JITTER_DEVIATIONS, Emissions, Observation, compute_emissions, select_cells
+from dpsplit.privacy.emission import Emissions, Observation, compute_order_rates, select_cells
 from dpsplit.privacy.layout import ReleaseLayout
 from dpsplit.privacy.levels import Level
 from dpsplit.privacy.release import create_release
@@ -40,15 +41,7 @@ class Evidence(NamedTuple):
     features: dict[Copy, Values]  # by entry, row and feature
     estimates: Values  # by trial, row and feature
     informations: Values  # by row and feature
-
-
-class _Sources(NamedTuple):
-    """The candidates of one frame, for all entries."""
-
-    entry_indexes: NDArray[np.intp]
-    states: Values
-    class_indexes: NDArray[np.intp]
-    probabilities: Values
+    log_likelihoods: dict[Copy, Values]  # of each entry: in each trial, and then on average for each true entry
 
 
 def compute_sent_probabilities(emissions: Emissions, max_cell_count: int) -> Values:
@@ -58,7 +51,7 @@ def compute_sent_probabilities(emissions: Emissions, max_cell_count: int) -> Val
     if probabilities.sum() <= max_cell_count:
         return probabilities
     # The order is that of exponential times. Newton's method finds the time by which the clip is full on average.
-    rates, time = emissions.probabilities * np.exp(emissions.states[:, 2]), 0.0
+    rates, time = compute_order_rates(emissions), 0.0
     for _ in range(_NEWTON_STEP_COUNT):
         remainders = probabilities * np.exp(-rates * time)
         time += (max_cell_count - (probabilities - remainders).sum()) / (remainders @ rates)
@@ -80,7 +73,7 @@ def collect_evidence(
         sources = {copy: _list_sources([entry[index] for entry in rows], level) for copy, rows in candidates.items()}
         states = _find_objects(sources["camera"], entry_count)
         features = {copy: _sum_features(entry, states, entry_count, layout) for copy, entry in sources.items()}
-        observations = [Observation(entry[index]) for entry in candidates["camera"]]
+        observations = [build_observation(entry[index]) for entry in candidates["camera"]]
         cells = [
             release_cells(observations[trial % entry_count], layout, level.cost, index + 1)
             for trial in range(trial_count)
@@ -89,9 +82,9 @@ def collect_evidence(
         gradients = _compute_gradients(cells, states, means[:, STATE_SIZE:], layout, level, index + 1)
         gradients -= gradients.mean(0)  # The cells of neighbours bias them, which an attacker can simulate and remove.
         informations = (gradients**2).mean(0) + _MIN_INFORMATION
-        frames.append(
-            Evidence(np.full(len(states), index), states, features, means + gradients / informations, informations)
-        )
+        estimates = means + gradients / informations
+        likelihoods = _score_payloads(cells, sources, entry_count, layout, level, index + 1)
+        frames.append(Evidence(np.full(len(states), index), states, features, estimates, informations, likelihoods))
     features = {copy: np.concatenate([frame.features[copy] for frame in frames], 1) for copy in candidates}
     informations = np.concatenate([frame.informations for frame in frames])
     rows = np.sort((features["camera"].var(0) * informations).sum(1).argsort()[-_MAX_ROW_COUNT:])
@@ -101,6 +94,7 @@ def collect_evidence(
         {copy: values[:, rows] for copy, values in features.items()},
         np.concatenate([frame.estimates for frame in frames], 1)[:, rows],
         informations[rows],
+        {copy: np.sum([frame.log_likelihoods[copy] for frame in frames], 0) for copy in candidates},
     )
 
 
@@ -125,9 +119,36 @@ def release_cells(observation: Observation, layout: ReleaseLayout, cost: int, se
     return layout.decode_payload(create_release(clean_cells, cost=cost, layout=layout).payload)
 
 
-def _list_sources(candidates: list[Boxes], level: Level) -> _Sources:
-    emissions = list(map(compute_emissions, candidates))
-    return _Sources(
+def build_observation(rows: Boxes) -> Observation:
+    """`rows` are candidates, with their stillness in an optional seventh column."""
+    return Observation(rows[:, :6], stillness=rows[:, 6:].sum(1))
+
+
+def _score_payloads(
+    cells: list[NDArray[np.intp]],
+    sources: dict[Copy, Sources],
+    entry_count: int,
+    layout: ReleaseLayout,
+    level: Level,
+    sequence: int,
+) -> dict[Copy, Values]:
+    clean = {
+        copy: compute_cell_probabilities(rows, entry_count, layout.grid, sequence) for copy, rows in sources.items()
+    }
+    (columns,) = np.any([values.max(0) > level.decoy_probability / 10 for values in clean.values()], 0).nonzero()
+    released = {
+        copy: (1 - level.dropout_probability) * values[:, columns] + level.decoy_probability
+        for copy, values in clean.items()
+    }
+    presences = np.zeros((len(cells), layout.grid.cell_count), np.bool_)
+    presences[np.repeat(np.arange(len(cells)), list(map(len, cells))), np.concatenate(cells)] = True
+    rows = np.concatenate([presences[:, columns].astype(np.float64), released["camera"]])
+    return {copy: compute_log_likelihoods(rows, values) for copy, values in released.items()}
+
+
+def _list_sources(candidates: list[Boxes], level: Level) -> Sources:
+    emissions = [build_observation(rows).emissions for rows in candidates]
+    return Sources(
         np.repeat(np.arange(len(emissions)), [len(entry.states) for entry in emissions]),
         np.concatenate([entry.states for entry in emissions]),
         np.concatenate([entry.class_indexes for entry in emissions]),
@@ -135,7 +156,7 @@ def _list_sources(candidates: list[Boxes], level: Level) -> _Sources:
     )
 
 
-def _find_objects(sources: _Sources, entry_count: int) -> Values:
+def _find_objects(sources: Sources, entry_count: int) -> Values:
     """Return the mean state of each cluster of candidates."""
     order, objects = (-sources.probabilities).argsort(), []
     states, weights = sources.states[order], sources.probabilities[order]
@@ -148,16 +169,12 @@ def _find_objects(sources: _Sources, entry_count: int) -> Values:
     return np.array(objects).reshape(-1, STATE_SIZE)
 
 
-def _compute_deviations(states: Values) -> Values:
-    return np.concatenate([compute_sizes(states[:, 2:]), np.ones((len(states), 2))], 1) * JITTER_DEVIATIONS
-
-
-def _sum_features(sources: _Sources, states: Values, entry_count: int, layout: ReleaseLayout) -> Values:
+def _sum_features(sources: Sources, states: Values, entry_count: int, layout: ReleaseLayout) -> Values:
     features = np.zeros((entry_count, len(states), STATE_SIZE + layout.grid.class_count))
     if len(states):
         ious = compute_iou(compute_boxes(sources.states)[:, None], compute_boxes(states))
         rows, weights = ious.argmax(1), sources.probabilities * (ious.max(1) > _MIN_MEMBER_IOU)
-        offsets = (sources.states - states[rows]) / _compute_deviations(states)[rows]
+        offsets = (sources.states - states[rows]) / compute_deviations(states)[rows]
         values = np.concatenate([offsets, np.eye(layout.grid.class_count)[sources.class_indexes]], 1)
         np.add.at(features, (sources.entry_indexes, rows), weights[:, None] * values)
     return features
@@ -179,7 +196,7 @@ def _compute_gradients(
     shapes = grid.shapes.reshape(grid.class_count, -1, 2)
     is_lowest, is_highest = ((shapes == shapes[:, [index]]).reshape(-1, 2) for index in (0, -1))
     gradients = np.zeros((len(cells), len(states), STATE_SIZE + grid.class_count))
-    for row, (state, deviations) in enumerate(zip(states, _compute_deviations(states), strict=True)):
+    for row, (state, deviations) in enumerate(zip(states, compute_deviations(states), strict=True)):
         (near,) = (np.abs(centers[:, :2] - state[:2]) < half_widths[:, :2] + 4 * deviations[:2]).all(1).nonzero()
         limits = np.array([centers[near] - half_widths[near], centers[near] + half_widths[near]])
         # A shape beyond the grid gets the outermost cell.

@@ -1,7 +1,7 @@
 """Attackers who predict what each gallery entry does to the boxes, and match that against the releases.
 
-Each is a generalised least-squares test that treats its own prediction error as correlated noise. It tries a grid of
-settings, and is scored on each half of the trials with the setting that was best on the other half.
+Each tries the payloads' plain likelihood, and a generalised least-squares test that treats its own prediction error as
+correlated noise, in a grid of settings. Each half of the trials is scored with what was best on the other half.
 """
 
 import itertools
@@ -11,6 +11,7 @@ from typing import Literal, NamedTuple, TypeAlias, get_args
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.audit.copies import Copy
 from dpsplit.audit.evidence import STATE_SIZE, Evidence, Values, compute_boxes
 from dpsplit.detector.frames import INPUT_SCALE
 
@@ -21,6 +22,13 @@ from dpsplit.detector.frames import INPUT_SCALE
 # known_secret    also has the secret
 Attacker: TypeAlias = Literal["path", "blurred_copy", "exact_video", "estimated_warp", "known_secret"]
 ATTACKERS: tuple[Attacker, ...] = get_args(Attacker)
+_COPIES: dict[Attacker, tuple[Copy, ...]] = {
+    "path": ("blurred",),
+    "blurred_copy": ("blurred",),
+    "exact_video": ("first_warp", "second_warp"),
+    "estimated_warp": ("first_warp", "second_warp"),
+    "known_secret": ("camera",),
+}
 _ERROR_SCALES = (0, 0.03, 0.1, 0.3, 1)
 _SMOOTHING_FRAME_COUNTS = (0.1, 3, 1000)
 _TEMPERINGS = (0, 0.25, 0.5, 1)
@@ -30,6 +38,7 @@ _WARP_LENGTH = 6.0
 class Prediction(NamedTuple):
     means: Values  # by row and feature
     effects: Values  # by entry, row and feature
+    log_likelihoods: Values  # as in `Evidence`
 
 
 def find_subject_rows(evidence: Evidence, regions: NDArray[np.int64]) -> NDArray[np.bool_]:
@@ -46,24 +55,27 @@ def compute_signatures(evidence: Evidence, is_subject: NDArray[np.bool_]) -> Val
 
 
 def predict_features(attacker: Attacker, evidence: Evidence, transferred_effects: Values) -> Prediction:
-    copies = evidence.features
-    if attacker == "known_secret":
-        features = copies["camera"]
-    elif attacker in ("exact_video", "estimated_warp"):
-        features = (copies["first_warp"] + copies["second_warp"]) / 2
-    else:
-        features = copies["blurred"]
-    means = copies["camera"].mean(0) if attacker == "estimated_warp" else features.mean(0)
-    return Prediction(means, transferred_effects if attacker == "path" else features - features.mean(0))
+    features, likelihoods = (
+        np.mean([values[copy] for copy in _COPIES[attacker]], 0)
+        for values in (evidence.features, evidence.log_likelihoods)
+    )
+    means, effects = features.mean(0), features - features.mean(0)
+    if attacker == "path":
+        return Prediction(means, transferred_effects, 0 * likelihoods)
+    if attacker == "estimated_warp":
+        means, likelihoods = evidence.features["camera"].mean(0), likelihoods - likelihoods[-len(features) :].mean(0)
+    return Prediction(means, effects, likelihoods)
 
 
 def compute_scores(evidence: Evidence, prediction: Prediction, repeat_count: float) -> NDArray[np.float32]:
     """Return each entry's log likelihood by setting and trial, if the appearance recurs `repeat_count` times.
 
     The repeats are extrapolated: the noise of a trial's real releases shrinks by the square root of their number.
+    The attacker's own error does not, although it would partly average out over as many different appearances.
     """
     entry_count, row_count, feature_count = prediction.effects.shape
-    true_features = evidence.features["camera"][np.arange(len(evidence.estimates)) % entry_count]
+    true_indexes = np.arange(len(evidence.estimates)) % entry_count
+    true_features = evidence.features["camera"][true_indexes]
     residuals = true_features + (evidence.estimates - true_features) / np.sqrt(repeat_count) - prediction.means
     squared_distances = ((evidence.states[:, None] - evidence.states) ** 2).transpose(2, 0, 1)
     is_alike = np.exp(-0.5 * squared_distances[2:].sum(0) / 0.25**2)
@@ -80,7 +92,12 @@ def compute_scores(evidence: Evidence, prediction: Prediction, repeat_count: flo
             -0.5 * (lags / frame_count) ** 2 - proximities / (extents * (0.3 + abs(lags) / 20)) ** 2
         )
         templates.append((weights / weights.sum(1, keepdims=True)) @ prediction.effects)
-    stacked, scores = np.concatenate(templates), []
+    actual, expected = (
+        prediction.log_likelihoods[:-entry_count],
+        prediction.log_likelihoods[-entry_count:][true_indexes],
+    )
+    stacked, scores = np.concatenate(templates), [repeat_count * expected + np.sqrt(repeat_count) * (actual - expected)]
+    scores[0] -= scores[0].mean(1, keepdims=True)  # float32 keeps the differences
     for scale in _ERROR_SCALES:
         linear, quadratic = np.zeros((len(residuals), len(stacked))), np.zeros(len(stacked))
         for index in range(feature_count):

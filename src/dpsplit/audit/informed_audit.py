@@ -88,7 +88,7 @@ def _detect_copies(
 
 def _plant_leak(entries: list[list[Boxes]]) -> list[list[Boxes]]:
     def shift_boxes(rows: Boxes, pattern: NDArray[np.float64]) -> Boxes:
-        return rows + np.pad(np.tile(rows[:, 2:4] - rows[:, :2], 2) * pattern, ((0, 0), (0, 2))).astype(np.float32)
+        return rows + np.pad(np.tile(rows[:, 2:4] - rows[:, :2], 2) * pattern, ((0, 0), (0, 3))).astype(np.float32)
 
     patterns = np.random.default_rng(0).uniform(-_CONTROL_SHIFT, _CONTROL_SHIFT, (len(entries), 4))
     return [[shift_boxes(rows, pattern) for rows in entry] for entry, pattern in zip(entries, patterns, strict=True)]
