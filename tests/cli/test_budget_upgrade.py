@@ -14,7 +14,7 @@ from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import DeviceRun
-from tests.support.command import run_command, start_command, wait_for_text
+from tests.support.command import COMMAND, run_command, start_command, wait_for_text
 
 ENROLLMENTS = {
     "bus": (),
@@ -108,6 +108,10 @@ async def test_earlier_ledger_is_frozen_and_each_budget_opens_with_its_own_plan(
         assert "school: profile strict" in preview and "Before" in preview and "--yes" in preview
         assert set(select_column(read_rows(directory), "state").values()) == {"closed", "revoked"}
 
+        assert (
+            "`dpsplit budget open`: 5"
+            in subprocess.run([*COMMAND, "status"], cwd=directory, capture_output=True, text=True).stdout
+        )
         result = run_command("budget", "open", "--all", "--yes", "--json", cwd=directory)
         assert sorted(json.loads(result.stdout)["changed"]) == ["bus", "school", "shop"]
         assert "exhausted: spent" in result.stderr and "earlier budget: capped" in result.stderr

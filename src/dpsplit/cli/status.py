@@ -80,6 +80,8 @@ def _print_tables(status: dict[str, Any]) -> None:
         print("Offloading is stopped in the whole fleet")
     if budgets := status["budgets"]:
         print(f"Devices: {budgets['device_count']:,} enrolled, {budgets['revoked_count']:,} revoked")
+        if closed_count := budgets["closed_count"]:
+            print(f"Cameras of an earlier release that stay local until `dpsplit budget open`: {closed_count:,}")
         for kind in ("features", "training"):
             totals = budgets[kind]
             print(
