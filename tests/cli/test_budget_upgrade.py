@@ -110,7 +110,7 @@ async def test_earlier_ledger_is_frozen_and_each_budget_opens_with_its_own_plan(
 
         assert (
             "`dpsplit budget open`: 5"
-            in subprocess.run([*COMMAND, "status"], cwd=directory, capture_output=True, text=True).stdout
+            in subprocess.run([*COMMAND, "status"], cwd=directory, capture_output=True, text=True).stdout  # noqa: ASYNC221 (no server runs in this event loop)
         )
         result = run_command("budget", "open", "--all", "--yes", "--json", cwd=directory)
         assert sorted(json.loads(result.stdout)["changed"]) == ["bus", "school", "shop"]
