@@ -1,7 +1,8 @@
 """Compares the noise controller with releases at the cap, on real cameras and on synthetic ones of uneven activity.
 
 Both policies see the same cached observations, through the production token bucket, mechanism and head. A reply arrives
-before the next frame. `spend_fraction` is the controller's spend, relative to the cap.
+before the next frame. `spend_fraction` is the controller's spend, relative to the cap, and `flagged_fraction` the share
+of its frames whose counts are flagged. Count errors are those of the production counter.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from dpsplit.privacy.release import create_release
 from dpsplit.privacy.spending import TokenBucket
 from dpsplit.tracking.head import Head, compile_head
 from dpsplit.tracking.records import TrackedFrames
+from dpsplit.tracking.scene_states import CLEAR
 
 import numpy as np
 
@@ -55,6 +57,7 @@ def compare_policies(recording: replay.Recording, spec: ModelSpec, profile: Prof
         "controller": track_with_controller(recording, spec, profile),
     }
     metrics = {"spend_fraction": policies["controller"].frames["cost"][recording.first_index :].mean() / profile.cap}
+    metrics["flagged_fraction"] = np.mean(policies["controller"].frames["state"][recording.first_index :] != CLEAR)
     for name, tracked in policies.items():
         if len(recording.labels):
             metrics[f"{name}_map50"] = replay.compute_map([recording], [replay.list_track_rows(tracked)])

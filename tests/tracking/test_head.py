@@ -5,9 +5,11 @@ import numpy as np
 import pytest
 
 from dpsplit.detector.frames import Letterbox
+from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.replies import decode_reply, encode_reply
-from dpsplit.evaluation.pipeline import release_observations
+from dpsplit.detector.view import CameraView
+from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.emission import Observation
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.tracking.head import Head
@@ -168,6 +170,20 @@ def test_any_payload_gives_finite_boxes(cost, cell_range):
     tracks = output.tracked.tracks
     assert ((tracks["box"] >= 0) & (tracks["box"] <= 256)).all()
     assert ((tracks["score"] > 0) & (tracks["score"] <= 1)).all()
+
+
+def test_extreme_settings_of_a_model_give_boxes_inside_the_picture(payloads):
+    generator = np.random.default_rng(0)
+    for _ in range(40):
+        values = {
+            field.name: generator.choice([1e-4, 0.99 if "le=0.99" in str(field.type) else 100], np.shape(field.default))
+            for field in msgspec.structs.fields(HeadSettings)
+        }
+        settings = msgspec.convert({name: value.tolist() for name, value in values.items()}, HeadSettings)
+        spec, view = msgspec.structs.replace(SPEC, head=settings), CameraView(fps=15, warp_secret=None)
+        tracks = track_payloads(payloads, spec=spec, view=view).tracked.tracks
+        assert ((tracks["box"] >= 0) & (tracks["box"] <= 256)).all()
+        assert ((tracks["score"] > 0) & (tracks["score"] <= 1)).all()
 
 
 @pytest.mark.parametrize(

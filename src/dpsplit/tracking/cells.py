@@ -95,8 +95,14 @@ def decode_payload(payload: Array, slot_count: int, dither: Vector, grid: GridTa
 
 
 @compile_inline
+def convert_to_index(value: float, count: int) -> int:
+    """Return the nearest index below `count`, also for NaN: compiled code checks no bounds."""
+    return int(min(value, count - 1)) if value > 0 else 0
+
+
+@compile_inline
 def _find_bin(state: Vector, axis: int) -> int:
-    return int(min(max(state[axis] * _BINS_PER_UNIT[axis], 0), _BIN_COUNT - 1))
+    return convert_to_index(state[axis] * _BINS_PER_UNIT[axis], _BIN_COUNT)
 
 
 @compile_inline

@@ -70,7 +70,7 @@ def _predict_tracks(
         track = tracks[slot]
         rate_hz = steps.compute_death_rate(track, tracks, senior_bits, session.picture, settings)
         track.survival = 1 / (1 + rate_hz * frame.interval_s)
-        clip_probability = steps.estimate_clip(track, session, clip_probabilities, frame.interval_s, settings)
+        clip_probability = steps.estimate_clip(track, clip_probabilities, frame.interval_s, settings)
         track.send_probability = clip_probability * (1 - level.dropout_probability)
         steps.predict_track(track, session.picture, frame, settings)
         smoothing.record_step(
@@ -135,7 +135,7 @@ def _write_record(record: Array, track: Record, box: Vector, score: float, setti
 def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings: Record) -> int:
     """Enter the current frame into the tracks' histories, write its reply, and return the reply's size in bytes."""
     session, size_bytes = camera.sessions[0], 1
-    activity = still_count = total_weight = total_log_extent = 0.0
+    activity = still_count = 0.0
     while live_bits:
         slot = find_lowest_bit(live_bits)
         live_bits &= live_bits - 1
@@ -148,20 +148,13 @@ def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings:
         if track.track_id == NO_TRACK_ID and score > MIN_TRACK_SCORE:
             track.track_id = session.next_track_id
             session.next_track_id += 1
-        visible_probability = track.visibility[2] + track.visibility[3]
-        activity, still_count = (
-            max(activity, score * (1 - track.stillness)),
-            still_count + visible_probability * track.stillness,
-        )
-        total_weight, total_log_extent = (
-            total_weight + visible_probability,
-            total_log_extent + visible_probability * mean[2],
-        )
+        activity = max(activity, score * (1 - track.stillness))
+        still_count += (track.visibility[2] + track.visibility[3]) * track.stillness
         box = smoothing.compute_box(mean, size, session.picture)
         if score > MIN_REPLY_SCORE and size_bytes < len(reply) and _has_area(box):
             _write_record(reply[size_bytes:], track, box, score, settings)
             size_bytes += replies.RECORD_SIZE_BYTES
-    session.still_count, session.mean_log_extent = still_count, total_log_extent / (total_weight + 1e-9)
+    session.still_count = still_count
     reply[0] = activity * 255 * (activity > MIN_REPLY_SCORE)
     while size_bytes and not reply[size_bytes - 1]:
         size_bytes -= 1

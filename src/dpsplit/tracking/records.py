@@ -35,7 +35,6 @@ SESSION_DTYPE = build_dtype(
     status_probabilities=(np.float32, STATUS_COUNT),
     object_count=np.float32,  # by the status cells, in which a still object has STILL_WEIGHT
     still_count=np.float32,  # by the tracks
-    mean_log_extent=np.float32,
     covered_share=np.float32,
     moved_share=np.float32,
     mean_load=np.float32,

@@ -7,6 +7,7 @@ A fast car is in view for a second, so its track must start with about the right
 import math
 
 from dpsplit.privacy.cell_grid import FRAME_HEIGHT, FRAME_WIDTH
+from dpsplit.tracking.cells import convert_to_index
 from dpsplit.tracking.compilation import Array, Record, compile_inline
 from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector
 
@@ -18,8 +19,8 @@ _MIN_SPEED = 0.1  # in extents per second; it is the weight of an object that st
 
 @compile_inline
 def find_region(mean: Vector) -> int:
-    column = int(min(max(mean[0] * (_COLUMN_COUNT / FRAME_WIDTH), 0), _COLUMN_COUNT - 1))
-    return column + _COLUMN_COUNT * int(min(max(mean[1] * (_ROW_COUNT / FRAME_HEIGHT), 0), _ROW_COUNT - 1))
+    column = convert_to_index(mean[0] * (_COLUMN_COUNT / FRAME_WIDTH), _COLUMN_COUNT)
+    return column + _COLUMN_COUNT * convert_to_index(mean[1] * (_ROW_COUNT / FRAME_HEIGHT), _ROW_COUNT)
 
 
 @compile_inline

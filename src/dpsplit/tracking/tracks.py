@@ -92,23 +92,17 @@ def predict_track(track: Record, picture: Array, frame: Record, settings: Record
 
 
 @compile_inline
-def estimate_clip(
-    track: Record, session: Record, probabilities: tuple[float, float], interval_s: float, settings: Record
-) -> float:
+def estimate_clip(track: Record, probabilities: tuple[float, float], interval_s: float, settings: Record) -> float:
     """Update the track's stillness, and return the probability that the clip keeps its cell.
 
-    `probabilities` are those of a moving and of a still object of the usual extent.
+    `probabilities` are those of a moving and of a still object.
     """
     velocity, size = load_vector(track.combined[1]), load_vector(track.size)
     squared_speed = (velocity[0] ** 2 + velocity[1] ** 2) / (size[0] * size[1] * settings.still_speed**2)
     stillness = 1 / (1 + squared_speed**2)
     rate_hz = _STARTING_RATE_HZ if stillness < track.stillness else 1 / settings.stillness_time_constant_s
     track.stillness += min(rate_hz * interval_s, 1) * (stillness - track.stillness)
-    probability: float = probabilities[0] + track.stillness * (probabilities[1] - probabilities[0])
-    preference = math.exp(
-        min(max(settings.extent_preference * (track.combined[0, 2] - session.mean_log_extent), -2), 2)
-    )
-    return probability * preference / (1 + probability * (preference - 1))
+    return probabilities[0] + float(track.stillness) * (probabilities[1] - probabilities[0])
 
 
 @compile_inline
