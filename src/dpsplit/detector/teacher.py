@@ -3,9 +3,9 @@
 import itertools
 from collections.abc import Sequence
 
-import cv2
 import numpy as np
 from numpy.typing import NDArray
+from PIL import Image
 
 from dpsplit.detector.boxes import merge_candidates
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, Boxes, Pixels, get_planes
@@ -40,9 +40,9 @@ def _detect_small_objects(teacher: Network, pairs: Sequence[FramePair], corner: 
     (left, top), (right, bottom) = INPUT_SCALE * corner, INPUT_SCALE * (corner + _TILE_SIZE)
 
     def enlarge_tile(pixels: Pixels) -> Pixels:
-        planes = get_planes(pixels)[:, top:bottom, left:right]
-        enlarged_planes = [cv2.resize(cv2.flip(plane, 1), pixels.shape[1::-1]) for plane in planes]
-        return np.array(enlarged_planes, np.uint8).transpose(1, 2, 0)
+        tiles = map(Image.fromarray, get_planes(pixels[top:bottom, left:right][:, ::-1]))
+        planes = [tile.resize((pixels.shape[1], pixels.shape[0]), Image.Resampling.BILINEAR) for tile in tiles]
+        return np.array(planes, np.uint8).transpose(1, 2, 0)
 
     detections = []
     for boxes in _detect_objects(teacher, [FramePair(*map(enlarge_tile, pair)) for pair in pairs]):
