@@ -6,13 +6,13 @@ from dpsplit.detector.spec import ModelSpec
 from dpsplit.protocol.messages import CameraDescription
 
 
-class Start(Struct, tag=True):
+class Start(Struct):
     host: str
     port: int
     trust_json: bytes
 
 
-class AddSession(Struct, tag=True):
+class AddSession(Struct):
     session_id: int
     key: bytes
     device_id: str
@@ -24,40 +24,40 @@ class AddSession(Struct, tag=True):
     is_standby: bool = False
 
 
-class RemoveSessions(Struct, tag=True):
+class RemoveSessions(Struct):
     session_ids: list[int]
 
 
-class SetInvitations(Struct, tag=True):
+class SetInvitations(Struct):
     session_ids: list[int]
     round_numbers: list[int]
 
 
-class LoadModel(Struct, tag=True, frozen=True):
+class LoadModel(Struct, frozen=True):
     version: int
     digest_prefix: int
     spec: ModelSpec
 
 
-class SetAnnouncement(Struct, tag=True):
+class SetAnnouncement(Struct):
     latest_version: int
     is_stopped: bool
     statement_number: int = 0
 
 
-class RequestMoves(Struct, tag=True):
+class RequestMoves(Struct):
     max_frame_rate: float  # the worker asks the devices beyond this load to move
 
 
-class SetFleetUtilization(Struct, tag=True):
+class SetFleetUtilization(Struct):
     utilization: float
 
 
-class CollectReport(Struct, tag=True):
+class CollectReport(Struct):
     pass
 
 
-class ExchangeFeed(Struct, tag=True):
+class ExchangeFeed(Struct):
     content: bytes
 
 

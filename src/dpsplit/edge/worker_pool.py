@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 from collections.abc import Callable, Collection
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
@@ -140,7 +140,8 @@ class WorkerPool:
         check_model_format(model)
         async with self._model_lock:
             command = LoadModel(version, get_digest_prefix(model.digest), model.spec)
-            if not await self._broadcast_command(command):
+            calls = (worker.client.run_command(command, max_stall_s=MAX_STALL_S) for worker in self._workers.values())
+            if None not in await asyncio.gather(*calls, return_exceptions=True):
                 raise UnavailableError(f"no worker has loaded version {version} yet")
             self._models.add_model(command)
         self._update_announcement(latest_version=max(self._announcement.latest_version, version))
@@ -182,15 +183,6 @@ class WorkerPool:
     def _close_session(self, device_id: str) -> None:
         assignment = self._assignments.pop(device_id)
         assignment.worker.client.send_command(worker_messages.RemoveSessions([assignment.session_id]))
-
-    async def _broadcast_command(self, command: worker_messages.Command) -> list[Any]:
-        """Return the answers of the workers that neither stall nor end."""
-        calls = (worker.client.run_command(command, max_stall_s=MAX_STALL_S) for worker in self._workers.values())
-        results = await asyncio.gather(*calls, return_exceptions=True)
-        answers = [result for result in results if not isinstance(result, UnavailableError)]
-        if errors := [answer for answer in answers if isinstance(answer, BaseException)]:
-            raise errors[0]
-        return answers
 
     async def _supervise_worker(self, index: int) -> None:
         has_started = False

@@ -4,8 +4,6 @@ import collections
 import heapq
 import time
 
-import msgspec
-
 from dpsplit.common.errors import UnavailableError
 from dpsplit.edge.load import MAX_TARGET_UTILIZATION
 from dpsplit.edge.sessions import MAX_SESSION_COUNT
@@ -73,7 +71,7 @@ class WorkerState:
         reported_frame_rate = self._unreported_frame_rate
         answer = await self.client.run_command(CollectReport(), max_stall_s=max_stall_s)
         self._unreported_frame_rate -= reported_frame_rate
-        self.apply_report(msgspec.convert(answer, WorkerReport))
+        self.apply_report(answer)
         return self.report
 
     def apply_report(self, report: WorkerReport) -> None:
