@@ -210,7 +210,7 @@ def test_replayed_altered_truncated_and_foreign_datagrams_are_dropped(worker, wi
     reply, fresh = client.socket.recv(2000), client.seal_release(2)
     flipped = [
         fresh[:index] + bytes([fresh[index] ^ 1]) + fresh[index + 1 :]
-        for index in (0, 1, 2, 3, 6, 11, 20, 200, len(fresh) - 1)
+        for index in (0, 1, 2, 3, 6, 11, 20, 80, len(fresh) - 1)
     ]
     truncated = [fresh[:size] for size in (0, 1, 12, 28, 70, len(fresh) - 1)]
     for invalid in (
