@@ -19,6 +19,7 @@ from dpsplit.simulation.history import read_run_record
 from dpsplit.transport.runtime import Runtime
 
 FINAL_STATE_FILE_NAME = "final.msgpack"
+FINAL_MODEL_FILE_NAME = "final.safetensors"  # the last version, for `dpsplit evaluate --model`
 _RECOVERY_TIMEOUT_S = 180
 _RETRY_INTERVAL_S = 0.5
 # Older weights may be thinned out while the read is in progress.
@@ -52,7 +53,7 @@ async def record_final_state(history_directory: Path, runtime: Runtime) -> None:
     timeout_at_s = time.monotonic() + _RECOVERY_TIMEOUT_S
     while True:
         try:
-            write_final_state(history_directory, await _read_final_state(runtime, device_ids))
+            write_final_state(history_directory, await _read_final_state(runtime, device_ids, history_directory))
             return
         except UnavailableError:
             if time.monotonic() > timeout_at_s:
@@ -72,7 +73,7 @@ def load_final_state(history_directory: Path) -> FinalState:
         raise InvalidInputError(f"{path}: {error}") from error
 
 
-async def _read_final_state(runtime: Runtime, device_ids: list[str]) -> FinalState:
+async def _read_final_state(runtime: Runtime, device_ids: list[str], history_directory: Path) -> FinalState:
     read_at_s, registry = time.monotonic(), RegistryClient(runtime)
     async with open_operator_client(runtime) as client:
         try:
@@ -87,7 +88,7 @@ async def _read_final_state(runtime: Runtime, device_ids: list[str]) -> FinalSta
             if statement.manifest_digest:
                 manifest = await registry.get_manifest(statement)
             if index >= len(entries) - _VERIFIED_CONTENT_COUNT:
-                await registry.get_content(statement)
+                write_file_atomically(history_directory / FINAL_MODEL_FILE_NAME, await registry.get_content(statement))
         except UnavailableError:
             raise
         except DpsplitError as error:
