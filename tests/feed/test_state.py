@@ -326,6 +326,16 @@ def test_a_wrong_clock_deletes_nothing_and_delays_no_later_deletion(service, off
     assert service.query_series(0, 1) == {}
 
 
+def test_a_new_database_that_starts_with_a_wrong_clock_deletes_nothing_later(service):
+    service.advance_time(YEAR_S, 1)
+    service.pass_seconds(10)
+    service.advance_time(-YEAR_S - 10, 1)
+    service.report_interval(1)
+    service.advance_time(7200)
+    service.advance_time(YEAR_S, 1)
+    assert service.query_gate().values == [1]
+
+
 def test_a_silent_camera_is_named_within_30_s_since_its_last_release_and_again_after_an_acknowledgement(service):
     for _ in range(2):
         service.report_liveness()

@@ -177,8 +177,13 @@ class CameraTable:
         statuses = [_describe_camera(name, self.cameras[name], self.unreachable_edges, now_s) for name in page]
         return CamerasResponse(statuses, len(device_ids), *self.count_cameras(), self.accounts_problem)
 
-    def list_moved_devices(self) -> list[str]:
-        return [device_id for device_id in self._alerted_ids if "moved" in list_alert_kinds(self.cameras[device_id])]
+    def list_moved_devices(self) -> dict[str | None, list[str]]:
+        """Return, by edge, the cameras whose `moved` alert is not acknowledged."""
+        device_ids: dict[str | None, list[str]] = {}
+        for device_id in self._alerted_ids:
+            if "moved" in list_alert_kinds(camera := self.cameras[device_id]):
+                device_ids.setdefault(camera.record.edge, []).append(device_id)
+        return device_ids
 
     def count_cameras(self) -> tuple[dict[CameraState, int], dict[AlertKind, int]]:
         alerts = collections.Counter(

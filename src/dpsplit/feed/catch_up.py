@@ -155,7 +155,7 @@ class CatchUp:
                 hours: dict[int, list[Coverage]] = {hour: [] for hour in repeat_until_s}
                 for item in items:
                     hours.setdefault(item.hour, []).append(item)
-                    if 3600 * (item.hour + 1) > state.get_trusted_time_s() - _OPEN_MINUTE_DURATION_S:
+                    if 3600 * (item.hour + 1) > state.get_time_s() - _OPEN_MINUTE_DURATION_S:
                         repeat_until_s[item.hour] = start_s + _OPEN_MINUTE_DURATION_S
                 await self._copy_hours(peer, hours)
                 repeat_until_s = {hour: time_s for hour, time_s in repeat_until_s.items() if time_s > start_s}

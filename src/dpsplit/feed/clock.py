@@ -44,9 +44,7 @@ class FeedClock:
             self._offset_s, self._agreed_at_s = target_s, now_s
 
 
-def advance_retention_time(time_s: float | None, now_s: float, elapsed_s: float) -> float:
+def advance_retention_time(time_s: float, now_s: float, elapsed_s: float) -> float:
     """Move towards `now_s` at a bounded rate, so that no wrong clock expires what is stored at once."""
-    if time_s is None:
-        return now_s
     max_step_s = _MAX_RETENTION_CLOCK_RATE * elapsed_s
     return time_s + min(max(now_s - time_s, -max_step_s), max_step_s)

@@ -172,7 +172,7 @@ class _FeedService:
         digests = report.layout_digests
         buckets = self._layouts.select_buckets(digests) if digests and self._are_layouts_current else None
         watched_ids = self._live_frames.list_watched_devices(caller.name)
-        return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, self._moved_ids)
+        return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, self._moved_ids.get(caller.name, []))
 
     def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
         if not (count := len(stored.report.crossings)):

@@ -18,6 +18,7 @@ from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport
 from dpsplit.protocol.identity import Role
 
 _MAX_ARCHIVE_DURATION_S = 0.1  # per maintenance pass
+_CLOCK_SETTLING_S = 60
 _SUM_INTERVAL_S = 60  # per shard
 _MAX_PENDING_SHARD_BYTES = 2**22
 
@@ -26,8 +27,8 @@ class FeedState:
     def __init__(self, connection: sqlite3.Connection, retention_days: int, get_time_s: Callable[[], float]) -> None:
         self.connection = connection
         self._retention_s = retention_days * 86400
-        self._get_time_s = get_time_s
-        self._next_shard, self._unsummed_s = 0, 0.0
+        self.get_time_s = get_time_s
+        self._next_shard, self._unsummed_s, self._running_s = 0, 0.0, 0.0
         self.incidents = IncidentLog(connection)
         with run_transaction(connection):
             rows = connection.execute("SELECT device_id, record FROM cameras")
@@ -40,8 +41,8 @@ class FeedState:
         return CountWriter(self.connection)
 
     def get_trusted_time_s(self) -> float:
-        """Return the time by which data expires."""
-        return min(self._get_time_s(), self._retention_time_s or self._get_time_s())
+        """Return the time by which data expires. Nothing does in a new database, until the edges have had a vote."""
+        return min(self.get_time_s(), self._retention_time_s or 0)
 
     def get_min_hour(self) -> int:
         return int(self.get_trusted_time_s() - self._retention_s) // 3600
@@ -49,7 +50,7 @@ class FeedState:
     @contextlib.contextmanager
     def run_transaction(self) -> Iterator[float]:
         """Yield the time. The cameras' changed records and alerts are stored with the block's writes."""
-        table, now_s = self.table, self._get_time_s()
+        table, now_s = self.table, self.get_time_s()
         try:
             with run_transaction(self.connection):
                 yield now_s
@@ -91,7 +92,11 @@ class FeedState:
         deadline_s = time.monotonic() + _MAX_ARCHIVE_DURATION_S
         while count_tables.archive_counts(self.connection, int(now_s // 60)) and time.monotonic() < deadline_s:
             pass
-        self._retention_time_s = advance_retention_time(self._retention_time_s, now_s, elapsed_s)
+        self._running_s += elapsed_s
+        if self._retention_time_s is not None:
+            self._retention_time_s = advance_retention_time(self._retention_time_s, now_s, elapsed_s)
+        elif self._running_s >= _CLOCK_SETTLING_S:
+            self._retention_time_s = now_s
         self.connection.execute("UPDATE retention_clock SET time_s = ?", [self._retention_time_s])
         count_tables.delete_expired_counts(self.connection, self.get_min_hour())
         self.incidents.delete_expired_incidents(self.get_trusted_time_s() - self._retention_s)
