@@ -12,7 +12,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
@@ -57,6 +57,7 @@ class _EdgeProgress:
     settled_at_s: float = -math.inf  # all that the edge held at this monotonic time is stored, or it was unreachable
     is_reachable: bool = True
     remaining_count: int = 0
+    is_queried: asyncio.Event = field(default_factory=asyncio.Event)  # a query waits for a poll that has yet to begin
 
 
 class CatchUp:
@@ -107,6 +108,8 @@ class CatchUp:
         After the start, the wait is short, and the time of an edge that is further behind appears as missing.
         """
         start_s = time.monotonic()
+        for edge in self._edges.values():
+            edge.is_queried.set()
         await self.wait_for_start()
         await wait_with_timeout(self._wait_for_edges(start_s), _MAX_QUERY_DELAY_S)
 
@@ -114,6 +117,7 @@ class CatchUp:
         progress, tail = self._edges.setdefault(endpoint.name, _EdgeProgress()), b""
         position = await self._thread.run_function(lambda: self._thread.state.read_last_report(endpoint.name))
         while True:
+            progress.is_queried.clear()
             size_bytes, timeout_s = _BACKLOG_LIMITS if progress.remaining_count else _POLL_LIMITS
             start_s, request = time.monotonic(), ReadReportsRequest(*position, self._can_publish(), size_bytes)
             try:
@@ -132,7 +136,8 @@ class CatchUp:
             if not progress.remaining_count:
                 progress.settled_at_s = start_s
                 self._signal_progress()
-                await asyncio.sleep(_POLL_INTERVAL_S - (time.monotonic() + 0.002) % _POLL_INTERVAL_S + 0.002)
+                await asyncio.sleep(_GROUP_COMMIT_INTERVAL_S if progress.is_reachable else _POLL_INTERVAL_S)
+                await wait_with_timeout(progress.is_queried.wait(), -time.monotonic() % _POLL_INTERVAL_S)
 
     async def _follow_peer(self, peer: Endpoint) -> NoReturn:
         """Copy each hour of which the peer has reports that remain absent here after the edges have been read."""
