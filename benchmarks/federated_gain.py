@@ -195,7 +195,7 @@ def parse_options(arguments=None):
     parser.add_argument("--runs", nargs="+", choices=RUN_NAMES, default=RUN_NAMES, help="the first is the headline")
     parser.add_argument("--device-count", type=int, default=1500)
     parser.add_argument("--round-count", type=int, default=32)
-    parser.add_argument("--gradient-count", type=int, default=48, help="per round")
+    parser.add_argument("--gradient-count", type=int, default=24, help="per round")
     parser.add_argument("--capture-count", type=int, default=100, help="per camera")
     parser.add_argument("--seed", type=int, default=0)
     return parser.parse_args(arguments)
