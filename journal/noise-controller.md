@@ -39,3 +39,26 @@ Idling at level 0 delays the first detection by 4 to 5 frames. We chose the one 
 ## Result
 
 On three other seeds with the final weights, the ratio was 0.38, 0.45 and 0.48; docs/accuracy.md has the table. The ratio is interpolated on a recall curve that is nearly flat between half the cap and the cap, from about 85 cyclists per seed, so it is noisy. The plainer figure is that the controller beat the recall of constant noise at the rate in every seed, for 60 to 64% of its spend.
+
+## The decoy release
+
+The levels are now epsilon 8, 16 and 32, and differ in how many objects they carry: 1, 2 and 4. One object is tracked almost as
+well at 8 as at 32, so the controller idles there. It returns to the cap for 17 releases or a second, when a reply has a moving track of
+score 0.3 or a status cell counts an object. The status is what tells a crowd from an empty street: at 8 a crowd forms no track.
+
+Tracks' mAP50 and the spend relative to the cap, as means of 50 replays of three cameras that are occupied a third to half of the time:
+
+| Policy | Car park | Overhead | Hall |
+| --- | --- | --- | --- |
+| Always the cap | 0.785 | 0.715 | 0.847 |
+| **The cap or a quarter** | 0.786 at 0.64 | 0.709 at 0.64 | 0.841 at 0.62 |
+| Half the cap for a single object | 0.760 at 0.44 | 0.717 at 0.46 | 0.834 at 0.47 |
+| The cap for 3 releases after any score of 0.05 | 0.774 at 0.65 | 0.706 at 0.66 | 0.843 at 0.63 |
+| Half the cap for 10 s after an object | 0.777 at 0.76 | 0.717 at 0.76 | 0.851 at 0.75 |
+
+Half the cap for a single object saves most, but costs the car park 0.025, above the limit of 0.02. Means of 14 runs had suggested
+that the chosen policy lost 0.03 too; that was noise.
+
+The first version spent 0.40 of the cap on an empty street, and now spends 0.26. The head's birth rate had been tuned on busy streets, so
+decoys made short tracks. The rate now follows the status count, and its floor is not tuned. A reply also carried every track's score, so
+one parked car held the cap; it now carries the highest score of a track that moves.
