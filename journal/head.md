@@ -45,15 +45,28 @@ Differences below that are not evidence. Cells are reply/tracks, in mAP50.
 
 The last row showed that the detector, and not the noise, limited the nine cameras.
 
-## Each part alone, with the final detector
+## Each part alone, with a late checkpoint of the new detector
 
-ABLATIONS
+Tracks' mAP50 with one part switched off, without tuning again, and the mean count error of eight real cameras.
+
+| Without | PETS | Nine others | Driving | Procedural roads | Count error |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 0.805 | 0.580 | 0.72 | 0.779 | 0.284 |
+| Perspective | 0.809 | 0.565 | 0.72 | 0.758 | 0.303 |
+| The scene prior | 0.808 | 0.558 | 0.73 | 0.753 | 0.346 |
+| The still and agile models | 0.780 | 0.566 | 0.57 | 0.751 | 0.305 |
+| The hit rate in the score | 0.809 | 0.551 | 0.68 | 0.773 | 0.289 |
+| The priority class's votes | 0.805 | 0.589 | 0.59 | 0.779 | 0.284 |
+| The lower weight of still objects | 0.785 | 0.578 | 0.74 | 0.778 | 0.289 |
+
+PETS fell from 0.86 to 0.81 with the new detector, although the device's own result rose from 0.88 to 0.91. Its parked cars take
+cells, and a track's box misses the overlap of 0.5 in 7% of the most confident cases. Without noise, the tracks score 0.95.
 
 ## What failed
 
 - **A learned stage** (`experiments/head/learned_stage.py`): 29 features of a track's history, 32 hidden units, and a new
   score, class and box. With the earlier detector it gained 0.033 on held-out procedural cameras (0.498 to 0.531), and lost
-  on 9 of 11 real ones, 0.02 on average. It learns the biases of the renderer's labels. LEARNED
+  on 9 of 11 real ones, 0.02 on average. It learns the biases of the renderer's labels.
 - **Clipping the predicted box at the border** seemed to be the right model of an exit. It changed no tracks by more than
   0.003, and cost the reply 0.01. What fixed exits was in the counter: a path that ends at the border and moves outwards is
   extended to it. Of 15 exits past a line 5% from the top, 3 counted before and 15 after.

@@ -43,4 +43,5 @@ The new detector finds objects that never move. On PETS, 1.7 of the 7 emitted ob
 be flagged as crowded, and one of them would hold the controller at the cap for ever. The edge knows which tracks are still, but
 no server's message may change what enters the noise. So the device compares its candidates with five snapshots a second apart.
 A still object has a quarter of the weight in the order and in the status count, and the head estimates the same from each track's
-speed. STILLNESS It costs the device 0.04 to 0.35 ms per frame on a loaded machine; a first version with every candidate above 0.1 took 0.15 to 0.9.
+speed. That gains 0.02 on PETS, and a walker keeps its track beside 20 parked cars.
+It costs the device 0.04 to 0.35 ms per frame on a loaded machine; a first version with every candidate above 0.1 took 0.15 to 0.9.
