@@ -10,7 +10,6 @@ def test_each_camera_gets_a_clip_of_its_kind(tmp_path):
     bank = FrameBank(tmp_path / "bank")
     for camera_index, (kind, clip_index) in enumerate(zip(kinds, clip_indexes, strict=True)):
         camera = bank.open_camera(clip_index, camera_index)
-        assert (camera.reference is None) == kind.is_moving
         assert (len(camera.get_labels(0)) > 0) == (kind.activity > 0)
         assert (camera.get_frame(0)[2:].min() >= 125) == (kind.condition == "fog")
         for boxes in (camera.get_labels(0), camera.get_ignore_regions(0)):

@@ -54,16 +54,6 @@ def test_boxes_cover_every_pixel_of_the_objects():
         assert not is_changed.any()
 
 
-def test_stale_reference_changes_only_the_reference():
-    settings = SceneSettings(seed=4, frame_count=2)
-    clip, stale_clip = render_clip(settings), render_clip(replace(settings, is_reference_stale=True))
-    assert np.array_equal(clip.frames, stale_clip.frames)
-    errors = [
-        np.abs(clip.frames[0].astype(int) - reference).mean() for reference in (clip.reference, stale_clip.reference)
-    ]
-    assert errors[0] < errors[1]
-
-
 @pytest.mark.parametrize("size", [(1920, 1080), (480, 640), (256, 192), (100, 60), (333, 257)])
 def test_letterbox_maps_boxes_with_their_pixels(size):
     width, height = size

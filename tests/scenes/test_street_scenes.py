@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from dpsplit.scenes.street.camera import HEAD_SIZE_M, PERSON_HEIGHT_M, PinholeCamera
+from dpsplit.scenes.street.camera import PERSON_HEIGHT_M, PinholeCamera
 from dpsplit.scenes.street.scene import StreetScene
 
 
@@ -26,11 +26,10 @@ def test_labels_of_every_class_lie_where_objects_change_the_frame():
 
 
 @pytest.mark.parametrize("pitch_radians", [0.2, 0.7, 1.5])
-def test_head_sizes_equal_those_of_projected_heads(pitch_radians):
+def test_point_on_the_ray_of_a_pixel_projects_to_that_pixel(pitch_radians):
     camera = PinholeCamera(height_m=8, pitch_radians=pitch_radians, focal_length_pixels=600)
     for row in (150, 380):
         ray = camera.compute_ray(100, row)
         head = ray * (camera.height_m - PERSON_HEIGHT_M) / -ray[2] + (0, 0, camera.height_m)
-        pixel, scale = camera.project_points(head)
+        pixel, _ = camera.project_points(head)
         np.testing.assert_allclose(pixel, (100, row))
-        assert camera.compute_head_sizes()[row] == pytest.approx(scale * HEAD_SIZE_M)

@@ -50,11 +50,8 @@ def _draw_clutter(canvas: ImageDraw.ImageDraw, generator: random.Random, x: floa
             canvas.rectangle((x, ground - 0.6 * size, right, ground - 0.1 * size), color)
 
 
-def render_background(seed: int, horizon_y: float, block_count: int, moved_clutter_fraction: float = 0.0) -> Pixels:
-    """Return uint8[192, block_count * BLOCK_WIDTH, 3].
-
-    Two calls that differ only in `moved_clutter_fraction` differ only in the position of that share of the clutter.
-    """
+def render_background(seed: int, horizon_y: float, block_count: int) -> Pixels:
+    """Return uint8[192, block_count * BLOCK_WIDTH, 3]."""
     generator = random.Random(seed)
     width, horizon = block_count * _CANVAS_BLOCK_WIDTH, horizon_y * SUPERSAMPLING
     image = Image.new("RGB", (width, _CANVAS_HEIGHT), sample_color(generator, 0.3))
@@ -68,7 +65,7 @@ def render_background(seed: int, horizon_y: float, block_count: int, moved_clutt
         _draw_crossing(canvas, generator, block_left, horizon)
     for block_left in block_lefts:
         for _ in range(generator.randint(5, 14)):
-            original_x, moved_x = (block_left + generator.uniform(0, _CANVAS_BLOCK_WIDTH) for _ in range(2))
-            x = moved_x if generator.random() < moved_clutter_fraction else original_x
+            # The two unused draws keep each seed's street equal to that of earlier releases, on which they were scored.
+            x, _, _ = (block_left + generator.uniform(0, _CANVAS_BLOCK_WIDTH) for _ in range(3))
             _draw_clutter(canvas, generator, x, generator.uniform(horizon, 0.9 * _CANVAS_HEIGHT))
     return np.asarray(image.reduce(SUPERSAMPLING))

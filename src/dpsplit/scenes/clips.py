@@ -3,7 +3,7 @@
 import functools
 import math
 import random
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Literal, TypeAlias
 
 import numpy as np
@@ -19,8 +19,7 @@ from dpsplit.scenes.tracks import SCORED_MARGIN, Track, TrackSampler
 Condition: TypeAlias = Literal["day", "night", "rain", "fog"]
 FIRST_UNSEEN_SEED = 2**40
 MAX_CAMERA_SPEED = 6.0
-REFERENCE_DRIFT, STALE_REFERENCE_DRIFT = 0.15, 0.4
-STALE_CLUTTER_FRACTION = 0.3
+REFERENCE_DRIFT = 0.15
 RAIN_STREAK_PROBABILITY, RAIN_STREAK_LENGTH, RAIN_STREAK_BRIGHTNESS = 0.03, 8, 45
 _MAX_BLOCK_COUNT = 8
 _FRAME_VALUE_COUNT = FRAME_HEIGHT * FRAME_WIDTH * 3
@@ -32,8 +31,7 @@ _CONDITION_OFFSETS = {"fog": 125.0}
 class SceneSettings:
     """`activity` is the expected fraction of frames with an object in view.
 
-    `face_identity` and `plate_text` replace those of every object, and `is_identity_blank` blanks them. These three,
-    `condition`, `is_reference_stale` and `has_canary` change nothing else in the clip.
+    `condition` and `has_canary` change nothing else in the clip.
     """
 
     seed: int
@@ -41,10 +39,6 @@ class SceneSettings:
     condition: Condition = "day"
     is_moving: bool = False
     activity: float = 1.0
-    is_reference_stale: bool = False
-    face_identity: int | None = None
-    plate_text: str | None = None
-    is_identity_blank: bool = False
     has_canary: bool = False
 
 
@@ -87,22 +81,11 @@ def sample_lighting(generator: random.Random, condition: Condition) -> Lighting:
     )
 
 
-def _override_identity(track: Track, settings: SceneSettings) -> Track:
-    appearance = track.appearance
-    if settings.face_identity is not None:
-        appearance = replace(appearance, face_identity=settings.face_identity)
-    if settings.plate_text is not None:
-        appearance = replace(appearance, plate_text=settings.plate_text)
-    if settings.is_identity_blank:
-        appearance = replace(appearance, face_identity=None, plate_text=None)
-    return replace(track, appearance=appearance)
-
-
 def build_scene(settings: SceneSettings) -> Scene:
     generator = random.Random(2 * settings.seed + settings.is_moving)
     background_seed, horizon_y = generator.getrandbits(64), FRAME_HEIGHT * generator.uniform(0.3, 0.5)
     lighting = sample_lighting(generator, settings.condition)
-    drift = generator.uniform(-1, 1) * (STALE_REFERENCE_DRIFT if settings.is_reference_stale else REFERENCE_DRIFT)
+    drift = generator.uniform(-1, 1) * REFERENCE_DRIFT
     camera_speed = generator.uniform(-MAX_CAMERA_SPEED, MAX_CAMERA_SPEED) if settings.is_moving else 0.0
 
     camera_lefts = np.floor(camera_speed * np.arange(settings.frame_count)).astype(np.int64)
@@ -115,16 +98,12 @@ def build_scene(settings: SceneSettings) -> Scene:
 
     reference = None
     if not settings.is_moving:
-        empty_street = background
-        if settings.is_reference_stale:
-            empty_street = render_background(background_seed, horizon_y, 1, STALE_CLUTTER_FRACTION)
-        view = empty_street[:, camera_lefts[0] : camera_lefts[0] + FRAME_WIDTH]
+        view = background[:, camera_lefts[0] : camera_lefts[0] + FRAME_WIDTH]
         reference = (view * (lighting.gain * (1 + drift)) + lighting.offset).clip(0, 255).astype(np.uint8)
         if settings.has_canary:
             plant_canary(reference)
 
     tracks = TrackSampler(generator, horizon_y, camera_speed).sample_traffic(settings.frame_count, settings.activity)
-    tracks = [_override_identity(track, settings) for track in tracks]
     return Scene(settings, background, camera_lefts, tracks, lighting, reference)
 
 

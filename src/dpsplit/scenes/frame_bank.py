@@ -58,12 +58,10 @@ def build_frame_bank(
     record_type = np.dtype(
         [
             ("frames", np.uint8, (frame_count, *frame_shape)),
-            ("reference", np.uint8, frame_shape),
             ("labels", np.float32, boxes_shape),
             ("ignore_regions", np.float32, boxes_shape),
             ("label_counts", np.int64, (frame_count,)),
             ("ignore_region_counts", np.int64, (frame_count,)),
-            ("is_moving", np.int64),
         ]
     )
     records = np.lib.format.open_memmap(path, "w+", record_type, (len(assignments),))
@@ -81,9 +79,7 @@ def build_frame_bank(
             has_canary=True,
         )
         clip, record = render_clip(settings), records[clip_index]
-        record["frames"], record["is_moving"] = clip.frames, settings.is_moving
-        if clip.reference is not None:
-            record["reference"] = clip.reference
+        record["frames"] = clip.frames
         record["label_counts"] = list(map(len, clip.labels))
         record["ignore_region_counts"] = list(map(len, clip.ignore_regions))
         for field, frame_boxes in (("labels", clip.labels), ("ignore_regions", clip.ignore_regions)):
@@ -107,7 +103,6 @@ class BankCamera:
         self.frame_count = len(self._frames)
         self._period = max(1, 2 * len(self._frames) - 2)
         self._start_index = random.Random(camera_index).randrange(self._period)
-        self.reference: Pixels | None = None if record["is_moving"] else record["reference"]
 
     def get_frame(self, frame_index: int) -> Pixels:
         """Return a read-only view of the shared file."""

@@ -10,10 +10,10 @@ from numpy.typing import NDArray
 
 Points: TypeAlias = NDArray[np.float64]
 IMAGE_HEIGHT, IMAGE_WIDTH = 384, 512
-PERSON_HEIGHT_M, HEAD_SIZE_M, _PERSON_DEPTH_M = 1.75, 0.27, 0.4
+PERSON_HEIGHT_M = 1.75
 MIN_PERSON_HEIGHT_PIXELS = 16
 MAX_POLE_PITCH_RADIANS = 0.7
-MIN_ELEVATED_HEIGHT_M = 2.6  # From this camera height on, the size of a head follows from its row.
+MIN_ELEVATED_HEIGHT_M = 2.6  # From this camera height on, the size of a person follows from its row.
 
 
 @dataclass(frozen=True)
@@ -41,19 +41,6 @@ class PinholeCamera:
         """Return the world direction through a pixel, scaled to a depth of 1 m."""
         offsets = np.array([column - IMAGE_WIDTH / 2, row - IMAGE_HEIGHT / 2, self.focal_length_pixels])
         return self._rotation @ offsets / self.focal_length_pixels
-
-    def compute_head_sizes(self) -> Points:
-        """Return the size in pixels of an adult's head whose top is at each row, for a camera above it."""
-        rows = np.arange(IMAGE_HEIGHT) - IMAGE_HEIGHT / 2
-        descents = self.focal_length_pixels * math.sin(self.pitch_radians) + rows * math.cos(self.pitch_radians)
-        return np.maximum(HEAD_SIZE_M * descents / (self.height_m - PERSON_HEIGHT_M), 0)
-
-    def compute_person_height(self, top_row: float) -> float:
-        """Return the height in pixels of the box of an adult whose head is at `top_row`, below the horizon."""
-        ray = self.compute_ray(IMAGE_WIDTH / 2, top_row)
-        right_m, forward_m, _ = ray * (self.height_m - PERSON_HEIGHT_M) / -ray[2]
-        (_, foot_row), scale = self.project_points(np.array([right_m, forward_m, 0]))
-        return float(abs(foot_row - top_row) + _PERSON_DEPTH_M * scale * math.sin(self.pitch_radians))
 
 
 def sample_log_uniform(generator: np.random.Generator, low: float, high: float) -> float:
