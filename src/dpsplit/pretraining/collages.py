@@ -140,12 +140,9 @@ class _Collage:
         slope, squash = generator.uniform(0, 1.8), 1 - 0.35 * generator.random() ** 2
         tilt_degrees = 9.0
         if generator.random() < 0.25 and self._moving_probability > 0.5:  # From above, people are short and tilted.
-            middle_height, slope, squash = (
-                sample_log_uniform(generator, 13, 50),
-                0.3 * slope,
-                generator.uniform(0.35, 0.7),
-            )
-            tilt_degrees, weights = 50.0, weights * (1, 0.1, 0.1) + 0.5 * (weights > 0) * (1, 0, 0)
+            middle_height, squash = sample_log_uniform(generator, 13, 50), generator.uniform(0.35, 0.7)
+            slope, tilt_degrees = 0.3 * slope, 50.0
+            weights = weights * (1, 0.1, 0.1) + (weights > 0) * (0.5, 0, 0)
         shadow = (generator.uniform((0, -1.2, -0.4), (0.6, 1.2, 0.4)) * (generator.random() < 0.5)).tolist()
         positions = generator.uniform((-10, 20), (IMAGE_WIDTH + 10, IMAGE_HEIGHT + 0.4 * middle_height), (count, 2))
         for index in np.flatnonzero(generator.random(count) < generator.uniform(0, 0.6)):

@@ -12,7 +12,7 @@ from dpsplit.detector.targets import IGNORED
 # A purely focal loss pulls clear objects and clutter towards a score of 0.5, where the emission is most sensitive.
 _MIN_FOCAL_WEIGHT = 0.3
 # The edge forms no track from scores below about 0.4, and it discards false boxes that do not persist.
-_POSITIVE_WEIGHT = 2.0
+_POSITIVE_WEIGHT = 1.3
 _SENSITIVE_SCORES = (0.2, 0.7)  # the emission's ramp, with a margin
 _STRIDES = torch.tensor(geometry.STRIDES[:, 0])
 

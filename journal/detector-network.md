@@ -1,0 +1,74 @@
+# One network with appearance and motion
+
+## Problem
+
+The release follows the device's detector, so that detector limits everything. The fixed camera's network read only differences to a
+background, and had seen only procedural scenes. It found no still object, and nothing from a moving camera. Its boxes also followed a
+head closely enough to identify a face. The goal was one network of at most 4 ms that ignores heads and plates.
+
+Unless stated, figures are an offline replay with a secret warp, of about 100 labelled frames per camera. *Ten* is the mean mAP50 of the
+ten fixed cameras, and *driving* is that of near objects in the CamVid video. Both guided the design. *d* is the separation of
+`quick_audit.py` for two synthetic near people; the informed attacker needs about 2 or less. Each figure is one run.
+
+## What was available
+
+- No pretrained small detector: six names of RT-DETR, D-FINE and YOLOS were not served. ImageNet backbones, DETR and SAM 2.1 were.
+- No video with a permissive licence, apart from the evaluation cameras. comma10k was too large to obtain. COCO's photographs have mixed
+  licences, and the copy that we found lacked the list. That left 2,865 Open Images photographs, with 12,389 pedestrians, 768 cyclists
+  and 8,385 vehicles by DETR. Only 2,177, 357 and 1,604 of them are whole enough to paste.
+- No GPU, in four requests. All training ran on 256 cores.
+
+## Size
+
+Int8 in ONNX Runtime, on one core of a loaded machine, at 512 x 384 pixels.
+
+| Network | MMAC | ms |
+| --- | --- | --- |
+| MobileNetV4-Conv-Small and the pyramid; the sum of the operators' medians | 871 | 9.8, of which the first two layers take 4.5 |
+| The same, with a fourth input channel | 886 | 7.0 |
+| A stem of 1 x 1 convolutions on blocks of 4 x 4 pixels; the 5th percentile of whole runs | 735 | 4.9 |
+| That, with 8 of the 12 blocks | 632 | 4.1 |
+| That, with 6 blocks | 575 | 3.7 |
+| That, with 1 x 1 hidden layers before the outputs (about the packaged one) | 524 | 3.5 |
+
+The new stem is fitted to the outputs of the old one, so the pretrained layers behind it still apply. The image keeps its full size,
+because an earlier measurement gave a backbone 0.32 at 256 pixels and 0.46 at 512. We did not train the larger variants, or one without
+the motion input, so what each of those parts gains is not known.
+
+## Motion for photographs
+
+A network that sees motion only in procedural scenes could learn to use it only there. So each collage has a background and a previous
+frame too, made by erasing and shifting the objects' masks. A third get the useless background of a shaking or driving camera. The
+network has no switch between fixed and moving cameras; it learns when to trust the differences.
+
+## Stages
+
+| Stage, each continuing the last | Ten | Driving | d |
+| --- | --- | --- | --- |
+| The earlier fixed network | 0.61 | 0.13 | 10.5, 9.3 |
+| 450 steps with batch normalisation, 4 frames per core, rate 0.003 | 0.34 | 0.26 | 12.8, 7.8 |
+| 270 more, then 470 with frozen normalisation, rate 0.0007, no pairs | 0.71 | 0.64 | 9.3, 9.2 |
+| 590 more; pairs with weight 3, and a focal weight of at least 0.3 | 0.71 | 0.71 | 1.7, 3.7 |
+| 860 more | 0.73 | 0.76 | 1.3, 5.7 |
+| 260 more, the last 100 with one gradient for all cores | 0.74 | 0.80 | 1.0, 4.3 |
+| 870 more; positives weigh 2, more views from above | 0.73 | 0.89 | 1.5, 7.8 |
+FINAL_ROW
+
+- **The 0.34 misled us** into doubting the data. Normalisation over 6 frames and a high rate were the likely cause; we changed both at once.
+- From one checkpoint, on 32 cores for 110 s, the loss on collages went from 105.5 to 99.2 at a rate of 0.0007, and to 102.7 at 0.002.
+  With momentum on the hosts' average it went to 113.6 and 119.1, with live normalisation to 119.4 and 122.8, and with pairs at 0.002
+  to 109.3. So gradient noise was the limit, and not the number of steps as we had guessed.
+- Hosts first averaged their weights every 2 s (0.4 s per step), and later their gradients at every step (0.6 s). We did not compare
+  the two at equal time. Gloo took 7 s per step on that network, for a reason that we did not find, so the run used plain sockets.
+- **The pairs cut d by a factor of 2.5 to 5 at no cost in mAP50.** A head is repainted in the image and in the motion planes, with a random
+  texture or its surroundings, so the audit's heads are never seen. The price is that a near person's box can start at the shoulders.
+- **The 7.8 was a head that passed for a small vehicle,** with a score inside the emission's ramp. Few training people were that near.
+  The last stage has more of them, and repaints larger areas of the background too.
+- The focal loss put clutter at 0.25 to 0.5 and clear objects near 0.7, all inside the ramp. A nearly plain cross-entropy separated
+  them, but put the median true object of hard cameras at 0.37, where the edge forms no track. Doubling the weight of positives raised
+  the mAP50 of boxes above 0.45 from 0.66 to 0.69. It is in the loss, and no offset, so that rounds do not undo it.
+
+## Training speed
+
+A step of 9 frames took 778 ms on one core. Depthwise gradients written as forward convolutions cut it to 414 ms. Rendering an example
+takes 18 ms, so a second process renders into a buffer from which each example is drawn about three times.
