@@ -2,6 +2,7 @@
 
 The servers run on the first cores that this process may use, and the load generators on the last ones. `runs` has
 the results of short trials. The capacities are their medians, lowered until they hold for `--hold-s`.
+The searches end at half of the head's rate, since the sockets alone cost about as much as the head.
 """
 
 import argparse
@@ -42,7 +43,7 @@ async def tune_mosec(tester: Tester, core: int, roofline: float) -> tuple[int, i
     for setting in MOSEC_SETTINGS:
         async with serve_mosec([core], *setting) as connect:
             capacities[setting] = await tester.search_capacity(
-                f"mosec {setting}", connect, low=0, high=roofline, step_count=4
+                f"mosec {setting}", connect, low=0, high=roofline / 4, step_count=4
             )
     return max(capacities, key=capacities.__getitem__)
 
@@ -51,7 +52,7 @@ async def measure_traffic(
     arguments: argparse.Namespace, workload: Workload, cores: list[int], directory: Path
 ) -> dict[str, object]:
     async def measure_capacity(name: str, connect: Connect, roofline: float) -> float:
-        return await tester.search_capacity(name, connect, low=0, high=roofline, step_count=arguments.step_count)
+        return await tester.search_capacity(name, connect, low=0, high=roofline / 2, step_count=arguments.step_count)
 
     core, *other_cores = cores
     tester = Tester(workload, other_cores[-GENERATOR_CORE_COUNT:], arguments.duration_s)
