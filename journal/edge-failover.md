@@ -52,6 +52,8 @@ Edges now relay the fleet statement to each other, so that reason is gone.
 - After 1 s without any network, the rule "ten unanswered releases close a session" promoted a standby that was just as silent. It now applies only without a standby.
 - Asking half of a stalling worker's devices at a time took 11 s to reach 99%. A device that has left counts as present for 2 s, and hides the others. All are now asked at once,
   as far as the other edges have spare capacity.
+- In a run of 70 s with two edges, 2 of 100 devices moved twice, and one lost 32 frames. Asked to move, a device opened a session with its standby's edge, which ended the
+  standby there just as it took over. A move to that edge now promotes the standby. In the next run of 60 s, all 150 devices moved once, and none lost over 4 frames.
 - The first model of a throttled edge lost no frame at all, because 200 ms is exactly three frame intervals.
 - A worker's feed output was dropped if it came more than 1.5 s late, with its crossings, while later summaries still claimed that time. Late answers are now kept.
 

@@ -62,6 +62,17 @@ async def test_edge_at_half_its_cpu_is_named_asks_devices_to_move_and_takes_none
         await cluster.wait_for_edge_status(lambda status: status.spare_frame_rate and not status.problems)
 
 
+async def test_move_to_the_edge_of_the_standby_opens_no_session(tmp_path):
+    async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
+        link = running.device.driver._link
+        await wait_until(lambda: link._standby)
+        standby_session = link._standby
+        link.leave_edge("a fault")
+        await wait_until(lambda: link.edge == standby_session.edge)
+        assert link._primary is standby_session
+        await running.detect_until_offloaded()
+
+
 async def test_output_that_a_stalled_worker_sends_late_is_not_lost(tmp_path, pools, monkeypatch):
     monkeypatch.setattr(worker_pool, "REPLACEMENT_STALL_S", 600)
     exchange_feed, calls, outputs = worker_pool.WorkerPool.exchange_feed, [], []

@@ -244,18 +244,30 @@ class EdgeLink:
         self._should_leave.clear()
         if edge is not None and fault is not None:
             self._problems.log_problem(f"leaving {edge.name} if another edge answers: {fault}")
-            has_moved = await self._open_first_session(self._list_candidates(), is_optional=False)
+            has_moved = await self._move_session(self._list_candidates(), is_optional=False)
             self._failure_times_s[edge.name] = time.monotonic()
-            await self._refresh_listings()
         else:
             await self._refresh_listings()
             spare_rates = {listing.name: listing.spare_frame_rate for listing in self._listings}
             # Another worker of the current edge may have spare capacity too.
             edges = [item for item in (*self._list_candidates(), edge) if item and spare_rates.get(item.name)]
             edges.sort(key=lambda item: random.expovariate(spare_rates[item.name]))  # a weighted shuffle
-            has_moved = await self._open_first_session(edges[:_MOVE_CANDIDATE_COUNT], is_optional=True)
+            has_moved = await self._move_session(edges[:_MOVE_CANDIDATE_COUNT], is_optional=True)
         self._record_departure(edge)
+        if fault is not None and not has_moved:
+            await self._refresh_listings()
         return has_moved
+
+    async def _move_session(self, candidates: Sequence[Endpoint], *, is_optional: bool) -> bool:
+        """A new session with the standby's edge would end the standby, which may take over at that moment."""
+        standby = self._standby
+        others = [edge for edge in candidates if standby is None or edge.name != standby.edge.name]
+        if others[:1] == list(candidates[:1]) and await self._open_first_session(others, is_optional=is_optional):
+            return True
+        if self._primary and self._standby is standby and len(others) < len(candidates):
+            self._close_channel(self._primary)
+            return True
+        return False
 
     async def _open_first_session(self, candidates: Sequence[Endpoint], *, is_optional: bool) -> bool:
         """Try the candidates in order, and return whether one now holds the session.
