@@ -11,14 +11,14 @@ _PRECOMPUTED_FRAMES_PER_CORE_S, _MIN_PRECOMPUTED_FPS = 125, 0.5
 _MIN_LATENCY_CORE_COUNT = 4  # On fewer cores, waiting for a core already takes that long.
 # A round of 250 devices takes about 25 s of CPU time, so a small machine gets more time for it.
 _ROUND_CORE_SECONDS, _MIN_ROUND_INTERVAL_S, _MAX_ROUND_INTERVAL_S = 70, 20, 40
-_FULL_DEVICES_PER_CORE = 1  # The others are precomputed, at a tenth of the CPU per frame.
+_CORES_PER_FULL_DEVICE = 2  # The other devices are precomputed, at a twentieth of the CPU per frame.
 _DEVICE_MEMORY_BYTES = 40 * 2**20
 
 
 def build_demo_scenario(*, core_count: int, memory_bytes: int) -> Scenario:
     affordable_count = min(core_count * _DEVICES_PER_CORE, memory_bytes // _DEVICE_MEMORY_BYTES, _MAX_DEVICE_COUNT)
     device_count = max(_MIN_DEVICE_COUNT, affordable_count)
-    full_count = min(device_count, core_count * _FULL_DEVICES_PER_CORE)
+    full_count = min(device_count, max(1, core_count // _CORES_PER_FULL_DEVICE))
     interval_s = min(max(_MIN_ROUND_INTERVAL_S, _ROUND_CORE_SECONDS // core_count), _MAX_ROUND_INTERVAL_S)
     dropout = {"action": "partition", "role": "device", "district": 0, "fraction": 0.3}
     precomputed_fps = max(_MIN_PRECOMPUTED_FPS, core_count * _PRECOMPUTED_FRAMES_PER_CORE_S // device_count)

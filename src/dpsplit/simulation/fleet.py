@@ -10,7 +10,7 @@ from dpsplit.simulation.scenario import Fault, Scenario
 
 # A process of precomputed devices uses about a third of a core. A district has enough for a fault to select a fraction.
 _FRAMES_PER_PROCESS_S, _MAX_DEVICES_PER_PROCESS, _MIN_PROCESS_COUNT = 600, 100, 10
-_RUN_DEVICE_COUNT = 40
+_RUN_DEVICE_COUNT = 16
 
 
 @dataclass(frozen=True, slots=True)
