@@ -129,3 +129,7 @@ Both targets are missed. Alternating runs; the fleets are `examples/scenarios/on
 An earlier run of 750 processes, with batched noise and without the arena, offloaded only 36%. At these rates the edges add 0.5 to 0.9 ms per frame.
 
 On this machine, the device's Python logic and its event loop exceed 0.6 ms before any inference.
+
+## With the decoy release
+
+The goal of 2 ms beside the network and decoding is missed: [docs/cameras.md](../docs/cameras.md#cost) has 6 to 8 ms. On a busy machine the largest parts were the link process (2.7 ms), the warp (1.25 ms), drawing and encoding the objects (0.7 ms), and local boxes with fusion (0.65 ms).

@@ -32,3 +32,15 @@ These runs, and a few on one machine, found four things.
 ## A full disk without privileges
 
 A small file system needs root to mount. An audit hook on `open` would miss SQLite and etcd. A file size limit of zero, set with `prlimit`, fails every write of a process and its children, so `fill_disk` uses that. The error is EFBIG instead of ENOSPC. The history writers lift the limit for their own writes.
+
+## With the decoy release
+
+The misses that we examined had one cause: the simulator's host ran out of CPU. Timeouts and skipped frames rose in all districts together, mostly while every device loaded a model or uploaded an update. At 1 frame/s, a second also holds so few frames that a handful of timeouts costs 5%.
+
+Devices now prepare a model in a low-priority thread, and the approver has a low priority too. L3 is still missed. `replicated.toml` on 8 cores without VNNI, with no safety violation:
+
+| Precomputed devices | Schedules | L3 |
+| --- | --- | --- |
+| None | 1 | 10% |
+| 90% | 3 | 68%, 83%, 83% |
+| 95% (chosen) | 2 | 91%, 94% |

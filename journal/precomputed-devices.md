@@ -38,3 +38,16 @@ the last three rows compare processes of one host.
 Leaving the retry timer uncancelled was reverted: it costs a real camera a wake-up per frame. The interpreter takes 56% of the time,
 NumPy 19% and the kernel 9%. A frame makes 368 calls, and none takes over 5%. The goal needs a driver that batches devices, which
 would no longer be the production state machine. With 80 devices, a process on a slow host used 75% of a core and delivered late.
+
+## With the decoy release
+
+A precomputed device now looks up objects that were drawn in advance, and runs the camera's state machine. The goal of 0.25 ms is missed. Two runs each, on an AMD EPYC of family 25:
+
+| Devices per capture time | CPU per frame |
+| --- | --- |
+| 40, in release 0.2 (one run) | 0.66 ms |
+| 40 | 0.58 to 0.60 ms |
+| 16 | 0.63 to 0.65 ms |
+| 1 | 0.71 to 0.72 ms |
+
+Shared capture times save CPU, but their frames wait for each other. On 2 cores, the demo's worst district offloaded 81% and 85% with runs of about 12 devices, and 90% without runs. So only fleets of 1,000 or more have runs, of at most 16.

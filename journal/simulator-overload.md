@@ -70,3 +70,9 @@ the devices' timers, so it may leave the edges too little CPU; we did not test t
 
 On 2 cores it does help. Side by side, the worst district of 240 processes at 1 frame/s offloaded 38%, 36% and 40% at 71ce328, and 59%, 66% and
 64% after. The 91.5% measured earlier used another skipping rule on another day, and neither commit repeated it.
+
+## When skipping cannot help
+
+Rounds and other programs also saturate the cores, and skipped frames then lowered every district's rate without freeing much CPU. Frames are now skipped only while the devices' frame threads use at least 30% of the saturated cores.
+
+A full device takes 15 to 35 ms per frame with the new network, training included. 240 full devices at 1 frame/s offloaded 2% on 2 cores without VNNI, and 88% on 10. Most example scenarios therefore use precomputed devices, and the demo has one full device per two cores.

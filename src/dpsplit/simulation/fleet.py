@@ -10,7 +10,8 @@ from dpsplit.simulation.scenario import Fault, Scenario
 
 # A process of precomputed devices uses about a third of a core. A district has enough for a fault to select a fraction.
 _FRAMES_PER_PROCESS_S, _MAX_DEVICES_PER_PROCESS, _MIN_PROCESS_COUNT = 600, 100, 10
-_RUN_DEVICE_COUNT = 16
+# Devices share a capture time only in a fleet that would otherwise have more than `_MAX_PHASE_COUNT` of them.
+_MAX_RUN_DEVICE_COUNT, _MAX_PHASE_COUNT = 16, 1000
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,7 +42,8 @@ def _group_precomputed_devices(plans: list[DevicePlan], fps: float) -> list[Devi
         math.ceil(len(plans) / min(_FRAMES_PER_PROCESS_S / fps, _MAX_DEVICES_PER_PROCESS)), _MIN_PROCESS_COUNT
     )
     groups: list[list[DevicePlan]] = [[] for _ in range(process_count)]
-    run_count = process_count * math.ceil(len(plans) / process_count / _RUN_DEVICE_COUNT)
+    run_device_count = min(1 + len(plans) // _MAX_PHASE_COUNT, _MAX_RUN_DEVICE_COUNT)
+    run_count = min(process_count * math.ceil(len(plans) / process_count / run_device_count), len(plans))
     run_phases_s: dict[int, float] = {}
     for rank, plan in enumerate(sorted(plans, key=lambda plan: plan.phase_s)):
         run_index = rank * run_count // len(plans)
