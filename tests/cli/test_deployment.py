@@ -180,3 +180,8 @@ def test_systemd_accepts_the_units(tmp_path):
     result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
     assert result.returncode == 0
     assert "dpsplit" not in result.stderr
+
+
+def test_init_describes_the_caps_of_the_present_profiles(tmp_path):
+    run_command("init", tmp_path / "fleet")
+    assert "per frame: strict is 8, balanced is 32, accurate is 64." in (tmp_path / "fleet/dpsplit.toml").read_text()

@@ -18,7 +18,7 @@ from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
-from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import initialize_store
 
@@ -30,8 +30,9 @@ _FILE_COMMENT = """\
 # A dpsplit deployment. Every machine holds a copy of this file, and a device obeys only its own.
 # Relative paths start at this file's directory. docs/configuration.md describes every key.
 """
+_PROFILE_CAPS = ", ".join(f"{name} is {epsilon}" for name, epsilon in PROFILE_EPSILONS.items())
 _TABLE_COMMENTS = {
-    "privacy": "The cap on epsilon per frame and face-sized region: strict is 2, balanced 8, accurate 64.",
+    "privacy": f"The cap on epsilon per frame: {_PROFILE_CAPS}.",
     "fleet": "Enrolment derives each device's lifetime budget from these values.",
     "rounds": "Training rounds need 200 devices, and are off until another party's [aggregation_helper] is added.",
     "store": "Holds every budget and model version. sqlite has one member, etcd has three.",
