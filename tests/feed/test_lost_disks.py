@@ -60,6 +60,12 @@ async def count_walk(room, worker):
     return await poll_until(room.count_crossings, lambda count: count == expected_count)
 
 
+async def count_crossings_at(room, endpoint):
+    request = messages.CountsRequest([0, 2**30], "camera")
+    response = await room.monitor.client.call_method(endpoint, messages.QUERY_COUNTS, request, timeout_s=30)
+    return sum(series.values[0] or 0 for series in response.series if series.kind == "line")
+
+
 async def copy_disk(room, name):
     await room.kill_server(name=name)
     shutil.copytree(room.directory / "data" / "feed" / name, copy := room.directory / "copy")
@@ -111,12 +117,27 @@ async def test_two_services_answer_throughout_and_recover_from_each_other(tmp_pa
             await replace_disk(room, "feed", copy if is_rolled_back else None)
             assert await room.count_crossings() == 2 and await count_walk(room, worker) == 3
         await room.start_server()  # while the edge is down, so only the peer has the counts
-        first, request = room.configuration.feed_services[0], messages.CountsRequest([0, 2**30], "camera")
-        response = await room.monitor.client.call_method(first, messages.QUERY_COUNTS, request, timeout_s=30)
-        assert sum(series.values[0] or 0 for series in response.series if series.kind == "line") == 3
+        assert await count_crossings_at(room, room.configuration.feed_services[0]) == 3
         await room.kill_server(name="second")
         async with room.run_scripted_edge(worker=ScriptedWorker(sequence=5000)) as worker:
             assert await count_walk(room, worker) == 4  # the edge's reports and the peer's copy do not add up
+
+
+async def test_a_service_that_lacks_an_edge_s_reports_never_answers_below_its_peer(tmp_path):
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await room.enroll_devices("camera")
+        first, second = room.configuration.feed_services
+        await room.kill_server()
+        async with room.run_scripted_edge() as worker:
+            for _ in range(3):
+                await count_walk(room, worker)
+        await room.start_server()
+        # Within one minute, the first service has only this edge's crossings, and a copy of the peer's sum.
+        async with room.run_scripted_edge("edge-1", ScriptedWorker(sequence=5000)) as worker:
+            for expected_count in range(4, 10):
+                worker.add_frames(WALK)
+                await poll_until(lambda: count_crossings_at(room, second), expected_count.__eq__)
+                assert await count_crossings_at(room, first) == expected_count
 
 
 async def test_clients_leave_a_hung_service_with_their_sign_in_and_its_hang_is_listed(tmp_path):

@@ -5,13 +5,12 @@ has all that the edges and its peers hold, or has failed to reach them.
 """
 
 import asyncio
-import contextlib
 import functools
 import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -41,6 +40,7 @@ _POLL_INTERVAL_S = 0.25
 _GROUP_COMMIT_INTERVAL_S = 0.05
 _TARGET_COMMIT_BYTES = 2**19
 _MAX_QUERY_DELAY_S = 0.5
+_MAX_COPY_DELAY_S = 2  # a client turns to the peer before this has passed
 _MAX_START_WAIT_S = DEFAULT_TIMEOUT_S + 0.5
 # The size and timeout of a read. A large one hides an edge's delay; a short one soon shows that an edge is down.
 _POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
@@ -53,10 +53,10 @@ _logger = logging.getLogger(__name__)
 
 
 @dataclass
-class _EdgeProgress:
-    settled_at_s: float = -math.inf  # all that the edge held at this monotonic time is stored, or it was unreachable
+class _ReadProgress:
+    settled_at_s: float = -math.inf  # all that the server held at this monotonic time is stored, or it was unreachable
     is_reachable: bool = True
-    remaining_count: int = 0
+    remaining_count: int = 0  # an edge's unread reports, or the hours that are still being copied from a peer
     is_queried: asyncio.Event = field(default_factory=asyncio.Event)  # a query waits for a poll that has yet to begin
 
 
@@ -70,9 +70,9 @@ class CatchUp:
         on_stored: Callable[[str, StoredReport], None],
     ) -> None:
         self._runtime, self._thread, self._can_publish, self._on_stored = runtime, thread, can_publish, on_stored
-        self._edges: dict[str, _EdgeProgress] = {}
+        self._edges: dict[str, _ReadProgress] = {}
         self._has_server_list, self._has_started = False, False
-        self._settled_peers: dict[str, bool] = {}  # whether each has been copied from, or was unreachable
+        self._peers: dict[str, _ReadProgress] = {}
         self._progress = asyncio.Event()
         self._batcher = Batcher(self._store_reports, _count_batch_items, max_running_count=1, max_wait_s=math.inf)
 
@@ -80,9 +80,9 @@ class CatchUp:
         """Declare servers for which `follow_server` runs, so that the start waits for them."""
         for endpoint in endpoints:
             if endpoint.role is Role.EDGE:
-                self._edges.setdefault(endpoint.name, _EdgeProgress())
+                self._edges.setdefault(endpoint.name, _ReadProgress())
             elif self._is_peer(endpoint):
-                self._settled_peers.setdefault(endpoint.name, False)
+                self._peers.setdefault(endpoint.name, _ReadProgress())
         self._has_server_list = True
         self._signal_progress()
 
@@ -105,16 +105,18 @@ class CatchUp:
     async def wait_until_current(self) -> None:
         """Return once every report that any service may have answered from is stored, so that no count decreases.
 
-        After the start, the wait is short, and the time of an edge that is further behind appears as missing.
+        After the start, the wait is short, and the time of an edge that is further behind appears as missing. A peer
+        may hold reports that no edge can supply. Without a new copy, such a count would be too low and not marked.
         """
-        start_s = time.monotonic()
-        for edge in self._edges.values():
-            edge.is_queried.set()
+        start_s, edges, peers = time.monotonic(), self._edges.values(), self._peers.values()
         await self.wait_for_start()
-        await wait_with_timeout(self._wait_for_edges(start_s), _MAX_QUERY_DELAY_S)
+        if await wait_with_timeout(self._wait_for_servers(edges, start_s), _MAX_QUERY_DELAY_S) and (
+            any(peer.remaining_count for peer in peers) or not all(edge.is_reachable for edge in edges)
+        ):
+            await wait_with_timeout(self._wait_for_servers(peers, start_s), _MAX_COPY_DELAY_S)
 
     async def _follow_edge(self, endpoint: Endpoint) -> NoReturn:
-        progress, tail = self._edges.setdefault(endpoint.name, _EdgeProgress()), b""
+        progress, tail = self._edges.setdefault(endpoint.name, _ReadProgress()), b""
         position = await self._thread.run_function(lambda: self._thread.state.read_last_report(endpoint.name))
         while True:
             progress.is_queried.clear()
@@ -144,15 +146,17 @@ class CatchUp:
         request, offered, state = CoverageRequest(), dict[tuple[int, str, int], Coverage](), self._thread.state
         # A camera that changed edges in a minute has counts here and in the copy, until a copy has that whole minute.
         repeat_until_s: dict[int, float] = {}
+        progress = self._peers.setdefault(peer.name, _ReadProgress())
         while True:
-            pause_s: float = _PEER_INTERVAL_S
-            with contextlib.suppress(DpsplitError):  # the watch of servers reports a peer's outage
+            progress.is_queried.clear()
+            pause_s, poll_start_s = _POLL_INTERVAL_S, time.monotonic()
+            try:
                 response = await self._runtime.client.call_method(peer, READ_COVERAGE, request)
                 if response.instance_id != request.instance_id:
                     offered = {}
                 request = CoverageRequest(response.instance_id, response.change_number)
                 offered |= {(item.hour, item.edge, item.run_id): item for item in response.items}
-                await self._wait_for_edges(time.monotonic())
+                await self._wait_for_servers(self._edges.values(), time.monotonic())
                 items = [item for item in offered.values() if item.hour >= state.get_min_hour()]
                 find_lacking = functools.partial(count_copies.find_lacking_coverage, state.connection, items)
                 items, start_s = await self._thread.run_function(find_lacking), time.monotonic()
@@ -164,10 +168,14 @@ class CatchUp:
                         repeat_until_s[item.hour] = start_s + _OPEN_MINUTE_DURATION_S
                 await self._copy_hours(peer, hours)
                 repeat_until_s = {hour: time_s for hour, time_s in repeat_until_s.items() if time_s > start_s}
-                pause_s += min(_COPY_PAUSE_FACTOR * (time.monotonic() - start_s), _OPEN_MINUTE_DURATION_S)
-            self._settled_peers[peer.name] = True
+                pause_s = min(_COPY_PAUSE_FACTOR * (time.monotonic() - start_s), _OPEN_MINUTE_DURATION_S)
+                progress.is_reachable = True
+            except DpsplitError:  # the watch of servers reports a peer's outage
+                progress.is_reachable = False
+            progress.settled_at_s, progress.remaining_count = poll_start_s, len(repeat_until_s)
             self._signal_progress()
             await asyncio.sleep(pause_s)
+            await wait_with_timeout(progress.is_queried.wait(), _PEER_INTERVAL_S)
 
     async def _copy_hours(self, peer: Endpoint, hours: dict[int, list[Coverage]]) -> None:
         if hours and not self._has_started:
@@ -184,12 +192,13 @@ class CatchUp:
     def _is_peer(self, endpoint: Endpoint) -> bool:
         return endpoint.role is Role.FEED and endpoint.name != self._runtime.name
 
-    def _are_edges_settled(self, time_s: float) -> bool:
-        edges = self._edges.values()
-        return self._has_server_list and all(edge.settled_at_s >= time_s or not edge.is_reachable for edge in edges)
+    def _are_settled(self, servers: Collection[_ReadProgress], time_s: float) -> bool:
+        return self._has_server_list and all(item.settled_at_s >= time_s or not item.is_reachable for item in servers)
 
-    async def _wait_for_edges(self, time_s: float) -> None:
-        await self._wait_until(lambda: self._are_edges_settled(time_s))
+    async def _wait_for_servers(self, servers: Collection[_ReadProgress], time_s: float) -> None:
+        for server in servers:
+            server.is_queried.set()
+        await self._wait_until(lambda: self._are_settled(servers, time_s))
 
     async def _wait_until(self, is_done: Callable[[], bool]) -> None:
         while not is_done():
@@ -197,7 +206,7 @@ class CatchUp:
 
     def _signal_progress(self) -> None:
         if not self._has_started:
-            self._has_started = self._are_edges_settled(0) and all(self._settled_peers.values())
+            self._has_started = self._are_settled([*self._edges.values(), *self._peers.values()], 0)
         self._progress.set()
         self._progress = asyncio.Event()
 
