@@ -202,12 +202,19 @@ async def test_base_weights_that_only_a_server_has_supplied_are_not_signed(clust
     approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
     model = build_backdoored_model()
     await cluster.registry.commit_model(content=model.content)
-    assert "pass their file with --model" in (await approver.approve_version(0, inspector)).describe_outcome()
+    assert "base weights are new" in (await approver.approve_version(0, inspector)).describe_outcome()
     assert (await approver.approve_version(0, inspector, expected_model=model)).serial == 1
     for serial, base in enumerate((PACKAGED, model), 2):  # A rollback returns to a base that was approved earlier.
         trained = base.replace_trainable_vector(TRAINED.get_trainable_vector())
         await cluster.registry.commit_model(content=trained.content)
         assert (await approver.approve_version(0, inspector)).serial == serial
+
+
+async def test_large_change_of_the_coefficients_is_not_signed_although_it_passes_the_measurements(cluster):
+    approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
+    await cluster.registry.commit_model(content=build_trained_model(deviation=8).content)
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_model=lambda model: None)
+    assert "above 500" in (await approver.approve_version(0, inspector)).describe_outcome()
 
 
 async def test_import_signs_no_model_that_the_coordinator_has_substituted(cluster, tmp_path, monkeypatch):

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import Struct
 
 from dpsplit.administration.registry_client import RegistryClient
+from dpsplit.approval import DEFAULT_MAX_NORM
 from dpsplit.approval.inspection import Inspector, Measurement
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, PermissionDeniedError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
@@ -28,7 +29,8 @@ from dpsplit.transport.statement_relay import poll_servers
 
 STATE_FILE_NAME = "state.msgpack"
 _MAX_POLL_INTERVAL_S = 10
-_UNKNOWN_BASE_REASON = "its base weights are new to this key; if you trust their source, pass their file with --model"
+# Coefficients of norm 1,275 passed every measurement, and revealed real faces (journal/decoy-release-review.md).
+_MAX_ATTENDED_NORM = 2 * DEFAULT_MAX_NORM
 
 
 class ApproverState(Struct):
@@ -94,6 +96,16 @@ def list_unattended_faults(model: Model, reference: Model, max_norm: float) -> l
     return []
 
 
+def find_untrusted_change(model: Model, reference: Model, base_digests: frozenset[bytes]) -> str | None:
+    """Return why not even a person may take `model` from a server: no measurement finds a backdoor."""
+    base = model.build_base_model()
+    origin = reference if base == reference.build_base_model() else base
+    if origin is base and base.digest not in base_digests | {load_packaged_model().digest}:
+        return "its base weights are new to this key"
+    norm = float(np.linalg.norm(model.get_trainable_vector() - origin.get_trainable_vector()))
+    return f"it has moved by a norm of {norm:.0f}, above {_MAX_ATTENDED_NORM:g}" if norm > _MAX_ATTENDED_NORM else None
+
+
 class Approver:
     def __init__(self, runtime: Runtime, key_directory: Path) -> None:
         self._runtime, self._key_directory = runtime, key_directory
@@ -111,7 +123,7 @@ class Approver:
     ) -> Verdict:
         """Measure `version`, where 0 is the latest, and sign it unless it is worse. A `max_norm` means unattended.
 
-        No measurement finds a backdoor, so new base weights must come from the approver, as `expected_model`.
+        `expected_model` is the approver's own copy of the version, which new base weights or a large change need.
         """
         statement = await self._registry.get_version(version)
         model = parse_model(await self._registry.get_content(statement))
@@ -124,10 +136,9 @@ class Approver:
             return Verdict(statement.version, 0, faults)
         if expected_model not in (None, model):
             return Verdict(statement.version, 0, ["it is not the given model"])
-        base_digests = {entry.build_base_model().digest for entry in (reference, load_packaged_model())}
-        base_digests |= read_state(self._key_directory).base_digests
-        if expected_model is None and model.build_base_model().digest not in base_digests:
-            return Verdict(statement.version, 0, [_UNKNOWN_BASE_REASON])
+        base_digests = read_state(self._key_directory).base_digests
+        if expected_model is None and (cause := find_untrusted_change(model, reference, base_digests)):
+            return Verdict(statement.version, 0, [f"{cause}; if you trust its source, pass its file with --model"])
         faults = inspector.list_faults(model, reference)
         serial = 0 if faults else await self._publish_approval(statement, model if max_norm is None else None)
         return Verdict(statement.version, serial, faults, tuple(map(inspector.measure_model, (reference, model))))

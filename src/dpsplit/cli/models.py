@@ -259,7 +259,7 @@ def approve_version(
     *,
     version: Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")] = None,
     model_path: Annotated[
-        Path | None, typer.Option("--model", help="Your own file of the version, if its base weights are new.")
+        Path | None, typer.Option("--model", help="Your own file of a version with new base weights.")
     ] = None,
     watch: Annotated[
         bool, typer.Option("--watch", help="Keep running, and sign each version that only rounds have changed.")
