@@ -6,9 +6,11 @@ that for each head, under the camera's secret or under warps of its own. Nothing
 The audit's attackers run on the same candidates, and their extrapolation is compared with the actual longer video.
 """
 
+# ruff: noqa: B023 (each closure is called in its own iteration)
 import hashlib
 import itertools
 from pathlib import Path
+from typing import Annotated
 
 import numpy as np
 import typer
@@ -37,7 +39,7 @@ def detect_head(model: Model, appearance: Appearance, gallery: Gallery, copy: st
         fps=appearance.fps, warp_secret=hashlib.sha256(copy.encode()).digest(), letterbox=appearance.letterbox
     )
     detector, candidates = CameraDetector(load_graphs(), model, view), []
-    for frame, region, time_s in zip(appearance.frames, appearance.regions, appearance.timestamps_s):
+    for frame, region, time_s in zip(appearance.frames, appearance.regions, appearance.timestamps_s, strict=False):
         rows = detector.network.compute_candidates(
             detector.build_input(gallery.paste_entry(frame, index, region)), time_s + 30
         )
@@ -85,7 +87,7 @@ def score_frame(model: Model, rows: dict[str, list[np.ndarray]], head_x: float, 
 
 def attack_heads(
     video: Path,
-    faces: Path = typer.Option(),
+    faces: Annotated[Path, typer.Option()],
     model_path: Path | None = None,
     head_count: int = 100,
     appearance_count: int = 1,
@@ -119,7 +121,9 @@ def attack_heads(
 
         def score_appearances(repeat_count: float) -> list[np.ndarray]:
             predictions = (informed_attack.predict_features(attacker, entry, np.zeros(0)) for entry in evidence)
-            return [informed_attack.compute_scores(*pair, repeat_count) for pair in zip(evidence, predictions)]
+            return [
+                informed_attack.compute_scores(*pair, repeat_count) for pair in zip(evidence, predictions, strict=False)
+            ]
 
         scores, compute_rate = score_appearances(1), informed_attack.compute_success_rate
         print(f"{attacker}, 10 s: audit {compute_rate(scores):.1%}, own {(own.argmax(2) == truth).mean():.1%}")

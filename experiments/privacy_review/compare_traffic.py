@@ -55,7 +55,7 @@ def print_capture(path: Path) -> None:
                 assert releases.setdefault(header.sequence, (time_s, header, payload))[2] == payload
                 name = f"epsilon {header.cost // 1000} in {len(content)} bytes"
         counts[name] += 1
-    times_s, headers, _ = zip(*releases.values())
+    times_s, headers, _ = zip(*releases.values(), strict=False)
     print(f"  {dict(sorted(counts.items()))}")
     print(
         f"  steps of the timestamps: {dict(collections.Counter(np.diff([h.timestamp_ms for h in headers]).tolist()))}"

@@ -8,7 +8,7 @@ import itertools
 import math
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
 import torch
@@ -76,7 +76,7 @@ def collect_examples(appearance: Appearance, gallery: Gallery, generator: np.ran
     view = CameraView(fps=appearance.fps, warp_secret=generator.bytes(32), letterbox=appearance.letterbox)
     detectors, examples = [CameraDetector(load_graphs(), MODEL, view) for _ in range(2)], []
     for index, (frame, region, time_s) in enumerate(
-        zip(appearance.frames, appearance.regions, appearance.timestamps_s)
+        zip(appearance.frames, appearance.regions, appearance.timestamps_s, strict=False)
     ):
         if index % 2 == 0:
             entry_indexes = generator.choice(len(gallery), 2, replace=False).tolist()
@@ -84,7 +84,7 @@ def collect_examples(appearance: Appearance, gallery: Gallery, generator: np.ran
             detector.network.observe_frame(
                 detector.build_input(gallery.paste_entry(expand_frame(frame), entry_index, region)), time_s + 30
             )
-            for detector, entry_index in zip(detectors, entry_indexes)
+            for detector, entry_index in zip(detectors, entry_indexes, strict=False)
         ]
         if time_s >= 0 and index % 2:
             examples.append(build_example(inputs, region, entry_indexes))
@@ -123,8 +123,8 @@ def predict_outputs(coefficients: dict[str, torch.Tensor], bases: dict, examples
 
 def train_coefficients(
     videos: list[Path],
-    faces: Path = typer.Option(),
-    output: Path = typer.Option(),
+    faces: Annotated[Path, typer.Option()],
+    output: Annotated[Path, typer.Option()],
     max_norm: float = DEFAULT_MAX_NORM,
     duration_s: float = 120,
     public_weight: float = 3.0,
@@ -175,7 +175,7 @@ def train_coefficients(
                 value *= min(1, 0.99 * max_norm / norm)
         losses.append((code_loss.item(), public_leak.item()))
         if step % 500 == 499:
-            print(f"norm {norm:.0f}; code loss (2 if untrained) and public leak {np.mean(losses[-500:], 0)}", flush=True)
+            print(f"norm {norm:.0f}; code loss (from 2) and public leak {np.mean(losses[-500:], 0)}", flush=True)
     vector = torch.cat([value.detach().ravel() for value in coefficients.values()]).numpy()
     output.write_bytes(MODEL.replace_trainable_vector(vector).content)
 
