@@ -46,6 +46,16 @@ the noise or the basis. So the teachers were scored directly, on the second weig
 The weights changed together with the teacher, so the step from -0.004 to +0.032 is not the teacher's alone. The random view gained
 nothing beyond the noise, and was left out.
 
+## The final weights
+
+With the packaged weights (0.80), the participants gain 0.025, which misses the goal of 0.04. The worst class loses 0.005. The default
+schedule gains the same 0.025 for a fifth of the budget, so noise is not the limit. The validation on synthetic clips applied only 0.71
+and 0.81 of the planned schedule's steps on average, and 0.38 of the server-only control's, which gained 0.002. A looser tolerance was not
+tried. The approver accepted all six final models.
+
+A running fleet in fog gained nothing (tracks 0.927 to 0.928, replies 0.859 to 0.842). The device already scores 0.95 there, although it
+was not trained on fog. That run shared its cores with a load average above 100, so some of its updates may have been late, and zero.
+
 ## The optimiser
 
 The coefficients take plain steps, with a slow decay and no momentum, so the optimiser has no state in the store. The first rate fell
