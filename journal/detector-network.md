@@ -52,7 +52,8 @@ network has no switch between fixed and moving cameras; it learns when to trust 
 | 860 more | 0.73 | 0.76 | 1.3, 5.7 |
 | 260 more, the last 100 with one gradient for all cores | 0.74 | 0.80 | 1.0, 4.3 |
 | 870 more; positives weigh 2, more views from above | 0.73 | 0.89 | 1.5, 7.8 |
-FINAL_ROW
+| 620 more, the last 440 with more near people; pairs with weight 5 to 6 | 0.73 | 0.84 | 0.3, 0.2 |
+| 1,340 more; positives weigh 1.3, pairs up to 7, and the rate falls to 0 (packaged) | 0.74 | 0.87 | 0.3, 0.2 |
 
 - **The 0.34 misled us** into doubting the data. Normalisation over 6 frames and a high rate were the likely cause; we changed both at once.
 - From one checkpoint, on 32 cores for 110 s, the loss on collages went from 105.5 to 99.2 at a rate of 0.0007, and to 102.7 at 0.002.
@@ -63,10 +64,26 @@ FINAL_ROW
 - **The pairs cut d by a factor of 2.5 to 5 at no cost in mAP50.** A head is repainted in the image and in the motion planes, with a random
   texture or its surroundings, so the audit's heads are never seen. The price is that a near person's box can start at the shoulders.
 - **The 7.8 was a head that passed for a small vehicle,** with a score inside the emission's ramp. Few training people were that near.
-  The last stage has more of them, and repaints larger areas of the background too.
+  The later stages have more of them, and repaint larger areas of the background too.
 - The focal loss put clutter at 0.25 to 0.5 and clear objects near 0.7, all inside the ramp. A nearly plain cross-entropy separated
   them, but put the median true object of hard cameras at 0.37, where the edge forms no track. Doubling the weight of positives raised
-  the mAP50 of boxes above 0.45 from 0.66 to 0.69. It is in the loss, and no offset, so that rounds do not undo it.
+  the mAP50 of boxes above 0.45 from 0.66 to 0.69. The edge then received too many boxes, and its tracks were best with logits
+  0.45 lower, which is a weight of 1.3. It is in the loss, and no offset, so that rounds do not undo it.
+
+## Results and misses
+
+[Accuracy](../docs/accuracy.md) has the figures through `dpsplit detect`, and [the audit](../docs/audit.md) the attacks.
+
+- On real footage with photographed heads, d was 1.3 to 7.3 for the earlier network, 0.6 to 3.7 before the pairs, and 0.3 to 2.7 near
+  the end. The largest are pedestrians seen from a car, whose scores lie inside the ramp.
+- The mean of the ten cameras counts each class that has any label. `shopfront` and `bridge` have classes that the network almost never
+  finds (AP50 of 0.00 to 0.26), and score 0.20 and 0.27. YOLOX-nano at 416 pixels scores 0.69 on the ten and 0.70 on driving.
+- Six further cameras ran once, with the final weights: 0.55 against YOLOX-nano's 0.62. It was ahead or equal on each, most on the
+  stroller's shaking crowd (0.51 against 0.71). It had no warp and no minimum score, and COCO has 40 times our photographs.
+- Cyclists of at least a tenth of the picture's height reach 0.63 on CamVid's 331 boxes: 0.84 in its video, and much less in its stills.
+- Views from straight above remain weak. The photographs have hardly any, and tilted cut-outs and procedural people are poor substitutes.
+- The operators' minimum times add up to 3.1 to 3.6 ms. A whole call took a median of 3.7 ms on one idle virtual machine, 5.0 to 5.3 ms
+  on another of the same type, and 4.5 to 5.1 ms on a loaded one. So the 4 ms hold only on the best of the three.
 
 ## Training speed
 
