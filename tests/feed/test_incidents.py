@@ -26,3 +26,11 @@ def test_restart_of_an_edge_is_one_incident_whichever_message_arrives_first(tmp_
         log.record_start(Role.EDGE, "edge-0", "new", 106)
         log.record_answer(Role.EDGE, "edge-0", health, 107)
         assert connection.execute("SELECT kind, start_s, end_s FROM incidents").fetchall() == [("restart", 100, 106)]
+
+
+@pytest.mark.parametrize(("uptime_s", "expected_kinds"), [(35, []), (100, ["problem"])])
+def test_a_slow_first_start_is_no_incident(tmp_path, uptime_s, expected_kinds):
+    health = ServerHealth("worker 0 is starting", "first", uptime_s, "0.2.0", 1e10, {}, {})
+    with database.open_writer(tmp_path / "feed.sqlite") as connection:
+        IncidentLog(connection).record_answer(Role.EDGE, "edge-0", health, 1000)
+        assert [kind for (kind,) in connection.execute("SELECT kind FROM incidents")] == expected_kinds

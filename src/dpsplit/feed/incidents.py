@@ -8,7 +8,8 @@ from dpsplit.protocol.health_messages import ServerHealth
 from dpsplit.protocol.identity import Role
 
 _OUTAGE, _PROBLEM, _RESTART = "outage", "problem", "restart"
-_START_DURATION_S = 10  # for which a server may wait for the others
+_START_DURATION_S = 10  # within which an edge sends its first report
+_MIN_PROBLEM_UPTIME_S = 90  # a starting server may wait for the others, and an edge may compile its code
 
 
 class IncidentLog:
@@ -44,7 +45,10 @@ class IncidentLog:
         self._execute("UPDATE servers SET seen_at_s = ? WHERE role = ? AND name = ?", [now_s, role, name])
         problem = (health.problem or "").partition(": ")[0]  # `dpsplit status` prints the details that follow
         self.set_open_incidents(
-            role, name, {_PROBLEM: (problem, now_s)} if problem and health.uptime_s > _START_DURATION_S else {}, now_s
+            role,
+            name,
+            {_PROBLEM: (problem, now_s)} if problem and health.uptime_s > _MIN_PROBLEM_UPTIME_S else {},
+            now_s,
         )
 
     def record_start(self, role: Role, name: str, instance_id: str, start_s: float) -> None:
