@@ -51,13 +51,19 @@ Tracks' mAP50 and the spend relative to the cap, as means of 50 replays of three
 | Policy | Car park | Overhead | Hall |
 | --- | --- | --- | --- |
 | Always the cap | 0.785 | 0.715 | 0.847 |
-| **The cap or a quarter** | 0.786 at 0.64 | 0.709 at 0.64 | 0.841 at 0.62 |
+| The cap or a quarter | 0.786 at 0.64 | 0.709 at 0.64 | 0.841 at 0.62 |
 | Half the cap for a single object | 0.760 at 0.44 | 0.717 at 0.46 | 0.834 at 0.47 |
 | The cap for 3 releases after any score of 0.05 | 0.774 at 0.65 | 0.706 at 0.66 | 0.843 at 0.63 |
-| Half the cap for 10 s after an object | 0.777 at 0.76 | 0.717 at 0.76 | 0.851 at 0.75 |
+| **Half the cap for 150 releases after an object** | 0.777 at 0.76 | 0.717 at 0.76 | 0.851 at 0.75 |
 
 Half the cap for a single object saves most, but costs the car park 0.025, above the limit of 0.02. Means of 14 runs had suggested
-that the chosen policy lost 0.03 too; that was noise.
+that the second row lost 0.03 too; that was noise.
+
+The second row was the choice until `dpsplit detect` scored the hall at 0.81 to 0.84, against 0.90 in the replay. A recording is encoded 12
+ticks ahead, so its level follows a reply 13 frames late, and a group that enters at the lowest level goes untracked for a second.
+With that delay in the replay, the hall scored 0.83 (0.87 at 7 frames, 0.88 at 4), and 0.90 with the last row. That row raises the spend
+from 0.28 to 0.40 at 5% activity. A shorter lead would make a loaded machine miss ticks. Choosing the level at the release instead of
+at the tick's request would remove the delay; it is not built.
 
 The first version spent 0.40 of the cap on an empty street, and now spends 0.26. The head's birth rate had been tuned on busy streets, so
 decoys made short tracks. The rate now follows the status count, and its floor is not tuned. A reply also carried every track's score, so

@@ -68,3 +68,8 @@ def test_crowd_that_forms_no_tracks_at_the_idle_level_gets_the_cap():
                 controller.observe_status(statuses=layout.read_status(payload))
     assert sum(costs[50:200]) / 150 < LIMITS.cap / 2
     assert sum(costs[250:]) / 350 > 0.95 * LIMITS.cap
+
+
+def test_cost_falls_to_half_the_cap_after_an_object_and_later_to_a_quarter():
+    costs = run_controller([0.9] * 100 + [0.0] * 300, budget=10**12, planned_frame_count=10**6)
+    assert (set(costs[120:260]), set(costs[270:])) == ({LIMITS.cap // 2}, {LIMITS.cap // 4})

@@ -14,11 +14,12 @@ _MAX_SAVED_FRAME_COUNT = 150
 # journal/noise-controller.md compares other values.
 _MIN_OBJECT_SCORE = 0.3
 _ALERT_DURATION_S = 1.0
-_IDLE_CAP_DIVISOR = 4
+_STANDBY_FRAME_COUNT = 150
+_STANDBY_CAP_DIVISOR, _IDLE_CAP_DIVISOR = 2, 4
 
 
 class NoiseController:
-    """Spends the cap while moving objects may be in view, and a quarter of it otherwise.
+    """Spends the cap while moving objects may be in view, half of it for a while after one, and else a quarter.
 
     The lowest level carries one object as well as the cap does. It forms no tracks in a crowd, which only the status
     cells then tell from an empty street.
@@ -28,11 +29,12 @@ class NoiseController:
         self._levels = limits.levels
         self._alert_frame_count = max(2 * STATUS_INTERVAL + 1, math.ceil(_ALERT_DURATION_S * limits.fps))
         self._remaining_alert_count = self._alert_frame_count
-        self._savings = 0
+        self._remaining_standby_count = self._savings = 0
 
     def observe_scores(self, *, object_score: float) -> None:
         """Take a reply's highest score of an object that does not stand still."""
         if object_score >= _MIN_OBJECT_SCORE:
+            self._remaining_standby_count = self._alert_frame_count + _STANDBY_FRAME_COUNT
             self._remaining_alert_count = self._alert_frame_count
 
     def observe_status(self, *, statuses: tuple[int, ...]) -> None:
@@ -45,7 +47,9 @@ class NoiseController:
 
         Spending is paced so that `remaining_budget` lasts for `remaining_frame_count` frames.
         """
-        desired_cost = self._levels[-1] if self._remaining_alert_count > 0 else self._levels[-1] // _IDLE_CAP_DIVISOR
+        divisor = _STANDBY_CAP_DIVISOR if self._remaining_standby_count > 0 else _IDLE_CAP_DIVISOR
+        desired_cost = self._levels[-1] if self._remaining_alert_count > 0 else self._levels[-1] // divisor
+        self._remaining_standby_count -= 1
         self._remaining_alert_count -= 1
         if remaining_frame_count <= 0:
             # The planned lifetime is over, so there is nothing to save for.
