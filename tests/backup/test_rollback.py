@@ -25,6 +25,7 @@ from tests.support.detection import DetectionCluster
 from tests.support.store import open_store, serve_account_roles
 
 HOUR_TOTAL = 3600 * 15 * get_profile("balanced").cap
+MIN_CHARGE = (3600 + 1200) * 60 * get_profile("balanced").cap  # the lost hour and one grant, at 60 frames/s
 
 
 def build_clock(hour_count):
@@ -67,9 +68,7 @@ async def test_copy_is_detected_and_reconciled(deployment, tmp_path, evidence):
             await other_run.open_incarnation()
         result = await reconcile_store(operator_runtime, log_path / "rolled-back.backup", RestoreOptions())
     async with serve_account_roles(deployment), open_operator_client(operator_runtime) as operator:
-        assert (
-            HOUR_TOTAL <= (await operator.read_accounts())["bus"].feature_spend < 2 * 4 * HOUR_TOTAL
-        )  # at 60 frames/s
+        assert MIN_CHARGE <= (await operator.read_accounts())["bus"].feature_spend < 1.2 * MIN_CHARGE
         with pytest.raises(PermissionDeniedError, match="revoked"):
             await other_run.open_incarnation()
         with pytest.raises(FencedError):

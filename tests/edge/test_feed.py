@@ -69,6 +69,18 @@ async def test_monitor_receives_every_device_with_its_boxes_and_tracks(tmp_path)
         np.testing.assert_allclose([box["box"] for box in boxes], BOXES[:, :4], atol=4)
 
 
+async def test_boxes_below_min_score_are_not_published(tmp_path):
+    deployment = build_deployment(tmp_path, min_score=1)
+    async with (
+        serve_broker(deployment, tmp_path),
+        subscribe_to_topic(deployment, TOPIC) as (_, messages),
+        publish_feed(deployment),
+    ):
+        await wait_until(lambda: count_devices(messages) == 1)
+    frames = [frame for message in messages for frame in message["frames"]]
+    assert all(len(frame["tracks"]) == 2 and not frame["boxes"] for frame in frames)
+
+
 async def test_feed_resumes_with_new_frames_after_the_broker_restarts(tmp_path):
     deployment = build_deployment(tmp_path)
     async with publish_feed(deployment) as worker:
