@@ -60,7 +60,8 @@ Tracks' mAP50 with one part switched off, without tuning again, and the mean cou
 | The lower weight of still objects | 0.785 | 0.578 | 0.74 | 0.778 | 0.289 |
 
 PETS fell from 0.86 to 0.81 with the new detector, although the device's own result rose from 0.88 to 0.91. Its parked cars take
-cells, and a track's box misses the overlap of 0.5 in 7% of the most confident cases. Without noise, the tracks score 0.95.
+cells, and a track's box misses the overlap of 0.5 in 7% of the most confident cases. Without noise, the tracks score 0.95. With the
+final weights, replays score 0.82, five runs of `dpsplit detect` 0.84, and one on an overloaded machine 0.77.
 
 ## What failed
 

@@ -62,7 +62,7 @@ that the second row lost 0.03 too; that was noise.
 The second row was the choice until `dpsplit detect` scored the hall at 0.81 to 0.84, against 0.90 in the replay. A recording is encoded 12
 ticks ahead, so its level follows a reply 13 frames late, and a group that enters at the lowest level goes untracked for a second.
 With that delay in the replay, the hall scored 0.83 (0.87 at 7 frames, 0.88 at 4), and 0.90 with the last row. That row raises the spend
-from 0.28 to 0.40 at 5% activity. A shorter lead would make a loaded machine miss ticks. Choosing the level at the release instead of
+from 0.28 to 0.31 at 5% activity, since only a track starts it, and `detect` then scored the hall at 0.89. A shorter lead would make a loaded machine miss ticks. Choosing the level at the release instead of
 at the tick's request would remove the delay; it is not built.
 
 The first version spent 0.40 of the cap on an empty street, and now spends 0.26. The head's birth rate had been tuned on busy streets, so
