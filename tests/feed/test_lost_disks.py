@@ -140,6 +140,29 @@ async def test_a_service_that_lacks_an_edge_s_reports_never_answers_below_its_pe
                 assert await count_crossings_at(room, first) == expected_count
 
 
+async def test_a_service_that_a_hung_edge_does_not_answer_never_answers_below_its_peer(tmp_path):
+    is_hung = False
+
+    def wrap_handler(handler):
+        async def handle_call(caller, request):
+            if is_hung and caller.name == "feed":
+                await asyncio.sleep(10)
+            return await handler(caller, request)
+
+        return handle_call
+
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await room.enroll_devices("camera")
+        first, second = room.configuration.feed_services
+        async with room.run_scripted_edge(wrap_handler=wrap_handler) as worker:
+            worker.add_frames(WALK)
+            await poll_until(lambda: count_crossings_at(room, first))
+            is_hung = True
+            worker.add_frames(WALK)
+            await poll_until(lambda: count_crossings_at(room, second), lambda count: count == 2)
+            assert await count_crossings_at(room, first) == 2
+
+
 async def test_clients_leave_a_hung_service_with_their_sign_in_and_its_hang_is_listed(tmp_path):
     async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
         await room.enroll_devices("camera")

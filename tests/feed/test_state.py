@@ -278,6 +278,25 @@ def test_a_dead_edge_leaves_no_reported_second_missing_and_its_tail_counts_nothi
     assert (series.values, series.observed_s, zone.values) == ([9], [10], [2])
 
 
+def test_a_peer_copies_a_dead_edge_s_tail_only_if_its_own_tail_differs(service):
+    def find_lacking_coverage():
+        return count_copies.find_lacking_coverage(peer.connection, count_copies.read_coverage(service.connection, 0)[1])
+
+    with open_service() as peer:
+        for second in range(7):
+            service.edge.add_second(service.time_s + second)
+        for each in (service, peer):
+            each.store_reports(service.edge.reports)
+            each.store_reports(compress_report(service.edge.builder.build_tail()))
+        assert not find_lacking_coverage()
+        service.edge.add_second(service.time_s + 7)  # a report without crossings, which the peer never reads
+        service.store_reports(service.edge.reports)
+        service.store_reports(compress_report(service.edge.builder.build_tail()))
+        assert find_lacking_coverage() and peer.query_gate().observed_s == [7]
+        peer.copy_counts(service)
+        assert not find_lacking_coverage() and peer.query_gate().observed_s == [8]
+
+
 @pytest.mark.parametrize("flag", FLAGS)
 def test_time_in_which_a_camera_cannot_count_is_missing_or_flagged_with_an_alert(service, flag):
     service.report_interval(1)

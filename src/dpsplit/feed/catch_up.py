@@ -105,12 +105,13 @@ class CatchUp:
     async def wait_until_current(self) -> None:
         """Return once every report that any service may have answered from is stored, so that no count decreases.
 
-        After the start, the wait is short, and the time of an edge that is further behind appears as missing. A peer
-        may hold reports that no edge can supply. Without a new copy, such a count would be too low and not marked.
+        The time of an edge with a backlog appears as missing. A peer may hold reports that an edge no longer supplies,
+        so the wait then lasts until a poll of a hung edge has failed, and until a new copy is stored.
         """
         start_s, edges, peers = time.monotonic(), self._edges.values(), self._peers.values()
         await self.wait_for_start()
-        if await wait_with_timeout(self._wait_for_servers(edges, start_s), _MAX_QUERY_DELAY_S) and (
+        timeout_s = _MAX_START_WAIT_S if peers and not self.count_remaining_reports() else _MAX_QUERY_DELAY_S
+        if await wait_with_timeout(self._wait_for_servers(edges, start_s), timeout_s) and (
             any(peer.remaining_count for peer in peers) or not all(edge.is_reachable for edge in edges)
         ):
             await wait_with_timeout(self._wait_for_servers(peers, start_s), _MAX_COPY_DELAY_S)

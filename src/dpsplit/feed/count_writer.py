@@ -1,6 +1,7 @@
 """Adds the edges' reports to the stored counts, each once."""
 
 import collections
+import hashlib
 import itertools
 import logging
 import sqlite3
@@ -62,7 +63,7 @@ class CountWriter:
                 if item.number > number + 1:
                     min_trusted_number = item.number + MAX_HELD_REPORT_COUNT + 1
                 if item.number > number and (
-                    report := self.add_report(item.content, item.number >= min_trusted_number)
+                    report := self._add_report(item.content, item.number >= min_trusted_number)
                 ):
                     number = item.number
                     report_counts.update(np.unique(report.streams["minute"] // 60).tolist())
@@ -72,7 +73,14 @@ class CountWriter:
                 self.add_coverage(hour, edge_name, run_id, stored_count=count)
         return stored
 
-    def add_report(self, content: bytes, has_observed_time: bool = True) -> CountReport | None:
+    def add_tail(self, edge_name: str, content: bytes) -> None:
+        """The coverage names a tail by its digest, so that a peer that has stored another tail copies this one."""
+        if report := self._add_report(content):
+            run_id = int.from_bytes(hashlib.sha256(content).digest()[:6])
+            for hour in np.unique(report.streams["minute"] // 60).tolist():
+                self.add_coverage(hour, edge_name, run_id, copied_count=1)
+
+    def _add_report(self, content: bytes, has_observed_time: bool = True) -> CountReport | None:
         """Return None for a malformed report. A refusal would block all that follow it."""
         try:
             report, records = self._build_records(decompress_report(content))

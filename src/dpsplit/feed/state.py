@@ -71,7 +71,7 @@ class FeedState:
         results: list[list[StoredReport]] = []
         for edge_name, reports in items:
             if isinstance(reports, bytes):
-                self.counts.add_report(reports)
+                self.counts.add_tail(edge_name, reports)
             results.append([] if isinstance(reports, bytes) else self.counts.add_reports(edge_name, reports))
         self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)
         if count_tables.count_pending_bytes(self.connection, self._next_shard) > _MAX_PENDING_SHARD_BYTES:
