@@ -35,7 +35,10 @@ async def wait_for_number(monitor: Runtime, number: int) -> float:
 async def measure_latencies(directory: Path, revoked_count: int, repeat_count: int) -> dict[str, list[float]]:
     configuration, network = load_configuration(directory), PartitionedNetwork()
     network.unreachable_roles = set(Role) - {Role.STORE}
-    monitor, operator = Runtime(configuration, Role.MONITOR, "monitor"), Runtime(configuration, Role.OPERATOR, "operator", network)
+    monitor, operator = (
+        Runtime(configuration, Role.MONITOR, "monitor"),
+        Runtime(configuration, Role.OPERATOR, "operator", network),
+    )
     latencies_s: dict[str, list[float]] = {"command": [], "relay": []}
     async with open_operator_client(operator) as client:
         keys = [secrets.token_bytes(32) for _ in range(revoked_count)]
@@ -43,7 +46,9 @@ async def measure_latencies(directory: Path, revoked_count: int, repeat_count: i
         for _ in range(repeat_count):
             started_at_s = time.monotonic()
             command = asyncio.create_task(run_command_async(directory, "offloading", "stop"))
-            latencies_s["command"].append(await wait_for_number(monitor, operator.fleet.statement.number + 1) - started_at_s)
+            latencies_s["command"].append(
+                await wait_for_number(monitor, operator.fleet.statement.number + 1) - started_at_s
+            )
             await command
             await client.set_offloading_stopped(False)
             started_at_s = time.monotonic()

@@ -21,7 +21,10 @@ def test_packaged_graph_equals_the_pytorch_gradient():
     torch = pytest.importorskip("torch")
     from dpsplit.pretraining.export import load_network
 
-    network, arrays = load_network(MODEL, MODEL.class_names), {name: torch.tensor(array) for name, array in EXAMPLES[0].items()}
+    network, arrays = (
+        load_network(MODEL, MODEL.class_names),
+        {name: torch.tensor(array) for name, array in EXAMPLES[0].items()},
+    )
     expected_loss = network.compute_loss(arrays | {"negative_weights": torch.ones(GRAPHS.class_slot_count)})
     expected_loss.backward()
     loss, gradients = GradientFunction(GRAPHS, MODEL).compute_layer_gradients(EXAMPLES[0])
