@@ -6,10 +6,10 @@ from pathlib import Path
 
 import numpy as np
 import typer
-from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
 from trials import capture_run, decode_payload, read_frames, read_records
 
 from dpsplit.detector.model import build_model, load_packaged_model
+from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
 from dpsplit.protocol.datagrams import REQUEST_STRUCT, Kind, RequestHeader
 
 

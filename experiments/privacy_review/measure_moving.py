@@ -12,7 +12,6 @@ from unittest import mock
 
 import numpy as np
 import typer
-from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
 from PIL import Image, ImageDraw, ImageFont
 from trials import Trial, capture_run, decode_payload, paste_sprites, read_frames, resize_heads, summarize_trials
 
@@ -22,6 +21,7 @@ from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import PACKAGED_DIRECTORY, Model, build_model, load_model
 from dpsplit.privacy import release
+from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
 
 SUBJECT_COUNT, START_S = 4, 10
 Weights = enum.StrEnum("Weights", "unchanged random_encoder random")

@@ -6,7 +6,6 @@ from pathlib import Path
 import av
 import numpy as np
 import typer
-from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
 from PIL import Image
 from trials import decode_payload, read_frames
 
@@ -16,6 +15,7 @@ from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.release import create_release
 

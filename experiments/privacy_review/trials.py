@@ -8,9 +8,9 @@ from pathlib import Path
 
 import av
 import numpy as np
-from dpsplit.privacy.payload import PayloadLayout
 from PIL import Image
 
+from dpsplit.privacy.payload import PayloadLayout
 from dpsplit.protocol.datagrams import REQUEST_STRUCT, Kind, RequestHeader
 
 

@@ -114,7 +114,10 @@ def _parse_time(name: str, text: str, next_minute: int) -> float:
 
 
 async def fetch_counts(runtime: Runtime, request: CountsRequest) -> AsyncIterator[CountsResponse]:
-    """Yield the pages of a query, each while the next is on its way. A line or zone that no selected camera has is an error."""
+    """Yield the pages of a query, each while the next is on its way.
+
+    A line or zone that no selected camera has is an error.
+    """
     if request.device_id is not None:
         check_name(request.device_id)
 
