@@ -13,6 +13,19 @@ def test_secret_of_an_enrolled_device_follows_its_key_and_not_the_bytes_of_its_f
     assert secret == derive_warp_secret(paths[0]) != derive_warp_secret(paths[1])
 
 
+def test_secret_depends_on_the_machine_only_if_the_operator_has_generated_the_key(deployment, tmp_path, monkeypatch):
+    run_command("init", board_directory := tmp_path / "board")
+    run_command("enroll", "request", "bus", "--config", board_directory, "--output-dir", board_directory)
+    operator_key_path = deployment.build_runtime(Role.DEVICE, "first").credentials.key_path
+    monkeypatch.setattr("dpsplit.device.warp_secret.MACHINE_ID_PATH", machine_id_path := tmp_path / "machine-id")
+    for key_path, expected_count in ((operator_key_path, 2), (board_directory / "credentials/device/bus/key.pem", 1)):
+        secrets = set()
+        for machine_id in ("a" * 32, "b" * 32, "a" * 32 + "\n"):
+            machine_id_path.write_text(machine_id)
+            secrets.add(derive_warp_secret(key_path))
+        assert len(secrets) == expected_count
+
+
 def test_renewal_keeps_the_secret(tmp_path):
     run_command("init", tmp_path)
     certificate_path = next(tmp_path.glob("credentials/edge/*/certificate.pem"))

@@ -12,16 +12,25 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file, write_file_atomically
+from dpsplit.transport.credentials import HOST_KEY_PREAMBLE
 
+MACHINE_ID_PATH = Path("/etc/machine-id")
 _SECRET_SIZE_BYTES = 32
 _FILE_NAME = "warp-secret-1"  # the number is the format's version
 
 
 def derive_warp_secret(key_path: Path) -> bytes:
-    """Return the secret of an enrolled device. Renewals and rotations certify the same key again."""
-    key = load_pem_private_key(read_small_file(key_path), None)
+    """Return the secret of an enrolled device. Renewals and rotations certify the same key again.
+
+    The operator's machine may hold a copy of a key that `enroll request` has not generated. The secret of such a key
+    also depends on the board's random machine ID, unless that is a mount, which systemd replaces at every boot.
+    """
+    key, message = load_pem_private_key(content := read_small_file(key_path), None), b"dpsplit/1/warp"
     assert isinstance(key, EllipticCurvePrivateKey)
-    return hmac.digest(key.private_numbers().private_value.to_bytes(32), b"dpsplit/1/warp", "sha256")
+    if not content.startswith(HOST_KEY_PREAMBLE.strip()) and not os.path.ismount(MACHINE_ID_PATH):
+        with contextlib.suppress(FileNotFoundError, PermissionError):
+            message += read_small_file(MACHINE_ID_PATH).strip()
+    return hmac.digest(key.private_numbers().private_value.to_bytes(32), message, "sha256")
 
 
 def load_temporary_warp_secret() -> bytes:

@@ -228,7 +228,7 @@ class Authority:
         """Return a credential directory's files, with the role's key if it has one. A TLS key is kept."""
         key_path = directory / credentials.KEY_FILE_NAME
         key = read_tls_key(key_path) if key_path.exists() else generate_tls_key()
-        contents = {key_path: encode_tls_key(key)}
+        contents = {} if key_path.exists() else {key_path: encode_tls_key(key)}
         if role_key := self.get_role_key(role):
             contents[directory / credentials.ROLE_KEY_FILE_NAME] = role_key
         certificate = self.sign_certificate(role, name, key.public_key(), hosts)

@@ -63,7 +63,7 @@ def create_request(configuration: Configuration, role: Role, name: str) -> tuple
     directory = configuration.get_credentials_directory(role, check_name(name))
     key_path = directory / credentials.KEY_FILE_NAME
     if not key_path.exists():
-        write_files_atomically({key_path: encode_tls_key(generate_tls_key())})
+        write_files_atomically({key_path: credentials.HOST_KEY_PREAMBLE + encode_tls_key(generate_tls_key())})
     builder = x509.CertificateSigningRequestBuilder().subject_name(build_subject(role, name))
     request = builder.sign(read_tls_key(key_path), hashes.SHA256())
     return request.public_bytes(_PEM), read_identity(request)

@@ -24,6 +24,8 @@ KEY_FILE_NAME = "key.pem"
 AUTHORITY_FILE_NAME = "authority.pem"
 TRUST_FILE_NAME = "trust.json"
 ROLE_KEY_FILE_NAME = "role.key"
+# The first line of a key file that `enroll request` has generated. PEM readers skip it.
+HOST_KEY_PREAMBLE = b"Generated on the host that uses it.\n"
 EXPIRY_WARNING_DAYS = 60
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
