@@ -13,6 +13,7 @@ from dpsplit.detector.model import build_model, load_packaged_model
 from dpsplit.detector.model_delta import apply_delta, encode_delta, estimate_delta_size
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.fleet_statement import GET_STATEMENT
 from dpsplit.protocol.messages import MODEL_PART_BYTES
 from dpsplit.protocol.model_download import ModelDownload
 from tests.support.approval import build_trained_model, serve_model
@@ -65,6 +66,24 @@ async def test_device_gets_a_delta_from_any_recent_version_and_verifies_it(tmp_p
         await serve_model(cluster.deployment, models[5].content)
         async with run_device(cluster, responses) as running:
             assert (running.results[-1].model_version, responses[-1].content) == (5, b"")
+
+
+async def test_device_without_a_disk_refuses_a_withdrawn_approval_although_no_statement_reaches_it(tmp_path, caplog):
+    async def exchange(endpoint, method_name, request, send):
+        if method_name == GET_STATEMENT.name:
+            raise UnavailableError("the statement is withheld")
+        return await send()
+
+    async with DetectionCluster(tmp_path).run_servers() as cluster:
+        await serve_model(cluster.deployment, build_trained_model(2).content)
+        async with cluster.open_operator() as client:
+            await client.change_statement(client.build_action("approve_model", ""), min_approval_serial=1000)
+        runtime = await cluster.enroll_device()
+        runtime.network.exchange = exchange
+        async with cluster.run_device(runtime) as running:
+            await running.detect_until(lambda result: result.sequence or "of at least 1000" in caplog.text)
+            assert all(result.sequence is None for result in running.results)
+        assert runtime.fleet.statement.min_approval_serial == 0
 
 
 async def test_download_resumes_over_a_link_that_breaks_repeatedly(tmp_path):

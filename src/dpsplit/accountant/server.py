@@ -160,6 +160,7 @@ class _Accountant:
             unreserved_budget=account.unreserved_budget,
             remaining_frame_count=max(0, account.planned_frame_count - frame_count),
             is_closed=account.is_closed,
+            min_approval_serial=self._runtime.fleet.statement.min_approval_serial,
         )
 
     async def charge_update(self, caller: Identity, request: budget_messages.ChargeUpdateRequest) -> Signed:

@@ -176,6 +176,7 @@ class AccountLink:
         if request.frame_limit > self._frame_limit:
             await self._save_frame_limit(request.frame_limit)
         lease_ends_at_s = sent_at_s + request.lease_s
+        self._runtime.fleet.report_approval_serial(response.min_approval_serial)
         self._handle_input(transitions.GrantReceived(request, response, grant.cumulative_total, lease_ends_at_s))
         self.has_grant.set()
         if response.is_closed:

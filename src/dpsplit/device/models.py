@@ -135,9 +135,11 @@ class ModelUpdater:
             _logger.warning("approval %d is withdrawn, so results are local until a later one", self.held.serial)
             self._activate_model(self.held)
             self._is_outdated.set()
+        elif self._is_withdrawn.is_set() and not self._has_withdrawn_approval():
+            self._activate_model(self.held)
 
     def _has_withdrawn_approval(self) -> bool:
-        return self.held.serial < self._runtime.fleet.statement.min_approval_serial
+        return self.held.serial < self._runtime.fleet.min_approval_serial
 
     def _activate_model(self, held: HeldModel) -> None:
         self.held = held
@@ -203,7 +205,7 @@ class ModelUpdater:
         held = _verify_serving_model(
             self._runtime, response.version, response.approval, lambda: _build_content(base, response)
         )
-        min_serial = max(self.held.serial, self._runtime.fleet.statement.min_approval_serial)
+        min_serial = max(self.held.serial, self._runtime.fleet.min_approval_serial)
         if held.serial < min_serial:
             raise PermissionDeniedError(f"expected an approval of at least {min_serial}, got {held.serial}")
         if (held.version, held.serial) <= (self.held.version, self.held.serial):

@@ -95,6 +95,7 @@ class ReserveBudgetResponse(Struct, frozen=True):
     unreserved_budget: Count
     remaining_frame_count: Count  # the rest of the planned lifetime, as of the request's `frame_count`
     is_closed: bool = False  # the budget waits for `dpsplit budget open`
+    min_approval_serial: Count = 0  # of the fleet statement, which an edge and the network could withhold
 
 
 class ChargeUpdateRequest(Struct, frozen=True):

@@ -39,7 +39,12 @@ class FleetState:
         self.source_error = "no answer yet"  # why the latest poll of the role nearer to the store failed, or ""
         self.reported_number: int | None = None
         self.outdated = asyncio.Event()  # set when `reported_number` is above the statement's
+        self._reported_approval_serial = 0
         self._load_statement()
+
+    @property
+    def min_approval_serial(self) -> int:
+        return max(self.statement.min_approval_serial, self._reported_approval_serial)
 
     @property
     def min_new_number(self) -> int:
@@ -58,6 +63,13 @@ class FleetState:
         self.reported_number = device_number
         if device_number > self.statement.number:
             self.outdated.set()
+
+    def report_approval_serial(self, min_serial: int) -> None:
+        """On a device: a grant came with `min_serial`. No operator has signed that, so the next grant replaces it."""
+        if min_serial != self._reported_approval_serial:
+            self._reported_approval_serial = min_serial
+            for listener in self._listeners:
+                listener()
 
     def describe_wait(self) -> str:
         return f"waiting for the fleet statement: {self.source_error}"
