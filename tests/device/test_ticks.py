@@ -63,27 +63,34 @@ def test_live_period_follows_a_lasting_change_of_rate_and_no_single_stall():
 
 
 @pytest.mark.parametrize("frame_duration_s", [0.025, 0.05, 0.1])
-def test_recording_catches_up_after_one_slowdown_whatever_its_frames_take(frame_duration_s):
-    pacing, ticker = Pacing(period_s=0.02, lead_s=0.24), Ticker(PLAN, wall_offset_s=0)
-    ticker.start_ticks(pacing.restart_ticks(0))
-    now_s, ticks, schedules, missed_indexes = 0.0, [], [], []
-    for index in range(400):
-        while len(ticks) <= index or ticker.request_at_s <= now_s + frame_duration_s:
-            now_s = now_s if len(ticks) > index else max(now_s, ticker.request_at_s)
-            ticks += take_ticks(ticker, 1)
-        now_s += frame_duration_s
-        if now_s > ticks[index].captured_at_s:
-            missed_indexes.append(index)
-            if schedule := pacing.observe_missed_tick(ticks[index].captured_at_s, now_s):
-                schedules.append(schedule)
-                ticker.start_ticks(schedule)
-    assert len(missed_indexes) < 70
-    assert len(schedules) == 1
-    assert frame_duration_s < pacing.period_s < 2 * frame_duration_s
+def test_recording_catches_up_whatever_its_frames_take(frame_duration_s):
+    ticker = Ticker(PLAN, wall_offset_s=0)
+    ticker.start_ticks(Pacing(period_s=0.02, lead_s=0.24).restart_ticks(0))
+    encoded_at_s, ticks, unreported_numbers, miss_count = 0.0, [], [], 0
+    while len(ticks) < 400:
+        while unreported_numbers and ticks[unreported_numbers[0] - 1].captured_at_s + 0.03 < ticker.request_at_s:
+            ticker.observe_reported_miss(unreported_numbers.pop(0))
+        encoded_at_s = max(encoded_at_s, ticker.request_at_s) + frame_duration_s
+        ticks += take_ticks(ticker, 1)
+        if encoded_at_s > ticks[-1].captured_at_s:
+            unreported_numbers.append(len(ticks))
+            miss_count += 1
+    assert miss_count < 70
+    assert frame_duration_s < ticks[-1].captured_at_s - ticks[-2].captured_at_s < 2 * frame_duration_s
 
 
-def test_recording_slows_down_once_for_a_run_of_missed_ticks_and_not_for_rare_ones():
-    pacing = Pacing(period_s=0.02, lead_s=0.24)
-    assert not any(pacing.observe_missed_tick(time_s, time_s + 0.01) for time_s in range(100))
-    changes = [pacing.observe_missed_tick(200 + index * 0.02, 201) for index in range(50)]
-    assert [change.period_s for change in changes if change] == [0.03]
+@pytest.mark.parametrize(("plan", "expected_period_s"), [(None, 0.02), (PLAN, 0.04)], ids=["live", "recorded"])
+def test_only_a_recording_slows_down_and_once_for_a_run_of_reported_misses(plan, expected_period_s):
+    def measure_period_s():
+        first, second = take_ticks(ticker, 2)
+        return second.captured_at_s - first.captured_at_s
+
+    take_ticks(ticker := start_ticker(plan, 0.02), 900)
+    for tick_number in range(1, 800, 50):
+        ticker.observe_reported_miss(tick_number)
+    assert measure_period_s() == pytest.approx(0.02)
+    for tick_number in range(850, 900):
+        ticker.observe_reported_miss(tick_number)
+    assert measure_period_s() == pytest.approx(expected_period_s)
+    ticker.start_ticks(StartTicks(200, 0.02, 0.04))
+    assert measure_period_s() == pytest.approx(expected_period_s)

@@ -75,6 +75,15 @@ def test_payloads_have_the_declared_decoys_dropout_and_clip(cost):
     assert stats.binomtest(dropout_count, count, level.dropout_probability).pvalue > 1e-6
 
 
+def test_report_of_a_missed_tick_is_noised_like_any_cell_and_is_in_no_payload():
+    level, count = LAYOUT.get_level(8000), 20_000
+    for clean_cells, kept_probability in ((None, 1 - level.dropout_probability), (build_clean_cells([5]), 0)):
+        releases = [create_release(clean_cells, cost=level.cost, layout=LAYOUT) for _ in range(count)]
+        expected = kept_probability + (1 - kept_probability) * level.decoy_probability
+        assert stats.binomtest(sum(entry.reports_miss for entry in releases), count, expected).pvalue > 1e-6
+        assert LAYOUT.cell_count not in np.frombuffer(b"".join(entry.payload for entry in releases), level.index_dtype)
+
+
 @pytest.mark.parametrize("class_count", [1, 3, 6, 20, 128])
 def test_every_level_of_any_class_count_meets_its_cost_and_fits_a_datagram(class_count):
     for cost, level in get_layout((0.0,) * class_count).levels.items():
@@ -121,6 +130,6 @@ def test_sampler_runs_the_same_instructions_for_any_clean_cells():
 
 def test_only_the_mechanism_constructs_a_release_and_only_at_a_level():
     with pytest.raises(TypeError, match="only by create_release"):
-        Release(b"", 8000, object())
+        Release(b"", 8000, False, object())
     with pytest.raises(ValueError, match="cost must be one of"):
         create_release(None, cost=7999, layout=LAYOUT)

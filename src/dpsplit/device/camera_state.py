@@ -141,8 +141,6 @@ class CameraStateMachine:
         if outcome := self._early_outcomes.pop(request.tick_number, None):
             self._accept_outcome(outcome)
         pacing, now_s = self._pacing, self._get_time_s()
-        if self._source_kind is SourceKind.FILE and now_s > request.captured_at_s:
-            self._send_schedule(pacing.observe_missed_tick(request.captured_at_s, now_s))
         has_drifted = min(now_s - frame.captured_at_s, pacing.period_s) > MAX_QUEUE_DELAY_S and not self._frames
         if self._source_kind is SourceKind.LIVE and has_drifted:
             self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))

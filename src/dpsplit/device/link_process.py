@@ -157,6 +157,8 @@ class _LinkProcess(Link):
     def deliver_result(self, outcome: transitions.DeliverResult) -> None:
         super().deliver_result(outcome)
         self._has_outcome.set()
+        if outcome.reports_miss:
+            self._ticker.observe_reported_miss(outcome.tick_number)
         if outcome.reason is None and outcome.sequence is not None:
             self._last_served_release = outcome.incarnation, outcome.sequence
 

@@ -124,7 +124,8 @@ class OffloadQueue:
             tick = self.ticks.popleft()
             sequence = tick.header.sequence if tick.header and tick.release else None
             reason, reply = (Reason.DEVICE_OVERLOADED, None) if tick.is_missed else (tick.reason, tick.reply)
-            cost = tick.release.cost if tick.release else 0
+            cost, reports_miss = (tick.release.cost, tick.release.reports_miss) if tick.release else (0, False)
+            version = tick.model.version
             self._actions.append(
-                DeliverResult(tick.number, reason, reply, tick.incarnation, sequence, tick.model.version, cost)
+                DeliverResult(tick.number, reason, reply, tick.incarnation, sequence, version, cost, reports_miss)
             )

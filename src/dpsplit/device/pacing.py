@@ -7,7 +7,6 @@ import collections
 import itertools
 import math
 import statistics
-from typing import NamedTuple
 
 from dpsplit.device.link_messages import StartTicks
 
@@ -20,14 +19,6 @@ _MIN_WINDOW_S, _MIN_WINDOW_FRAME_COUNT = 3.0, 8
 _MIN_GAP_COUNT = 3
 _RATE_TOLERANCE = 1.05
 _RATE_RETRY_INTERVAL_S = 600.0
-_MAX_MISS_COUNT, _MISS_WINDOW_TICK_COUNT = 8, 128
-# A recording's period grows by a power of this factor, to at least its frames' duration times the margin.
-_SLOWDOWN_FACTOR, _SLOWDOWN_MARGIN = 1.5, 1.25
-
-
-class _MissedTick(NamedTuple):
-    captured_at_s: float
-    encoded_at_s: float
 
 
 class Pacing:
@@ -39,13 +30,11 @@ class Pacing:
         self._gap_count = 0
         self._late_call_times_s: collections.deque[float] = collections.deque(maxlen=_MIN_GAP_COUNT)
         self._follows_calls_until_s: float | None = None
-        self._misses: collections.deque[_MissedTick] = collections.deque(maxlen=_MAX_MISS_COUNT)
 
     def restart_ticks(self, ready_at_s: float) -> StartTicks:
         """Return the schedule whose first tick suits a frame that is available at `ready_at_s`."""
         self._started_at_s = math.ceil(ready_at_s / _PHASE_STEP_S) * _PHASE_STEP_S + self.lead_s
         self._source_times_s, self._gap_count = [], 0
-        self._misses.clear()
         return StartTicks(self._started_at_s, self.period_s, self.lead_s)
 
     def observe_live_frame(self, source_time_s: float, now_s: float, *, follows_empty_tick: bool) -> StartTicks | None:
@@ -81,21 +70,3 @@ class Pacing:
             return StartTicks(start.first_capture_s, math.inf, start.lead_s)
         self._follows_calls_until_s = None
         return start
-
-    def observe_missed_tick(self, captured_at_s: float, now_s: float) -> StartTicks | None:
-        """Return a slower schedule for a recording if the board keeps missing ticks. It never becomes faster again."""
-        if captured_at_s < self._started_at_s:
-            return None
-        self._misses.append(_MissedTick(captured_at_s, now_s))
-        window_s = _MISS_WINDOW_TICK_COUNT * self.period_s
-        if len(self._misses) < _MAX_MISS_COUNT or captured_at_s > self._misses[0].captured_at_s + window_s:
-            return None
-        periods_per_frame = statistics.median(
-            (later.encoded_at_s - earlier.encoded_at_s) / (later.captured_at_s - earlier.captured_at_s)
-            for earlier, later in itertools.pairwise(self._misses)
-        )
-        factor = _SLOWDOWN_FACTOR ** math.ceil(math.log(_SLOWDOWN_MARGIN * max(periods_per_frame, 1), _SLOWDOWN_FACTOR))
-        self.period_s *= factor
-        self.lead_s *= factor
-        # The ticks resume once the frames that are already requested have been encoded at the new period.
-        return self.restart_ticks(now_s + factor * (now_s - captured_at_s) + self.lead_s)

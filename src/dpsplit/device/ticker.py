@@ -1,5 +1,6 @@
 """The fixed schedule on which a camera's releases leave. No I/O."""
 
+import collections
 import math
 
 from dpsplit.camera.video_schedule import FramePlan
@@ -11,6 +12,8 @@ from dpsplit.device.transitions import FrameDue
 MIN_PERIOD_S = 1 / MAX_FPS
 # Ticks pause when no frame has been encoded for this long, and for three periods.
 IDLE_TIMEOUT_S = 2.0
+_MAX_MISS_COUNT, _MISS_WINDOW_TICK_COUNT = 8, 128
+_MAX_SLOWDOWN_FACTOR = 64
 
 
 class Ticker:
@@ -23,6 +26,8 @@ class Ticker:
         self._period_s = self._lead_s = self._encoded_at_s = 0.0
         self._previous_capture_s = -math.inf
         self._capture_s = math.inf
+        self._missed_tick_numbers: collections.deque[int] = collections.deque(maxlen=_MAX_MISS_COUNT)
+        self._slowdown_factor, self._slowdown_tick_number = 1, 0
 
     @property
     def request_at_s(self) -> float:
@@ -38,8 +43,28 @@ class Ticker:
         return self._tick_count if self._plan is None else int(self._plan.frame_indexes[self._tick_count])
 
     def start_ticks(self, start: StartTicks) -> None:
-        self._period_s, self._lead_s = max(start.period_s, MIN_PERIOD_S), start.lead_s
-        self._capture_s = self._encoded_at_s = max(start.first_capture_s, self._previous_capture_s + MIN_PERIOD_S)
+        self._period_s = self._slowdown_factor * max(start.period_s, MIN_PERIOD_S)
+        self._lead_s = self._slowdown_factor * start.lead_s
+        capture_s = start.first_capture_s + (self._lead_s - start.lead_s)
+        self._capture_s = self._encoded_at_s = max(capture_s, self._previous_capture_s + MIN_PERIOD_S)
+
+    def observe_reported_miss(self, tick_number: int) -> None:
+        """Double a recording's period if its releases keep reporting missed ticks. It never becomes shorter again.
+
+        No measured duration enters, so the schedule depends on the video's decoding time only through the releases.
+        """
+        if self._plan is None or tick_number <= self._slowdown_tick_number:
+            return
+        (tick_numbers := self._missed_tick_numbers).append(tick_number)
+        is_frequent = len(tick_numbers) == _MAX_MISS_COUNT and tick_number <= tick_numbers[0] + _MISS_WINDOW_TICK_COUNT
+        if is_frequent and self._slowdown_factor < _MAX_SLOWDOWN_FACTOR:
+            # The ticks resume when the missed and the requested frames could have been encoded at the new period.
+            backlog_count = _MAX_MISS_COUNT + self._tick_count - tick_number
+            resume_at_s = self.request_at_s + 2 * self._period_s * backlog_count
+            self._slowdown_factor, self._slowdown_tick_number = 2 * self._slowdown_factor, self._tick_count
+            self._period_s, self._lead_s = 2 * self._period_s, 2 * self._lead_s
+            self.delay_request(resume_at_s)
+            tick_numbers.clear()
 
     def delay_request(self, min_order_at_s: float) -> None:
         """Shift the schedule, if necessary. The caller's reason must not depend on pixels."""

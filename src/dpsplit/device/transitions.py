@@ -118,6 +118,7 @@ class DeliverResult(Struct, frozen=True):
     sequence: int | None
     model_version: int | None
     cost: int = 0
+    reports_miss: bool = False  # that of the `Release`, which is noised, unlike `reason`
 
 
 class SendDatagram(Struct, frozen=True):

@@ -19,13 +19,16 @@ STATUS_COUNT = MOVED_STATUS + 1
 
 
 class ReleaseLayout:
-    """A payload is its cells in ascending order, then empty slots. Status s is cell `grid.cell_count + s`."""
+    """A payload is its cells in ascending order, then empty slots. Status s is cell `grid.cell_count + s`.
+
+    The mechanism has one further cell, with the index `cell_count`. It stands for a missed tick, and is in no payload.
+    """
 
     def __init__(self, log_aspects: tuple[float, ...]) -> None:
         self.log_aspects = log_aspects
         self.grid = CellGrid(log_aspects)
         self.cell_count = self.grid.cell_count + STATUS_COUNT
-        self.levels = build_levels(self.cell_count)
+        self.levels = build_levels(self.cell_count + 1)
         self.max_payload_size_bytes = max(level.payload_size_bytes for level in self.levels.values())
         self.index_dtype = self.levels[min(self.levels)].index_dtype
 

@@ -14,7 +14,6 @@ from dpsplit.privacy.randomness import draw_bytes, draw_uniforms
 CleanCells: TypeAlias = NDArray[np.int32]
 
 NO_CELL = -1
-_NO_CELLS = np.full(MAX_CELL_COUNT, NO_CELL, np.int32)
 _CONSTRUCTION_TOKEN = object()
 
 
@@ -24,6 +23,7 @@ class Release:
 
     payload: bytes
     cost: int
+    reports_miss: bool  # under the same bound as the payload, so the device's schedule may depend on it
     construction_token: InitVar[object]
 
     def __post_init__(self, construction_token: object) -> None:
@@ -34,11 +34,12 @@ class Release:
 def create_release(clean_cells: CleanCells | None, *, cost: int, layout: ReleaseLayout) -> Release:
     """Hide `clean_cells` among fresh decoys, at the level of `cost`, which the caller has charged.
 
-    None stands for no cells, and takes the same operations.
+    None stands for a missed tick, whose payload holds decoys only. It takes the same operations.
     """
-    level = layout.get_level(cost)
-    cell_indexes = sample_cells(_NO_CELLS if clean_cells is None else clean_cells, level)
-    return Release(encode_payload(cell_indexes, level), cost, _CONSTRUCTION_TOKEN)
+    level, missed_cells = layout.get_level(cost), np.full(MAX_CELL_COUNT, layout.cell_count, np.int32)
+    cell_indexes = sample_cells(missed_cells if clean_cells is None else clean_cells, level)
+    is_sent = cell_indexes < layout.cell_count
+    return Release(encode_payload(cell_indexes[is_sent], level), cost, not is_sent.all(), _CONSTRUCTION_TOKEN)
 
 
 def sample_cells(clean_cells: CleanCells, level: Level) -> NDArray[np.intp]:
