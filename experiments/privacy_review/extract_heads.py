@@ -9,7 +9,7 @@ import typer
 SIZE = 64
 
 
-def extract_heads(image_directory: Path, cascade_path: Path, output_path: Path, head_count: int = 100) -> None:
+def extract_heads(image_directory: Path, cascade_path: Path, output_directory: Path, head_count: int = 100) -> None:
     classifier, heads = cv2.CascadeClassifier(str(cascade_path)), []
     rows, columns = np.indices((SIZE, SIZE)) / SIZE - 0.5
     radii = np.hypot(rows, columns / 0.8)
@@ -23,10 +23,12 @@ def extract_heads(image_directory: Path, cascade_path: Path, output_path: Path, 
             if (crop := image[top : top + size, left : left + size]).shape[:2] == (size, size):
                 crop = cv2.resize(crop, (SIZE, SIZE), interpolation=cv2.INTER_AREA)
                 labels = cv2.grabCut(crop, priors.astype(np.uint8), None, None, None, 3, cv2.GC_INIT_WITH_MASK)[0]
-                heads.append(np.dstack([crop[..., ::-1], 255 * (labels & 1)]))
+                heads.append(np.dstack([crop, 255 * (labels & 1)]))
         if len(heads) == head_count:
             break
-    np.save(output_path, heads)
+    output_directory.mkdir(exist_ok=True)
+    for index, head in enumerate(heads):
+        cv2.imwrite(str(output_directory / f"{index:03}.png"), head)
 
 
 if __name__ == "__main__":
