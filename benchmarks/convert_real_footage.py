@@ -1,10 +1,6 @@
-"""Converts PETS 2009 S2L1 to the YOLO format and CamVid to the COCO format. See journal/real-footage.md.
-
-Each command prints the `--face-size` that covers the largest face: a seventh of the tallest person's height.
-"""
+"""Converts PETS 2009 S2L1 to the YOLO format and CamVid to the COCO format. See journal/real-footage.md."""
 
 import json
-import math
 import shutil
 from pathlib import Path
 from xml.etree import ElementTree
@@ -15,7 +11,6 @@ import typer
 from PIL import Image
 from scipy import ndimage
 
-FACE_FRACTION = 1 / 7
 PETS_SPLITS = {"train": range(550), "val": range(600, 795)}
 PETS_FRAME_RATE_HZ = 7
 CAMVID_MASK_VALUES = {"pedestrian": 9, "cyclist": 10, "vehicle": 8}
@@ -25,10 +20,6 @@ CAMVID_MIN_HEIGHT, CAMVID_MIN_AREA = 20, 100
 CAMVID_VAL_DRIVE, CAMVID_EXCLUDED_FRAMES = "0016E5", range(7659, 8460)
 
 app = typer.Typer(help=__doc__, add_completion=False)
-
-
-def print_face_size(person_heights: list[float]) -> None:
-    print(json.dumps({"face_size": math.ceil(max(person_heights) * FACE_FRACTION)}))
 
 
 @app.command("pets")
@@ -58,7 +49,6 @@ def convert_pets(video_path: Path, annotation_path: Path, output_directory: Path
     Image.fromarray(reference).save(output_directory / "reference.png")
     (output_directory / "sequences.toml").write_text("\n".join(sequences))
     (output_directory / "data.yaml").write_text("train: images/train\nval: images/val\nnames: [pedestrian]\n")
-    print_face_size([box[3] for frame_boxes in boxes.values() for box in frame_boxes])
 
 
 def extract_annotations(mask: np.ndarray, image_id: int) -> list[dict]:
@@ -78,7 +68,6 @@ def extract_annotations(mask: np.ndarray, image_id: int) -> list[dict]:
 @app.command("camvid")
 def convert_camvid(camvid_directory: Path, output_directory: Path) -> None:
     """The train and test splits are stills, one per second. The val split is video at 15 frames/s."""
-    person_heights = []
     categories = [{"id": index, "name": name} for index, name in enumerate(CAMVID_MASK_VALUES)]
     for split in ("train", "val", "test"):
         (output_directory / split).mkdir(parents=True, exist_ok=True)
@@ -92,11 +81,9 @@ def convert_camvid(camvid_directory: Path, output_directory: Path) -> None:
             height, width = mask.shape
             images.append({"id": image_id, "file_name": f"{split}/{path.name}", "width": width, "height": height})
             annotations += extract_annotations(mask, image_id)
-        person_heights += [row["bbox"][3] for row in annotations if categories[row["category_id"]]["name"] != "vehicle"]
         document = {"images": images, "categories": categories, "annotations": annotations}
         (output_directory / f"{split}.json").write_text(json.dumps(document))
     (output_directory / "sequences.toml").write_text('[[sequences]]\nimages = "val/*"\n')
-    print_face_size(person_heights)
 
 
 if __name__ == "__main__":

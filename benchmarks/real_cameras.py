@@ -16,10 +16,9 @@ import numpy as np
 from PIL import Image
 
 PETS_ANNOTATION_NAME = "PETS2009-S2L1.xml"
-MAX_DURATION_S = 120
+# The trajectories of `entrance` omit everyone from 96 s to 114 s.
+MAX_DURATIONS_S = collections.defaultdict(lambda: 120, {"seq_eth.avi": 96})
 TEACHER_FRAME_COUNT = 200
-
-
 WARM_UP_S = 30
 Crossings = collections.Counter[tuple[int, int]]  # by line index and direction index
 
@@ -27,7 +26,7 @@ Crossings = collections.Counter[tuple[int, int]]  # by line index and direction 
 class RealCamera(NamedTuple):
     """`lines` are (x0, y0, x1, y1) in fractions of the picture.
 
-    `line_counts` has each line's (forward, backward) crossings where no trajectories are published. They are
+    `line_counts` has each line's (forward, backward) crossings where no complete trajectories exist. They are
     model-labelled, from images that stack the line's pixels of every frame.
     """
 
@@ -59,6 +58,7 @@ def _build_columns(*xs: float, top: float = 0, bottom: float = 1) -> tuple[tuple
 
 
 _PETS_LINES = (*_build_columns(0.2, 0.35, 0.5, 0.65, 0.8), (0.6, 0.37, 0.92, 0.42), (0.66, 0.72, 0.96, 0.48))
+_TRAM_LINES = _build_columns(0.4, 0.6, top=0.27, bottom=0.88)
 CAMERAS = {
     "pets": RealCamera("vtest.avi", lines=_PETS_LINES),
     "car_park": RealCamera("person-bicycle-car-detection.mp4", lines=_build_rows(0.5, 0.7), line_counts=((0, 3),) * 2),
@@ -72,7 +72,8 @@ CAMERAS = {
     "aisle": RealCamera("store-aisle-detection.mp4", 4),
     "approach": RealCamera("Traffic.mp4", 2, has_boxes=False, lines=_build_rows(0.4, 0.6), line_counts=((11, 0),) * 2),
     "entrance": RealCamera("seq_eth.avi", 2, has_boxes=False, lines=_build_rows(0.45, 0.65, left=0.25, right=0.8)),
-    "tram_stop": RealCamera("seq_hotel.avi", 2, has_boxes=False, lines=_build_columns(0.4, 0.6, top=0.27, bottom=0.88)),
+    # Its published trajectories omit more than half of the crossings.
+    "tram_stop": RealCamera("seq_hotel.avi", 2, has_boxes=False, lines=_TRAM_LINES, line_counts=((11, 32), (10, 29))),
     "driving": RealCamera("camvid/val.json", min_height=0.25),
     # These ran once, after the packaged weights were final.
     "night_street": RealCamera("ADL-Rundle-8.avi", 2),
@@ -99,7 +100,7 @@ def read_frames(path: Path, frame_step: int) -> Iterator[av.VideoFrame]:
         return
     with av.open(path) as container:
         yield from itertools.islice(
-            container.decode(video=0), 0, int(MAX_DURATION_S * read_frame_rate(path)), frame_step
+            container.decode(video=0), 0, int(MAX_DURATIONS_S[path.name] * read_frame_rate(path)), frame_step
         )
 
 
@@ -148,7 +149,7 @@ def load_crossings(data_directory: Path, name: str, first_index: int) -> Crossin
         frame_indexes, identities, points = rows[:, 0], rows[:, 1], points[:, 1::-1] / points[:, 2:]
     frame = next(read_frames(path, 1))
     is_scored = frame_indexes >= first_index * camera.frame_step - 1
-    is_scored &= frame_indexes < MAX_DURATION_S * read_frame_rate(path)
+    is_scored &= frame_indexes < MAX_DURATIONS_S[path.name] * read_frame_rate(path)
     points /= (frame.width, frame.height)
     return count_crossings([points[is_scored & (identities == identity)] for identity in set(identities)], camera.lines)
 
