@@ -13,13 +13,13 @@ import time
 from dpsplit.edge import secure_socket, worker_messages
 from dpsplit.edge.batch_socket import BatchSocket
 from dpsplit.edge.detection import DetectionService
-from dpsplit.edge.feed_exchange import FeedCommand
+from dpsplit.edge.reporting.exchange import FeedCommand, LayoutUpdate
+from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.worker import Worker
-from dpsplit.edge.worker_feed import WorkerFeed
 from dpsplit.protocol import datagrams
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.feed_messages import REPORT_INTERVAL_S, LayoutUpdate
+from dpsplit.protocol.feed_messages import REPORT_INTERVAL_S
 from dpsplit.protocol.signatures import Trust
 from dpsplit.tracking.head import Head
 
@@ -107,7 +107,7 @@ def measure_stages(workload: Workload, camera_count: int, frame_count: int) -> d
         previous_time_s, time_s = time_s, time_s + 1 / CAMERA.fps
         if frame_index < WARM_UP_FRAME_COUNT or time_s // REPORT_INTERVAL_S > previous_time_s // REPORT_INTERVAL_S:
             command = FeedCommand(0.0, layouts=layouts if frame_index == 0 else [])
-            worker.run_command(worker_messages.ExchangeFeed(encode_message(command)))
+            worker.run_command(command)
     release_count, answered_count = camera_count * frame_count, worker.service.status_counts[datagrams.Status.OK]
     if answered_count != camera_count * (WARM_UP_FRAME_COUNT + frame_count):
         raise SystemExit(f"the worker refused releases: {worker.service.status_counts}")

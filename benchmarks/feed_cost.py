@@ -22,7 +22,7 @@ from typing import Any
 from dpsplit.accountant.client import Enrollment, open_operator_client
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput, encode_parts
+from dpsplit.edge.reporting.exchange import Crossing, FeedCommand, FeedOutput, Occupancy, StreamSummary
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.feed import count_records, database
@@ -33,9 +33,8 @@ from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.counts import fetch_counts
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import count_messages
-from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
-from dpsplit.protocol.feed_messages import Crossing, Occupancy, StreamSummary
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.scenes.sprites import CLASS_NAMES
@@ -76,27 +75,15 @@ class District:
         values = self._generator.integers((FPS, 2, len(CLASS_NAMES), 2, 5000), size=(len(indexes), 5)).tolist()
         crossings = [
             Crossing(
-                *(self.device_ids[index], incarnation, self._stream_ids[index], sequence - 20, sequence + offset),
-                *(second + offset / FPS, minute, 1, layout_id, *rest),
+                *(self.device_ids[index], incarnation, 0, self._stream_ids[index], layout_id, minute, 1),
+                *(second + offset / FPS, sequence - 20, sequence + offset, *rest),
             )
             for index, (offset, *rest) in zip(indexes.tolist(), values, strict=True)
         ]
         camera = None if self._first_second and second > self._first_second else FIXED_CAMERA
         summaries = [
             StreamSummary(
-                *(
-                    device_id,
-                    incarnation,
-                    stream_id,
-                    second + 1,
-                    1,
-                    FPS,
-                    sequence + FPS,
-                    second + 1,
-                    1,
-                    layout_id,
-                    minute,
-                ),
+                *(device_id, incarnation, 0, stream_id, layout_id, minute, 1, second + 1, 1, FPS, second + 1),
                 *(1 << second % 60, 5, [Occupancy(0, (second + count) % 3, 5 * count, count)] if count else []),
                 *("clear", "", False, camera),
             )
@@ -128,17 +115,19 @@ class District:
                         array["first_sequence"] += 60 * FPS
                         array[last_name] += 60 * FPS
 
-    async def exchange(self, content: bytes) -> list[bytes]:
-        command = decode_message(content, FeedCommand)
+    async def exchange(self, command: FeedCommand) -> list[bytes]:
         self._layout_ids |= {item.device_id: item.layout_id for item in command.layouts if item.layout_id}
         new_ids = self.device_ids if not command.layouts and not self._layout_ids else []
-        output, now = FeedOutput(new_ids, [], [], [], {}, []), int(time.monotonic() + command.clock_offset_s)
+        output, now = (
+            FeedOutput(new_ids, NAMES_BY_VERSION, [], [], [], []),
+            int(time.monotonic() + command.clock_offset_s),
+        )
         if self.is_counting and (self._first_second or self._layout_ids.keys() >= set(self.device_ids)):
             self._first_second, self._second = self._first_second or now, self._second or now
             for second in range(self._second, now):  # the schedule is fixed, however late this call is
                 crossings, summaries = self.build_second(second, 2, self._layout_ids[self.device_ids[0]])
-                output.crossing_parts += encode_parts(NAMES_BY_VERSION, "crossings", crossings)
-                output.summary_parts += encode_parts(NAMES_BY_VERSION, "summaries", summaries)
+                output.crossings += crossings
+                output.summaries += summaries
             self._second = max(now, self._second)
         return [encode_message(output)]
 

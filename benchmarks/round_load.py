@@ -82,7 +82,7 @@ class RoundProgram(ServerProgram):
         return time.monotonic() - float(self._origin_path.read_text()) if self._origin_path.exists() else -1.0
 
     async def _run_edge(self, runtime):
-        async def report_ready(statement, model):
+        async def report_ready(version, model):
             runtime.emit_event(Ready())
 
         indexes = np.flatnonzero(self._districts == self._configuration.edges.index(runtime.endpoint))
@@ -91,7 +91,7 @@ class RoundProgram(ServerProgram):
             runtime, get_online_devices=lambda: online_ids, on_model=report_ready, on_invitations=lambda: None
         )
         async with serve_methods(runtime, federation.handlers):
-            await federation.follow_models()
+            await federation.models.follow_registry()
 
     async def _run_generator(self, generator_index, notify):
         indexes = iter(range(generator_index, self._upload_count, self._generator_count))

@@ -6,12 +6,11 @@ import numpy as np
 import pytest
 
 from dpsplit.edge.reporting.edge_feed import CrossingsFound
+from dpsplit.edge.reporting.exchange import Crossing
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.feed.events import CrossingsStored
-from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import CountSeries
 from dpsplit.protocol.count_messages import ShapeNames
-from dpsplit.protocol.feed_messages import Crossing, ReportPart
 from dpsplit.simulation.checker import feed
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.feed_observer import Answer, DeviceObservations
@@ -20,7 +19,7 @@ from dpsplit.simulation.history_events import EventLog, EventWriter
 
 
 def build_crossing(stream_id, first_sequence, sequence):
-    return Crossing("camera", 1, stream_id, first_sequence, sequence, 0, 0, 1, 1, 0, 0, 0, first_sequence)
+    return Crossing("camera", 1, 0, stream_id, 1, 0, 1, 0, first_sequence, sequence, 0, 0, 0, first_sequence)
 
 
 CROSSINGS = (build_crossing(1, 10, 20), build_crossing(2, 30, 40))
@@ -39,7 +38,7 @@ def find_violations(directory, *, found=CROSSINGS, stored=CROSSINGS, queries=QUE
     answers = answers or [Answer(index, "feed-0", items) for index, items in enumerate(series)]
     feed.check_counts("camera", DeviceObservations([], answers), np.arange(0, 30, 0.1), 10, record, summary)
     writer = EventWriter(directory / "events")
-    writer.append_event(0, CrossingsFound([encode_message(ReportPart({}, found))]))
+    writer.append_event(0, CrossingsFound([crossing.device_id for crossing in found]))
     builder = ReportBuilder({1: ShapeNames(("gate",), ())})
     for crossing in stored:
         builder.add_crossing(crossing, {1: ("cyclist",)})

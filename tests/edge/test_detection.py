@@ -10,17 +10,17 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from dpsplit.detector.frames import Letterbox
 from dpsplit.edge import admission, detection, load
-from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput
+from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput
+from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.secure_socket import SecureSocket
 from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
-from dpsplit.edge.worker_feed import WorkerFeed
 from dpsplit.edge.worker_messages import AddSession, LoadModel
 from dpsplit.protocol import datagrams
 from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import Kind, ReplyHeader, RequestHeader, Status
-from dpsplit.protocol.feed_messages import ReportPart
+from dpsplit.protocol.feed_messages import FramePart
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
 from dpsplit.tracking.head import Head
@@ -86,9 +86,9 @@ class Worker:
         return self.clients[-1]
 
     def take_watched_frames(self):
-        content = self.feed.exchange(encode_message(FeedCommand(0.0, watched_device_ids=["camera-0"])))
+        content = self.feed.run_command(FeedCommand(0.0, watched_device_ids=["camera-0"]))
         parts = decode_message(content, FeedOutput).frame_parts
-        return [frame for part in parts for frame in decode_message(part, ReportPart).frames]
+        return [frame for part in parts for frame in decode_message(part, FramePart).frames]
 
     def exchange_message(self, client, sequence, body=None, **fields):
         client.send_release(sequence, body, **fields)

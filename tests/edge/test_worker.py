@@ -9,11 +9,10 @@ import numba.core.event
 import numpy as np
 
 from dpsplit.edge import detection, worker_messages
-from dpsplit.edge.feed_exchange import FeedCommand
+from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.edge.worker import Worker
 from dpsplit.edge.worker_client import spawn_worker
 from dpsplit.privacy.levels import LEVEL_COSTS
-from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import Kind, Status
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import CameraDescription
@@ -26,9 +25,7 @@ def test_no_camera_description_or_release_ends_a_worker_or_makes_it_compile(depl
     random, trust = np.random.default_rng(0), deployment.build_runtime(Role.EDGE).credentials.trust
     worker = Worker(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(trust)))
     worker.run_command(MODEL)
-    exchange = worker_messages.ExchangeFeed(
-        encode_message(FeedCommand(0.0, watched_device_ids=["camera"], needs_snapshot=True))
-    )
+    exchange = FeedCommand(0.0, watched_device_ids=["camera"], needs_snapshot=True)
 
     def draw_value(*values):
         return values[random.integers(len(values))]

@@ -2,12 +2,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput
+from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.feed.live_frames import MAX_WATCHED_COUNT
 from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.feed_messages import LayoutUpdate, ReportPart
+from dpsplit.protocol.feed_messages import FramePart
 from tests.support.feed import FIXED_CAMERA, FPS, LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes, build_payload
 
 START_MINUTE = 30_000_000
@@ -31,13 +31,13 @@ class Harness:
     def collect_output(self, delay_s=0):
         self.time_s += delay_s
         command = FeedCommand(60 * START_MINUTE, [LayoutUpdate("camera", 7, encode_message(LAYOUT))], ["camera"])
-        output = decode_message(self.worker.feed.exchange(encode_message(command)), FeedOutput)
-        for content in (*output.crossing_parts, *output.summary_parts, *output.frame_parts):
-            part = decode_message(content, ReportPart)
+        output = decode_message(self.worker.feed.run_command(command), FeedOutput)
+        for content in output.frame_parts:
+            part = decode_message(content, FramePart)
             self.frames += part.frames
             self.pictures += part.pictures.values()
-            self.crossings += part.crossings
-            self.summaries += part.summaries
+        self.crossings += output.crossings
+        self.summaries += output.summaries
 
     def list_observed_seconds(self):
         self.collect_output(delay_s=10)
@@ -128,7 +128,7 @@ def test_a_worker_spreads_many_layouts_over_exchanges_and_loses_nothing():
     device_ids, harness = [f"camera-{index}" for index in range(900)], Harness()
     worker = harness.worker = ScriptedWorker(device_ids, get_time_s=lambda: harness.time_s)
     layouts = [LayoutUpdate(device_id, 7, encode_message(LAYOUT)) for device_id in device_ids]
-    worker.feed.exchange(encode_message(FeedCommand(60 * START_MINUTE, layouts)))
+    worker.feed.run_command(FeedCommand(60 * START_MINUTE, layouts))
     harness.add_frames(WALK[:26])  # the crossing's frame still waits for the smoother
     worker.session_count = 100
     worker.feed.close_sessions(range(100, 900))
@@ -147,7 +147,7 @@ def test_an_unwatched_camera_of_any_rate_has_every_frame_counted_and_its_crossin
         ["unwatched"], get_time_s=lambda: harness.time_s, sequence=2000, camera=camera
     )
     layouts = [LayoutUpdate("unwatched", 7, encode_message(LAYOUT))]
-    worker.feed.exchange(encode_message(FeedCommand(60 * START_MINUTE, layouts)))
+    worker.feed.run_command(FeedCommand(60 * START_MINUTE, layouts))
     worker.add_frames(build_boxes([(68 + 30 * index / fps, 100)]) for index in range(4 * fps))
     worker.feed.close_sessions([0])
     harness.collect_output()
@@ -202,9 +202,9 @@ def test_one_report_carries_the_frames_of_as_many_cameras_as_may_be_watched():
     device_ids, queue = [f"camera-{index}" for index in range(MAX_WATCHED_COUNT)], LivenessQueue()
     queue.watched_device_ids = device_ids
     worker = ScriptedWorker(device_ids, get_time_s=lambda: 0)
-    worker.feed.exchange(command := encode_message(FeedCommand(0, watched_device_ids=device_ids)))
+    worker.feed.run_command(command := FeedCommand(0, watched_device_ids=device_ids))
     for _ in range(8):
         worker.add_frames([build_boxes([(x, 100) for x in range(20, 240, 20)])] * 4)
-        queue.add_frame_parts((output := decode_message(worker.feed.exchange(command), FeedOutput)).frame_parts)
+        queue.add_frame_parts((output := decode_message(worker.feed.run_command(command), FeedOutput)).frame_parts)
         assert queue.take_frame_parts() == output.frame_parts
     assert sum(map(len, output.frame_parts)) > 10**6

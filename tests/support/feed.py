@@ -5,8 +5,8 @@ import time
 import numpy as np
 
 from dpsplit.detector.spec import DEFAULT_LOG_ASPECTS, ModelSpec
-from dpsplit.edge.feed_exchange import FeedCommand, Releases
-from dpsplit.edge.worker_feed import WorkerFeed
+from dpsplit.edge.reporting.exchange import Releases
+from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.privacy.cell_grid import compute_states
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
@@ -70,7 +70,6 @@ class ScriptedWorker:
         for boxes in frames:
             self.add_frame(boxes, **options)
 
-    async def exchange(self, content):
-        updates = decode_message(content, FeedCommand).layouts
-        self.layouts += [decode_message(update.layout, CameraLayout) for update in updates if update.layout_id]
-        return [self.feed.exchange(content, self.idle_reasons)]
+    async def exchange(self, command):
+        self.layouts += [decode_message(update.layout, CameraLayout) for update in command.layouts if update.layout_id]
+        return [self.feed.run_command(command, self.idle_reasons)]

@@ -1,8 +1,16 @@
 """What an edge's worker hands to its control process, without a worker."""
 
-from dpsplit.protocol.feed_messages import Crossing, Occupancy, StreamSummary
+from dpsplit.edge.reporting.exchange import Crossing, Occupancy, StreamSummary
 
-_STREAM = {"device_id": "camera", "incarnation": 1, "stream_id": 1, "model_version": 1, "layout_id": 1, "minute": 0}
+_STREAM = {
+    "device_id": "camera",
+    "incarnation": 1,
+    "session_epoch": 0,
+    "stream_id": 1,
+    "model_version": 1,
+    "layout_id": 1,
+    "minute": 0,
+}
 
 
 def build_crossing(sequence, **fields):
@@ -18,7 +26,6 @@ def build_summary(time_s, *, occupancies=(), **fields):
         "time_s": time_s + 0.99,
         "duration_s": 0.99,
         "frame_count": 10,
-        "last_sequence": 1,
         "last_release_time_s": time_s + 0.99,
         "minute": int(time_s // 60),
         "observed_seconds": 1 << int(time_s % 60),

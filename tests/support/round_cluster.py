@@ -131,8 +131,8 @@ class RoundCluster:
             hook()
 
     async def _run_edge(self, index, runtime):
-        async def record_model(statement, model):
-            self.loaded_versions[index].append(statement.version)
+        async def record_model(version, model):
+            self.loaded_versions[index].append(version)
 
         edge_count = len(runtime.configuration.edges)
         federation = EdgeFederation(
@@ -144,7 +144,7 @@ class RoundCluster:
         self.edges[index] = federation
         async with serve_methods(runtime, federation.handlers):
             runtime.emit_event(Ready())
-            await federation.follow_models()
+            await federation.models.follow_registry()
 
 
 @contextlib.asynccontextmanager

@@ -7,13 +7,12 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, run_for_each
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.edge.dependency import Dependency
-from dpsplit.edge.worker_messages import RequestMoves, SetFleetUtilization
+from dpsplit.edge.model_cache import ModelCache
+from dpsplit.edge.worker_messages import RequestMoves
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LISTING_LIFETIME_S, EdgeListing
 from dpsplit.protocol.identity import Role
@@ -26,27 +25,20 @@ _OUTDATED_MOVE_FRACTION = 0.25
 
 
 class Balancer:
-    def __init__(
-        self,
-        runtime: Runtime,
-        pool: WorkerPool,
-        *,
-        models: Dependency,
-        get_version: Callable[[], int],
-    ) -> None:
+    def __init__(self, runtime: Runtime, pool: WorkerPool, models: ModelCache) -> None:
         self._runtime = runtime
         self._pool = pool
         self._models = models
-        self._get_version = get_version
         self._peers: dict[str, tuple[float, EdgeListing]] = {}
 
     async def run_forever(self) -> None:
-        await run_concurrently(self._move_devices(), self._announce_to_accountants())
+        accountants = self._runtime.fleet.get_endpoints(Role.ACCOUNTANT)
+        await run_concurrently(self._move_devices(), run_for_each(accountants, self._announce_edge))
 
     def is_outdated(self) -> bool:
         """Return whether devices are better served elsewhere. An outage of the control plane is no such reason."""
-        is_behind = any(peer.latest_version > self._get_version() for peer in self._list_peers())
-        return not self._get_version() or (is_behind and self._models.find_problem() is not None)
+        is_behind = any(peer.latest_version > self._models.latest_version for peer in self._list_peers())
+        return not self._models.latest_version or (is_behind and self._models.dependency.find_problem() is not None)
 
     def compute_spare_frame_rate(self) -> int:
         workers = [] if self.is_outdated() else self._pool.list_serving_workers()
@@ -54,10 +46,6 @@ class Balancer:
 
     def _list_peers(self) -> list[EdgeListing]:
         return [peer for expires_at_s, peer in self._peers.values() if time.monotonic() < expires_at_s]
-
-    async def _announce_to_accountants(self) -> None:
-        accountants = self._runtime.fleet.get_endpoints(Role.ACCOUNTANT)
-        await run_for_each(accountants, self._announce_edge)
 
     async def _announce_edge(self, accountant: Endpoint) -> None:
         endpoint = self._runtime.endpoint
@@ -68,7 +56,7 @@ class Balancer:
                 endpoint.host,
                 endpoint.port,
                 self.compute_spare_frame_rate(),
-                self._get_version(),
+                self._models.latest_version,
                 round(sum(report.frame_rate for report in reports)),
                 round(sum(report.max_frame_rate for report in reports)),
             )
@@ -90,5 +78,4 @@ class Balancer:
                 frame_rate = worker.report.frame_rate
                 moved_rate = max(movable_fraction * excess_rate, should_drain * _OUTDATED_MOVE_FRACTION * frame_rate)
                 max_frame_rate = frame_rate - moved_rate if moved_rate or should_drain else math.inf
-                worker.client.send_command(RequestMoves(max_frame_rate))
-                worker.client.send_command(SetFleetUtilization(utilization))
+                worker.client.send_command(RequestMoves(max_frame_rate, utilization))

@@ -21,10 +21,6 @@ class Dependency:
         self._error_text = ""
         self.has_answered = False  # also with something that the edge cannot use
 
-    @property
-    def has_succeeded(self) -> bool:
-        return self._succeeded_at_s is not None
-
     def record_success(self) -> None:
         if self._error_text:
             _logger.info("fetched %s", self._subject)

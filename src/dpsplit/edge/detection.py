@@ -11,12 +11,12 @@ from numpy.typing import NDArray
 from dpsplit.common.errors import DpsplitError
 from dpsplit.edge import admission
 from dpsplit.edge.compilation import compile_cached
-from dpsplit.edge.feed_exchange import Releases
 from dpsplit.edge.load import LoadEstimator
+from dpsplit.edge.reporting.exchange import Releases
+from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.secure_socket import Requests, SecureSocket
 from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
-from dpsplit.edge.worker_feed import WorkerFeed
 from dpsplit.edge.worker_messages import SetAnnouncement
 from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.codec import decode_message

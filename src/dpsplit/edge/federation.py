@@ -10,7 +10,7 @@ from dpsplit.edge.district_sum import DistrictSum
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.identity import Identity
-from dpsplit.protocol.messages import GET_MODEL, Empty, ModelVersion
+from dpsplit.protocol.messages import GET_MODEL, Empty
 from dpsplit.protocol.round_messages import (
     RoundAnnouncement,
     SumUploadsRequest,
@@ -30,7 +30,7 @@ class EdgeFederation:
         runtime: Runtime,
         *,
         get_online_devices: Callable[[], Collection[str]],
-        on_model: Callable[[ModelVersion, Model], Awaitable[None]],
+        on_model: Callable[[int, Model], Awaitable[None]],
         on_invitations: Callable[[], None],
     ) -> None:
         self._runtime = runtime
@@ -47,15 +47,8 @@ class EdgeFederation:
             round_messages.SUM_UPLOADS: self._sum_uploads,
         }
 
-    async def follow_models(self) -> None:
-        await self.models.follow_registry()
-
     def get_invited_round(self, device_id: str) -> int:
         return self._round_number if self._district_sum and device_id in self._district_sum.invited_ids else 0
-
-    def request_model(self, digest_prefix: int) -> None:
-        """Fetch the recently served version with this digest prefix, if there is one."""
-        self.models.request_model(digest_prefix)
 
     async def _sync_round(self, caller: Identity, request: SyncEdgeRequest) -> SyncEdgeResponse:
         previous_sum, announcement = self._district_sum, request.announcement

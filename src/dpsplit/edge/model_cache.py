@@ -30,7 +30,7 @@ _logger = logging.getLogger(__name__)
 class ModelCache:
     """Holds the serving version and the open round's parent. Devices get the first once `on_model` has returned."""
 
-    def __init__(self, runtime: Runtime, on_model: Callable[[ModelVersion, Model], Awaitable[None]]) -> None:
+    def __init__(self, runtime: Runtime, on_model: Callable[[int, Model], Awaitable[None]]) -> None:
         self._runtime = runtime
         self._registry = RegistryClient(runtime)
         self._on_model = on_model
@@ -123,7 +123,7 @@ class ModelCache:
             _logger.debug("the stored model is ignored: %s", error)
 
     async def _serve_offer(self, offer: OfferedModel) -> None:
-        await self._on_model(self._registry.verify_version(offer.version), offer.model)
+        await self._on_model(offer.number, offer.model)
         self._transfers.add_model(offer.model)
         self._serving = offer
 
@@ -133,7 +133,7 @@ class ModelCache:
             if self.latest_version:
                 signed = await self._registry.get_signed_version(self.latest_version, digest_prefix)
                 statement = self._registry.verify_version(signed)
-                await self._on_model(statement, await self._fetch_model(statement))
+                await self._on_model(statement.version, await self._fetch_model(statement))
                 self._requested_prefixes.discard(digest_prefix)
                 self._next_request_at_s = time.monotonic() + _REQUESTED_LOAD_INTERVAL_S
 

@@ -5,15 +5,9 @@ import collections
 
 import prometheus_client
 
-from dpsplit.common.errors import (
-    InvalidInputError,
-    NoSpareCapacityError,
-    PermissionDeniedError,
-    UnavailableError,
-)
+from dpsplit.common.errors import InvalidInputError, NoSpareCapacityError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.detector.model import Model
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.federation import EdgeFederation
@@ -47,17 +41,12 @@ class _Edge:
         self._federation: EdgeFederation = EdgeFederation(
             runtime,
             get_online_devices=pool.get_online_devices,
-            on_model=self._load_model,
+            on_model=pool.load_model,
             on_invitations=lambda: pool.set_invitations(self._federation.get_invited_round),
         )
         self._feed = EdgeFeed(runtime)
         self._models: ModelCache = self._federation.models
-        self._balancer = Balancer(
-            runtime,
-            pool,
-            models=self._models.dependency,
-            get_version=lambda: self._models.latest_version,
-        )
+        self._balancer = Balancer(runtime, pool, self._models)
 
     async def serve_forever(self) -> None:
         registry = prometheus_client.CollectorRegistry()
@@ -82,7 +71,7 @@ class _Edge:
     async def _follow_models(self) -> None:
         while len(self._pool.list_serving_workers()) < self._pool.worker_count:  # noqa: ASYNC110
             await asyncio.sleep(_START_POLL_INTERVAL_S)
-        await self._federation.follow_models()
+        await self._models.follow_registry()
 
     async def _balance_when_ready(self) -> None:
         """An edge also starts, unhealthy, with a version that it cannot run, so that an operator can replace that."""
@@ -146,9 +135,6 @@ class _Edge:
             replaced_worker_count=statistics.replaced_worker_count,
             problems=self._list_problems(),
         )
-
-    async def _load_model(self, version: messages.ModelVersion, model: Model) -> None:
-        await self._pool.load_model(version.version, model)
 
     async def _follow_policy(self) -> None:
         """The last known statement stays in force while no accountant answers."""

@@ -2,7 +2,6 @@
 
 import math
 import time
-from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +22,7 @@ _RESERVATION_TIMEOUT_S = 300.0
 # A device that has not moved within this time may be unable to, so others are asked as well.
 _MOVE_TIMEOUT_S = 4.0
 
+_UNKNOWN_REASON = "unknown"
 _RECORD_DTYPE = np.dtype(
     [
         ("is_open", np.bool_),
@@ -50,24 +50,18 @@ _RECORD_DTYPE = np.dtype(
 )
 
 
-@dataclass(slots=True)
-class Session:
-    device_id: str
-    incarnation: int
-    idle_reason: str = ""
-    idle_reason_time_s: float = 0.0
-
-
 class SessionTable:
     """The kernel commits an array's pages as they are first written, and identifiers are reused lowest first."""
 
     def __init__(self) -> None:
-        self.sessions: dict[int, Session] = {}
+        self.sessions: dict[int, AddSession] = {}
+        self._idle_reasons: dict[int, tuple[str, float]] = {}  # the latest one of each session, with its time
         self.records = np.zeros(MAX_SESSION_COUNT, _RECORD_DTYPE)
         self._random = np.random.default_rng()
 
     def add_session(self, command: AddSession) -> None:
-        self.sessions[command.session_id] = Session(command.device_id, command.incarnation)
+        self.sessions[command.session_id] = command
+        self.set_idle_reason(command.session_id, _UNKNOWN_REASON)
         self.records[command.session_id] = 0
         record = self.records[command.session_id]
         record["is_open"], record["is_standby"] = True, command.is_standby
@@ -109,13 +103,15 @@ class SessionTable:
         return session_ids[is_active], session_ids[~is_active]
 
     def set_idle_reason(self, session_id: int, reason: str) -> None:
-        session = self.sessions[session_id]
-        session.idle_reason, session.idle_reason_time_s = reason, time.monotonic()
+        self._idle_reasons[session_id] = reason, time.monotonic()
 
-    def get_idle_reason(self, session_id: int) -> str:
-        session = self.sessions[session_id]
-        is_current = session.idle_reason and session.idle_reason_time_s > self.records["last_release_s"][session_id]
-        return session.idle_reason if is_current else "unknown"
+    def list_idle_reasons(self, now_s: float) -> dict[int, str]:
+        """Return why each idle session offloads nothing. A reason that precedes its last release is outdated."""
+        reasons = {}
+        for session_id in self.split_by_activity(now_s)[1].tolist():
+            reason, time_s = self._idle_reasons[session_id]
+            reasons[session_id] = reason if time_s > self.records["last_release_s"][session_id] else _UNKNOWN_REASON
+        return reasons
 
     def request_moves(self, fraction: float, now_s: float) -> None:
         """Ask `fraction` of the sessions, and no others, to move: active ones first, and other districts first.

@@ -2,22 +2,22 @@
 
 import gc
 import itertools
-import logging
 import select
 import time
 
 import msgspec
 
 from dpsplit.common.child_process import ParentConnection
-from dpsplit.common.errors import DpsplitError
+from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.edge import admission, worker_messages
 from dpsplit.edge.detection import DetectionService
 from dpsplit.edge.load import MIN_STALL_DURATION_S, compute_target_utilization
+from dpsplit.edge.reporting.exchange import FeedCommand
+from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.secure_socket import SecureSocket
 from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.warm_up import measure_head_duration_s
-from dpsplit.edge.worker_feed import WorkerFeed
 from dpsplit.edge.worker_messages import WorkerReport
 from dpsplit.protocol.signatures import Trust
 
@@ -26,8 +26,6 @@ _POLL_TIMEOUT_S = 0.02
 _MAX_COMMAND_COUNT = 256
 # A running control process collects a report twice a second. A hung one applies no policy and delivers no feed.
 _COMMAND_TIMEOUT_S = 6.0
-
-_logger = logging.getLogger(__name__)
 
 
 class Worker:
@@ -53,10 +51,7 @@ class Worker:
             poller.poll(_POLL_TIMEOUT_S * 1000)
             wake_time_s, wake_cpu_time_s = time.monotonic(), time.thread_time()
             for command in itertools.islice(parent.read_messages(is_blocking=False), _MAX_COMMAND_COUNT):
-                try:
-                    parent.send_message(("", self.run_command(command)))
-                except DpsplitError as error:
-                    parent.send_message((str(error), None))
+                parent.send_message(self.run_command(command))
             start_s = time.monotonic()
             self.service.serve_batch()
             if self.service.flooding_session_ids:
@@ -112,17 +107,16 @@ class Worker:
                 self.service.announcement = command
             case worker_messages.RequestMoves():
                 self._request_moves(command.max_frame_rate)
-            case worker_messages.SetFleetUtilization():
-                self.service.load.target_utilization = compute_target_utilization(command.utilization)
+                self.service.load.target_utilization = compute_target_utilization(command.fleet_utilization)
             case worker_messages.CollectReport():
                 return self._collect_report()
-            case worker_messages.ExchangeFeed():
-                return self._exchange_feed(command.content)
+            case FeedCommand():
+                return self._feed.run_command(command, self._table.list_idle_reasons(time.monotonic()))
         return None
 
     def _collect_report(self) -> WorkerReport:
         service, table, now_s = self.service, self._table, time.monotonic()
-        active_ids, idle_ids = table.split_by_activity(now_s)
+        active_ids, idle_reasons = table.split_by_activity(now_s)[0], table.list_idle_reasons(now_s)
         frame_rate = self._compute_frame_rate(now_s)
         report = WorkerReport(
             closed_session_ids=self._closed_session_ids,
@@ -134,7 +128,7 @@ class Worker:
             has_reached_session=bool(table.records["has_request"][table.list_session_ids()].any()),
             active_session_count=len(active_ids),
             other_district_session_count=int(table.records["is_from_other_district"][active_ids].sum()),
-            idle_reasons={table.sessions[index].device_id: table.get_idle_reason(index) for index in idle_ids.tolist()},
+            idle_reasons={table.sessions[index].device_id: reason for index, reason in idle_reasons.items()},
             frame_rate=frame_rate,
             max_frame_rate=1 / service.load.frame_duration_s,
             spare_frame_rate=service.load.compute_spare_frame_rate(frame_rate, now_s),
@@ -145,23 +139,13 @@ class Worker:
         service.status_counts[:] = service.latency_counts[:] = 0
         return report
 
-    def _exchange_feed(self, content: bytes) -> bytes:
-        _, idle_ids = self._table.split_by_activity(time.monotonic())
-        return self._feed.exchange(content, {index: self._table.get_idle_reason(index) for index in idle_ids.tolist()})
-
 
 def run_worker(parent: ParentConnection) -> None:
-    """Serve until the control process ends. Each answer is an error message, or an empty string and a value."""
+    """Serve until the control process ends. Raise UnavailableError if the worker cannot start."""
     try:
-        start = next(parent.read_messages())
-        try:
-            worker = Worker(start)
-        except (DpsplitError, OSError) as error:
-            parent.send_message((str(error), None))
-            return
-        gc.freeze()
-        parent.send_message(("", worker.sockets[0].getsockname()[1]))
-        worker.serve_forever(parent)
-    except Exception:
-        _logger.exception("the worker has failed")
-        raise
+        worker = Worker(next(parent.read_messages()))
+    except (DpsplitError, OSError) as error:
+        raise UnavailableError(str(error)) from error
+    gc.freeze()
+    parent.send_message(worker.sockets[0].getsockname()[1])
+    worker.serve_forever(parent)

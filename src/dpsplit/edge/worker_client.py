@@ -3,11 +3,12 @@
 import asyncio
 import collections
 import contextlib
+import logging
 import os
 import pkgutil
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
-from typing import Any, TypeAlias
+from typing import Any
 
 from dpsplit.common.child_process import ChildLostError, ChildProcess, ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError, UnavailableError
@@ -23,8 +24,7 @@ _MALLOC_ENVIRONMENT = {
 }
 _WATCHDOG_INTERVAL_S = 0.25
 
-# An error message and a value, or None if the worker has ended.
-Answer: TypeAlias = asyncio.Future[tuple[str, Any] | None]
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,16 +35,16 @@ class WorkerCrashed(Event):
 class WorkerClient:
     def __init__(self, child: ChildProcess) -> None:
         self._child = child
-        self._has_ended = False
-        self._answers: collections.deque[Answer] = collections.deque()
+        self._end_reason = ""
+        self._answers: collections.deque[asyncio.Future[Any]] = collections.deque()
         # For how long a command has waited without any answer. A pause of this process does not count.
         self.stall_duration_s = 0.0
 
-    def send_command(self, command: Start | Command) -> Answer:
-        """Queue `command`. Commands run in the order of these calls."""
+    def send_command(self, command: Start | Command) -> asyncio.Future[Any]:
+        """Queue `command`. Commands run in the order of these calls. The answer is cancelled if the worker ends."""
         self._answers.append(asyncio.get_running_loop().create_future())
-        if self._has_ended:
-            self._answers[-1].set_result(None)
+        if self._end_reason:
+            self._answers[-1].cancel()
         else:
             self._child.send_message(command)
         return self._answers[-1]
@@ -56,26 +56,24 @@ class WorkerClient:
             if self.stall_duration_s >= max_stall_s:
                 raise UnavailableError(f"the process did not answer for {max_stall_s:g} s")
             await asyncio.wait([future], timeout=_WATCHDOG_INTERVAL_S)
-        if (answer := future.result()) is None:
-            raise UnavailableError("the process has ended")
-        error_message, value = answer
-        if error_message:
-            raise DpsplitError(error_message)
-        return value
+        if future.cancelled():
+            raise UnavailableError(self._end_reason)
+        return future.result()
 
     async def read_answers(self, on_event: Callable[[Event], None]) -> None:
         try:
             async for answer in self._child.read_messages():
                 self._answers.popleft().set_result(answer)
                 self.stall_duration_s = 0.0
+        except UnavailableError as error:
+            self._end_reason = str(error)
         except DpsplitError as error:
             if not isinstance(error, ChildLostError):
                 on_event(WorkerCrashed())
         finally:
-            self._has_ended = True
+            self._end_reason = self._end_reason or "the process has ended"
             for future in self._answers:
-                if not future.done():
-                    future.set_result(None)
+                future.cancel()
 
     async def measure_stalls(self) -> None:
         while True:
@@ -96,4 +94,9 @@ async def spawn_worker(on_event: Callable[[Event], None]) -> AsyncIterator[Worke
 
 def _run_worker(parent: ParentConnection) -> None:
     """Only the child imports the compiler."""
-    pkgutil.resolve_name("dpsplit.edge.worker:run_worker")(parent)
+    try:
+        pkgutil.resolve_name("dpsplit.edge.worker:run_worker")(parent)
+    except Exception as error:
+        if not isinstance(error, UnavailableError):
+            _logger.exception("the worker has failed")
+        raise

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from dpsplit.detector.spec import ModelSpec
+from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.protocol.messages import CameraDescription
 
 
@@ -47,18 +48,11 @@ class SetAnnouncement(Struct):
 
 class RequestMoves(Struct):
     max_frame_rate: float  # the worker asks the devices beyond this load to move
-
-
-class SetFleetUtilization(Struct):
-    utilization: float
+    fleet_utilization: float = 0.0
 
 
 class CollectReport(Struct):
     pass
-
-
-class ExchangeFeed(Struct):
-    content: bytes
 
 
 Command = (
@@ -68,9 +62,8 @@ Command = (
     | LoadModel
     | SetAnnouncement
     | RequestMoves
-    | SetFleetUtilization
     | CollectReport
-    | ExchangeFeed
+    | FeedCommand
 )
 
 

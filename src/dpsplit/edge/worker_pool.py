@@ -15,8 +15,9 @@ from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.detector.model import Model, check_model_format
 from dpsplit.edge import worker_messages
 from dpsplit.edge.release_statistics import ReleaseStatistics
+from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.edge.served_models import ServedModels
-from dpsplit.edge.worker_client import Answer, WorkerClient, spawn_worker
+from dpsplit.edge.worker_client import WorkerClient, spawn_worker
 from dpsplit.edge.worker_messages import LoadModel
 from dpsplit.edge.worker_state import MAX_STALL_S, WorkerState
 from dpsplit.protocol.budget_messages import Grant
@@ -61,7 +62,7 @@ class WorkerPool:
         self._failures: dict[int, str] = {}  # by index: why the worker was last replaced
         self._assignments: dict[str, _Assignment] = {}
         self._models = ServedModels()
-        self._feed_answers: list[Answer] = []
+        self._feed_answers: list[asyncio.Future[bytes]] = []
         self._model_lock = asyncio.Lock()
         self._announcement = worker_messages.SetAnnouncement(latest_version=0, is_stopped=False)
 
@@ -149,18 +150,15 @@ class WorkerPool:
     def apply_statement(self, statement: FleetStatement) -> None:
         self._update_announcement(is_stopped=statement.is_offloading_stopped, statement_number=statement.device_number)
 
-    async def exchange_feed(self, content: bytes) -> list[bytes]:
+    async def exchange_feed(self, command: FeedCommand) -> list[bytes]:
         """A stalled worker gets every command too, and a later call returns its answers, so that no count is lost."""
-        command = worker_messages.ExchangeFeed(content)
         answers = {worker: worker.client.send_command(command) for worker in self._workers.values()}
         self._feed_answers += answers.values()
         if awaited := [answer for worker, answer in answers.items() if not worker.is_stalled]:
             await asyncio.wait(awaited, timeout=_FEED_TIMEOUT_S)
-        results = [answer.result() for answer in self._feed_answers if answer.done()]
+        outputs = [answer.result() for answer in self._feed_answers if answer.done() and not answer.cancelled()]
         self._feed_answers = [answer for answer in self._feed_answers if not answer.done()]
-        if error_message := next((message for message, _ in filter(None, results) if message), None):
-            raise DpsplitError(error_message)
-        return [output for _, output in filter(None, results)]
+        return outputs
 
     def _update_announcement(self, **changes: int) -> None:
         self._announcement = msgspec.structs.replace(self._announcement, **changes)

@@ -9,10 +9,10 @@ from typing import NamedTuple
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.protocol.feed_messages import (
+    FramePart,
     ReadFramesRequest,
     ReadFramesResponse,
     ReleasePicture,
-    ReportPart,
     TrackedFrame,
 )
 
@@ -57,7 +57,7 @@ class LiveFrames:
         }
         return list(self._watches)
 
-    def add_part(self, part: ReportPart) -> None:
+    def add_part(self, part: FramePart) -> None:
         """A release that two edges tracked enters once."""
         for frame in part.frames:
             watch, release = self._watches.get(frame.device_id), (frame.incarnation, frame.sequence)

@@ -39,11 +39,11 @@ from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import CoverageRequest, CoverageResponse, HourPage
 from dpsplit.protocol.feed_messages import (
+    FramePart,
     LivenessReport,
     LivenessResponse,
     ReadFramesRequest,
     ReadFramesResponse,
-    ReportPart,
 )
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.layout_table import LayoutTable
@@ -154,7 +154,7 @@ class _FeedService:
     async def _report_liveness(self, caller: Identity, report: LivenessReport) -> LivenessResponse:
         self._clock.add_vote(caller.name, report.wall_time_s, report.feed_time_s)
         for content in report.frame_parts:
-            self._live_frames.add_part(decode_message(bytes(content), ReportPart))
+            self._live_frames.add_part(decode_message(bytes(content), FramePart))
 
         def add_streams() -> None:
             now_s = self._clock.get_time_s()

@@ -4,23 +4,19 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
 
-from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.layout_table import BUCKET_COUNT
-from dpsplit.protocol.messages import CameraDescription, Count, Name
+from dpsplit.protocol.messages import Count, Name
 from dpsplit.protocol.method import Method
 
 REPORT_INTERVAL_S = 0.25
-SUMMARY_INTERVAL_S = 1  # divides a minute
 MAX_REPORT_BYTES = 8 * 2**20
 LIVENESS_INTERVAL_S = 5
 
 Corners = tuple[float, float, float, float]
-ClassIndex = Annotated[int, Meta(ge=0, le=255)]
 SmallCount = Annotated[int, Meta(ge=0, lt=2**31)]
-# These admit any clock, also a wrong one: a value out of range makes the service drop the whole part.
+# This admits any clock, also a wrong one: a value out of range makes the service refuse the whole report.
 UnixTime = Annotated[float, Meta(gt=-(2**40), lt=2**40)]
-Minute = Annotated[int, Meta(gt=-(2**40), lt=2**40)]
 ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate"]
 
 
@@ -55,68 +51,11 @@ class ReleasePicture(Struct):
     cells: Annotated[list[FeedBox], Meta(max_length=1024)]
 
 
-class Crossing(Struct, array_like=True, gc=False):
-    """A track passed a line between the releases `first_sequence` and `sequence`. A stream is one edge session."""
+class FramePart(Struct):
+    """Frames of watched cameras. A part is small, so that an edge can drop the oldest ones for a slow service."""
 
-    device_id: Name
-    incarnation: Count
-    stream_id: Count
-    first_sequence: Count
-    sequence: Count
-    time_s: UnixTime  # when the release of `sequence` arrived
-    minute: Minute  # in which it was tracked, since the Unix epoch
-    model_version: Count
-    layout_id: Count
-    line_index: Annotated[int, Meta(ge=0, lt=MAX_LINE_COUNT)]
-    class_index: ClassIndex
-    direction_index: Annotated[int, Meta(ge=0, le=1)]
-    track_id: Count
-    session_epoch: Count = 0
-
-
-class Occupancy(Struct, array_like=True, gc=False):
-    zone_index: Annotated[int, Meta(ge=0, lt=MAX_ZONE_COUNT)]
-    class_index: ClassIndex
-    total_count: SmallCount  # summed over frames
-    max_count: SmallCount
-
-
-class StreamSummary(Struct, array_like=True, gc=False):
-    """The frames of one stream since its previous summary. They share a minute, a layout and class names."""
-
-    device_id: Name
-    incarnation: Count
-    stream_id: Count
-    time_s: UnixTime
-    duration_s: UnixTime
-    frame_count: SmallCount
-    last_sequence: Count
-    last_release_time_s: UnixTime
-    model_version: Count
-    layout_id: Count
-    minute: Minute
-    observed_seconds: Annotated[int, Meta(ge=0, lt=2**60)]  # bit i: counting ran during second i of `minute`
-    observed_frame_count: SmallCount
-    occupancies: list[Occupancy]
-    view_state: ViewState
-    idle_reason: Annotated[str, Meta(max_length=32)]
-    is_closed: bool
-    camera: CameraDescription | None  # absent once the feed service has it
-    session_epoch: Count = 0
-
-
-class ReportPart(Struct):
-    class_names: dict[int, tuple[str, ...]]  # by model version
-    crossings: list[Crossing] = []
-    summaries: list[StreamSummary] = []
-    frames: list[TrackedFrame] = []  # of watched cameras
+    frames: list[TrackedFrame] = []
     pictures: dict[str, ReleasePicture] = {}
-
-
-class LayoutUpdate(Struct, array_like=True, gc=False):
-    device_id: str
-    layout_id: int
-    layout: bytes  # an encoded CameraLayout
 
 
 class StreamLiveness(Struct, array_like=True, gc=False):
@@ -141,7 +80,7 @@ class LivenessReport(Struct):
     feed_time_s: UnixTime | None  # the time of the feed service that the edge last followed
     layout_digests: bytes | None  # of the edge's LayoutTable; None if another service supplies it
     streams: list[StreamLiveness]
-    frame_parts: list[Raw]  # encoded ReportPart values
+    frame_parts: list[Raw]  # encoded FramePart values
 
 
 class LivenessResponse(Struct):

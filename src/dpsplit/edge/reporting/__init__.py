@@ -1,1 +1,1 @@
-"""What an edge's control process gives to the feed services: counts, which it keeps on disk, and liveness."""
+"""What an edge gives to the feed services and the broker: counts, which it keeps on disk, liveness and tracks."""

@@ -18,28 +18,22 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.common.events import Event
 from dpsplit.common.tasks import run_concurrently, run_for_each
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput
-from dpsplit.edge.feed_mqtt import DetectionPublisher
+from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
+from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.count_messages import (
-    COUNT_REPORT_INTERVAL_S,
-    ShapeNames,
-)
+from dpsplit.protocol.count_messages import COUNT_REPORT_INTERVAL_S, ShapeNames
 from dpsplit.protocol.feed_messages import (
     LIVENESS_INTERVAL_S,
     REPORT_INTERVAL_S,
     REPORT_LIVENESS,
-    LayoutUpdate,
     LivenessReport,
     LivenessResponse,
-    ReportPart,
     StreamLiveness,
-    StreamSummary,
 )
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.layout_table import LayoutTable
@@ -57,7 +51,7 @@ _logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True, slots=True)
 class CrossingsFound(Event):
-    parts: list[bytes]  # encoded ReportPart values, before they are reported
+    device_ids: list[str]  # one for each crossing, before it is reported
 
 
 @dataclass(slots=True)
@@ -90,7 +84,7 @@ class EdgeFeed:
         """Why counts do not reach this edge's disk. They still reach the feed services."""
         return self._outbox.problem
 
-    async def run_forever(self, exchange: Callable[[bytes], Awaitable[list[bytes]]]) -> None:
+    async def run_forever(self, exchange: Callable[[FeedCommand], Awaitable[list[bytes]]]) -> None:
         """`exchange` passes a command to every live worker's WorkerFeed, and returns the answers."""
         settings = self._runtime.configuration.feed
         publisher = DetectionPublisher(self._runtime, settings) if settings else None
@@ -100,7 +94,7 @@ class EdgeFeed:
             start_s = time.monotonic()
             while True:
                 command = self._build_command(needs_snapshot=bool(publisher and publisher.needs_snapshot))
-                outputs = [decode_message(answer, FeedOutput) for answer in await exchange(encode_message(command))]
+                outputs = [decode_message(answer, FeedOutput) for answer in await exchange(command)]
                 for output in outputs:
                     self._add_output(output)
                 if publisher and command.needs_snapshot:
@@ -132,19 +126,17 @@ class EdgeFeed:
     def _add_output(self, output: FeedOutput) -> None:
         """A recording does not say when it was made, so nothing of it is counted."""
         self._unsent_layout_ids.update(output.new_device_ids)
-        if output.crossing_parts:
-            self._runtime.emit_event(CrossingsFound(output.crossing_parts))
-        parts = [decode_message(content, ReportPart) for content in output.summary_parts + output.crossing_parts]
-        for part in parts:
-            for summary in part.summaries:
-                self._add_liveness(summary)
-                if summary.view_state == "clear" and summary.device_id in self._moved_ids:
-                    summary.view_state = "moved"
-                if not self._is_recorded(summary.stream_id):
-                    self._builder.add_summary(summary, part.class_names)
-            for crossing in part.crossings:
-                if not self._is_recorded(crossing.stream_id):
-                    self._builder.add_crossing(crossing, part.class_names)
+        if output.crossings:
+            self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
+        for summary in output.summaries:
+            self._add_liveness(summary)
+            if summary.view_state == "clear" and summary.device_id in self._moved_ids:
+                summary.view_state = "moved"
+            if not self._is_recorded(summary.stream_id):
+                self._builder.add_summary(summary, output.class_names)
+        for crossing in output.crossings:
+            if not self._is_recorded(crossing.stream_id):
+                self._builder.add_crossing(crossing, output.class_names)
         for queue in self._queues.values():
             queue.add_frame_parts(output.frame_parts)
 

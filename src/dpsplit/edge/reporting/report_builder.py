@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from dpsplit.edge.reporting.exchange import Crossing, StreamItem, StreamSummary
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.count_messages import (
     FLAGS,
@@ -18,12 +19,9 @@ from dpsplit.protocol.count_messages import (
     CountReport,
     ShapeNames,
 )
-from dpsplit.protocol.feed_messages import Crossing, StreamSummary
 
 # Two sessions that see one crossing date it within this many releases of each other.
 MAX_CROSSING_RELEASE_COUNT = 30
-
-
 _MAX_TIME_MS = 2**31 - 1
 
 # The device, the layout, the class names, the incarnation, the session's epoch, the stream's identifier and the minute.
@@ -84,7 +82,7 @@ class ReportBuilder:
         }
         return self._build_report(records, {})
 
-    def _get_key(self, item: Crossing | StreamSummary, class_names: Mapping[int, tuple[str, ...]]) -> _StreamKey | None:
+    def _get_key(self, item: StreamItem, class_names: Mapping[int, tuple[str, ...]]) -> _StreamKey | None:
         """Return None for a camera without lines and zones."""
         names = class_names.get(item.model_version)
         if item.layout_id not in self._shape_names or names is None or not 0 <= item.minute < 2**31:

@@ -11,10 +11,8 @@ from numpy.typing import NDArray
 
 from dpsplit.edge.reporting.edge_feed import CrossingsFound
 from dpsplit.feed.events import CrossingsStored
-from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status
-from dpsplit.protocol.feed_messages import ReportPart
 from dpsplit.simulation.checker.device_history import DeviceHistory
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.feed_observer import Answer, DeviceObservations
@@ -133,8 +131,7 @@ def _summarize_events(runs: Iterable[EventLog], summary: Summary) -> None:
     stored: dict[tuple[object, ...], list[_StoredCrossing]] = collections.defaultdict(list)
     for events in runs:
         for _, report in events.iterate_events(CrossingsFound):
-            for content in report.parts:
-                found.update(crossing.device_id for crossing in decode_message(content, ReportPart).crossings)
+            found.update(report.device_ids)
         for _, batch in events.iterate_events(CrossingsStored):
             for index, series, first_sequence, sequence, _, track_id in batch.report.crossings.view(
                 CROSSING_DTYPE

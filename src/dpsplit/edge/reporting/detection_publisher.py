@@ -9,7 +9,7 @@ import numpy as np
 
 from dpsplit.configuration.feed import FeedSettings
 from dpsplit.detector.replies import decode_reply
-from dpsplit.edge.feed_exchange import TRACK_DTYPE, FeedOutput, LatestFrame, round_boxes
+from dpsplit.edge.reporting.exchange import TRACK_DTYPE, FeedOutput, LatestFrame, round_boxes
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack
 from dpsplit.transport.mqtt import FeedFrame, FeedMessage, connect_broker
 from dpsplit.transport.runtime import Runtime

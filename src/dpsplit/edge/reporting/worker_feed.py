@@ -10,15 +10,13 @@ from numpy.typing import NDArray
 
 from dpsplit.detector.replies import MAX_REPLY_SIZE_BYTES
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.edge import feed_exchange
-from dpsplit.edge.feed_exchange import FeedCommand, FeedOutput, LatestFrame, Releases
-from dpsplit.edge.feed_streams import Stream, StreamTable
-from dpsplit.edge.feed_watch import WatchedCameras
+from dpsplit.edge.reporting.exchange import Crossing, FeedCommand, FeedOutput, LatestFrame, LayoutUpdate, Releases
+from dpsplit.edge.reporting.stream_table import Stream, StreamTable
+from dpsplit.edge.reporting.watched_cameras import WatchedCameras
 from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import TIMESTAMP_MODULUS
-from dpsplit.protocol.feed_messages import Crossing, LayoutUpdate
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.tracking.counting import TrackCounter
 from dpsplit.tracking.head import Head
@@ -111,9 +109,9 @@ class WorkerFeed:
         np.add.at(self._table.totals["frame_count"], releases.session_ids[releases.is_counted], 1)
         self._watched.add_untracked_releases(releases)
 
-    def exchange(self, content: bytes, idle_reasons: dict[int, str] | None = None) -> bytes:
-        """Apply an encoded FeedCommand, and return an encoded FeedOutput. `idle_reasons` are by session."""
-        command, table = decode_message(content, FeedCommand), self._table
+    def run_command(self, command: FeedCommand, idle_reasons: dict[int, str] | None = None) -> bytes:
+        """Apply `command`, and return an encoded FeedOutput. `idle_reasons` are by session."""
+        table = self._table
         table.idle_reasons = idle_reasons or {}
         self._advance_time()
         session_ids = table.get_session_ids()
@@ -125,13 +123,12 @@ class WorkerFeed:
         self._command = command
         if command.layouts or self._layout_updates:
             self._apply_layouts({update.device_id: update for update in command.layouts})
-        names = self._class_names
         output = FeedOutput(
             new_device_ids=list(self._new_device_ids),
-            crossing_parts=feed_exchange.encode_parts(names, "crossings", self._crossings),
-            summary_parts=feed_exchange.encode_parts(names, "summaries", table.summaries),
+            class_names=self._class_names,
+            crossings=self._crossings,
+            summaries=table.summaries,
             frame_parts=self._watched.take_parts(),
-            class_names=names if command.needs_snapshot else {},
             snapshot=self._take_snapshot(session_ids) if command.needs_snapshot else [],
         )
         self._crossings, table.summaries = [], []
@@ -205,34 +202,15 @@ class WorkerFeed:
         session_ids, table = crossings["session_id"], self._table
         totals = table.totals[session_ids]
         lags_s = (totals["last_timestamp_ms"] - crossings["timestamp_ms"]) % TIMESTAMP_MODULUS / 1000
-        columns = (
+        columns = (  # the session, and the last fields of a Crossing
             session_ids,
-            np.maximum(crossings["first_sequence"], self._first_counted_sequences[session_ids]),
-            totals["last_release_time_s"] - lags_s.clip(max=1),
             totals["model_version"],
-            crossings[["sequence", "line_index", "class_index", "direction_index", "track_id"]],
+            totals["last_release_time_s"] - lags_s.clip(max=1),
+            np.maximum(crossings["first_sequence"], self._first_counted_sequences[session_ids]),
+            *(crossings[name] for name in ("sequence", "line_index", "class_index", "direction_index", "track_id")),
         )
-        for session_id, first_sequence, time_s, version, values in zip(
-            *(item.tolist() for item in columns), strict=True
-        ):
-            stream, (sequence, line_index, class_index, direction_index, track_id) = self._streams[session_id], values
-            crossing = Crossing(
-                device_id=stream.device_id,
-                incarnation=stream.incarnation,
-                stream_id=stream.stream_id,
-                first_sequence=first_sequence,
-                sequence=sequence,
-                time_s=time_s,
-                minute=table.minute,
-                model_version=version,
-                layout_id=stream.layout_id,
-                line_index=line_index,
-                class_index=class_index,
-                direction_index=direction_index,
-                track_id=track_id,
-                session_epoch=stream.epoch,
-            )
-            self._crossings.append(crossing)
+        for session_id, *values in zip(*(column.tolist() for column in columns), strict=True):
+            self._crossings.append(Crossing(*self._streams[session_id].get_identifiers(), table.minute, *values))
 
     def _take_snapshot(self, session_ids: NDArray[np.intp]) -> list[LatestFrame]:
         totals = self._table.totals

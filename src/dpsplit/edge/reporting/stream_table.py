@@ -10,13 +10,14 @@ from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Letterbox
 from dpsplit.edge.compilation import compile_cached
-from dpsplit.edge.feed_exchange import TRACK_DTYPE, Releases
+from dpsplit.edge.reporting.exchange import TRACK_DTYPE, Occupancy, Releases, StreamSummary
 from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
-from dpsplit.protocol.feed_messages import SUMMARY_INTERVAL_S, Occupancy, StreamSummary, ViewState
+from dpsplit.protocol.feed_messages import ViewState
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames
 from dpsplit.tracking.scene_states import COVERED, SCENE_STATES
 
+_SUMMARY_INTERVAL_S = 1  # divides a minute
 _MIN_SILENCE_TIMEOUT_S = 2.0
 _SILENCE_TIMEOUT_FRAME_COUNT = 2.5
 _TOTALS_DTYPE = np.dtype(
@@ -50,6 +51,10 @@ class Stream:
     epoch: int = 0
     layout_id: int = 0
     is_described: bool = False
+
+    def get_identifiers(self) -> tuple[str, int, int, int, int]:
+        """Return the first fields of a StreamItem."""
+        return self.device_id, self.incarnation, self.epoch, self.stream_id, self.layout_id
 
     @functools.cached_property
     def letterbox(self) -> Letterbox:
@@ -159,7 +164,7 @@ class StreamTable:
 
     def advance_time(self, time_s: float) -> None:
         """Summarise every stream at the end of each interval, so that no summary spans two minutes."""
-        if time_s // SUMMARY_INTERVAL_S != self.time_s // SUMMARY_INTERVAL_S:
+        if time_s // _SUMMARY_INTERVAL_S != self.time_s // _SUMMARY_INTERVAL_S:
             session_ids = self.get_session_ids()
             if time_s // 60 > self.minute:
                 _end_minute(self.totals, session_ids, float(time_s), self.minute)
@@ -198,21 +203,15 @@ class StreamTable:
         for session_id, totals, occupancy in zip(
             session_ids.tolist(), self.totals.take(session_ids).tolist(), occupancies, strict=True
         ):
-            start_s, frame_count, seconds, observed_count, sequence, state, _, _, release_time_s, *_, version, _ = (
-                totals
-            )
+            start_s, frame_count, seconds, observed_count, _, state, _, _, release_time_s, *_, version, _ = totals
             stream = self.streams[session_id]
             summary = StreamSummary(
-                device_id=stream.device_id,
-                incarnation=stream.incarnation,
-                stream_id=stream.stream_id,
+                *stream.get_identifiers(),
                 time_s=time_s,
                 duration_s=max(0.0, time_s - start_s),
                 frame_count=frame_count,
-                last_sequence=sequence,
                 last_release_time_s=release_time_s,
                 model_version=version,
-                layout_id=stream.layout_id,
                 minute=minute,
                 observed_seconds=seconds,
                 observed_frame_count=observed_count,
@@ -221,7 +220,6 @@ class StreamTable:
                 idle_reason=self.idle_reasons.get(session_id, ""),
                 is_closed=is_closed,
                 camera=None if stream.is_described else stream.camera,
-                session_epoch=stream.epoch,
             )
             self.summaries.append(summary)
             stream.is_described = True

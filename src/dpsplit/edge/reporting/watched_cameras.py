@@ -3,20 +3,27 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.detector.frames import Boxes
 from dpsplit.detector.replies import decode_reply
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.edge.feed_exchange import Releases, build_feed_boxes, build_feed_tracks, encode_parts
-from dpsplit.edge.feed_streams import Stream
+from dpsplit.edge.reporting.exchange import Releases, round_boxes
+from dpsplit.edge.reporting.stream_table import Stream
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.feed_messages import ReleasePicture, ReportPart, TrackedFrame
+from dpsplit.protocol.feed_messages import FeedBox, FeedTrack, FramePart, ReleasePicture, TrackedFrame
 from dpsplit.tracking.records import TrackedFrames
+
+_PART_FRAME_COUNT = 128
+
+
+def _build_boxes(boxes: Boxes, class_names: tuple[str, ...]) -> list[FeedBox]:
+    return [FeedBox(class_names[index], score, box) for box, score, index in round_boxes(boxes)]
 
 
 def _build_picture(spec: ModelSpec, payload: NDArray[np.uint8], sequence: int, cost: int) -> ReleasePicture:
     layout = spec.layout
     cells = layout.decode_payload(payload[: layout.get_level(cost).payload_size_bytes].tobytes())
-    return ReleasePicture(build_feed_boxes(layout.grid.decode_boxes(cells, sequence), spec.class_names))
+    return ReleasePicture(_build_boxes(layout.grid.decode_boxes(cells, sequence), spec.class_names))
 
 
 class WatchedCameras:
@@ -41,7 +48,7 @@ class WatchedCameras:
         for index in self._list_indexes(releases):
             frame, cost = self._build_frame(releases, index), int(releases.costs[index])
             reply = decode_reply(replies[index, : reply_sizes[index]].tobytes())
-            frame.boxes = build_feed_boxes(reply.boxes, spec.class_names)
+            frame.boxes = _build_boxes(reply.boxes, spec.class_names)
             self._waiting_frames[releases.session_ids[index]][frame.sequence] = frame, spec.class_names
             if frame.device_id not in self._pictures:
                 self._pictures[frame.device_id] = _build_picture(spec, releases.payloads[index], frame.sequence, cost)
@@ -57,17 +64,19 @@ class WatchedCameras:
             ["session_id", "sequence", "track_start", "track_count"]
         ].tolist():
             if waiting := self._waiting_frames[session_id].pop(sequence, None):
-                (frame, class_names), tracks = waiting, tracked.tracks[start : start + count]
+                (frame, names), tracks = waiting, tracked.tracks[start : start + count]
                 boxes = np.column_stack([tracks["box"], tracks["score"], tracks["class_index"]])
-                frame.tracks = build_feed_tracks(boxes, tracks["track_id"], class_names)
+                rows = zip(round_boxes(boxes), tracks["track_id"].tolist(), strict=True)
+                frame.tracks = [FeedTrack(names[index], score, box, track_id) for (box, score, index), track_id in rows]
                 self._frames.append(frame)
 
     def take_parts(self) -> list[bytes]:
-        parts = encode_parts({}, "frames", self._frames)
+        starts = range(0, len(self._frames), _PART_FRAME_COUNT)
+        parts = [FramePart(self._frames[start : start + _PART_FRAME_COUNT]) for start in starts]
         if self._pictures:
-            parts.append(encode_message(ReportPart({}, pictures=self._pictures)))
+            parts.append(FramePart(pictures=self._pictures))
         self._frames, self._pictures = [], {}
-        return parts
+        return list(map(encode_message, parts))
 
     def _list_indexes(self, releases: Releases) -> list[int]:
         if not self._waiting_frames:

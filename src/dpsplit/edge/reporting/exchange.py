@@ -1,0 +1,116 @@
+"""The feed's messages between an edge's control process and its workers."""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from dpsplit.detector.frames import Boxes
+from dpsplit.protocol.feed_messages import ViewState
+from dpsplit.protocol.messages import CameraDescription
+
+TRACK_DTYPE = np.dtype([("track_id", np.int64), ("box", np.float32, 6)])
+
+
+class Releases(NamedTuple):
+    """Valid releases, one per row. `is_counted` is false for those that their device has sent without an epoch."""
+
+    session_ids: NDArray[np.intp]
+    sequences: NDArray[np.int64]
+    timestamps_ms: NDArray[np.int64]
+    costs: NDArray[np.int64]
+    versions: NDArray[np.int64]
+    is_counted: NDArray[np.bool_]
+    payloads: NDArray[np.uint8]
+
+
+class LayoutUpdate(Struct, gc=False):
+    device_id: str
+    layout_id: int
+    layout: bytes  # an encoded CameraLayout
+
+
+class FeedCommand(Struct):
+    clock_offset_s: float  # the feed service's wall time minus this machine's monotonic time
+    layouts: list[LayoutUpdate] = []
+    watched_device_ids: list[str] = []
+    needs_snapshot: bool = False
+
+
+class LatestFrame(Struct, array_like=True, gc=False):
+    """A device's newest answered release, and its tracks as of the older release `tracked_sequence`."""
+
+    device_id: str
+    incarnation: int
+    sequence: int
+    timestamp_ms: int
+    model_version: int
+    reply: bytes
+    tracked_sequence: int
+    tracks: bytes  # TRACK_DTYPE records
+
+
+class StreamItem(Struct, array_like=True, gc=False):
+    """Something that a worker has counted in one stream. A stream is one session that has an epoch."""
+
+    device_id: str
+    incarnation: int
+    session_epoch: int
+    stream_id: int
+    layout_id: int
+    minute: int  # in which it was tracked, since the Unix epoch
+    model_version: int
+
+
+class Crossing(StreamItem):
+    """A track passed a line between the releases `first_sequence` and `sequence`."""
+
+    time_s: float  # when the release of `sequence` arrived
+    first_sequence: int
+    sequence: int
+    line_index: int
+    class_index: int
+    direction_index: int
+    track_id: int
+
+
+class Occupancy(Struct, array_like=True, gc=False):
+    zone_index: int
+    class_index: int
+    total_count: int  # summed over frames
+    max_count: int
+
+
+class StreamSummary(StreamItem):
+    """The frames of one stream since its previous summary. They share a minute, a layout and class names."""
+
+    time_s: float
+    duration_s: float
+    frame_count: int
+    last_release_time_s: float
+    observed_seconds: int  # bit i: counting ran during second i of `minute`
+    observed_frame_count: int
+    occupancies: list[Occupancy]
+    view_state: ViewState
+    idle_reason: str
+    is_closed: bool
+    camera: CameraDescription | None  # in the stream's first summary only
+
+
+class FeedOutput(Struct):
+    """A worker's output since its previous one. It travels encoded, which is faster than pickling it."""
+
+    new_device_ids: list[str]  # whose layouts the worker needs
+    class_names: dict[int, tuple[str, ...]]  # by model version
+    crossings: list[Crossing]
+    summaries: list[StreamSummary]
+    frame_parts: list[bytes]  # encoded FramePart values
+    snapshot: list[LatestFrame]
+
+
+def round_boxes(boxes: Boxes) -> list[tuple[tuple[float, float, float, float], float, int]]:
+    """Return the corners, score and class index of each box, at the precision that the feed publishes."""
+    values = boxes.astype(np.float64)
+    corners = map(tuple, values[:, :4].round(1).tolist())
+    return list(zip(corners, values[:, 4].round(3).tolist(), values[:, 5].astype(np.intp).tolist(), strict=True))
