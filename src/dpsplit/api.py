@@ -14,7 +14,7 @@ import numpy as np
 from dpsplit.camera.calibration import Calibration, Mask, build_calibration, load_calibration
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
-from dpsplit.device.camera_device import CameraDevice, CameraOptions
+from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.results import Box, FrameResult, ResultFormat
 from dpsplit.launcher.device_runtime import open_device_runtime
@@ -154,8 +154,7 @@ class Detector:
             view = self._calibrated.result().build_view(fps=self._fps, warp_secret=warp_secret)
             self._loop = asyncio.get_running_loop()
             self._format = ResultFormat(runtime.name, view.letterbox, self._min_score)
-            options = CameraOptions(camera=Camera(view=view), edge_name=self._edge_name, awaits_results=True)
-            self._device = CameraDevice(runtime, options)
+            self._device = CameraDevice(runtime, Camera(view=view, awaits_results=True), self._edge_name)
             await self._device.run_with_producer(serve_calls())
 
     async def _detect_frame(self, pixels: Pixels) -> FrameResult:

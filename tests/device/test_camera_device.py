@@ -15,7 +15,7 @@ from dpsplit.camera.video import parse_source, probe_source
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device.camera_device import CameraDevice, CameraOptions
+from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, Frame, Reason
 from dpsplit.device.video_pipeline import VideoJob, VideoPipeline
 from dpsplit.protocol.identity import Role
@@ -53,7 +53,7 @@ async def run_live_camera(cluster):
             await asyncio.sleep(start_s + (index + 1) / 15 - time.monotonic())
 
     camera, results = Camera(view=CALIBRATION.build_view(fps=15, warp_secret=b"a")), []
-    device = CameraDevice(await cluster.enroll_device(), CameraOptions(camera=camera))
+    device = CameraDevice(await cluster.enroll_device(), camera)
     task = asyncio.create_task(device.run_with_producer(produce_frames()))
     try:
         await wait_until(lambda: task.done() or (results and results[-1].source == "offloaded"))

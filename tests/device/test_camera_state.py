@@ -12,7 +12,6 @@ from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.camera_state import CameraStateMachine, SourceKind
-from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Frame, Reason
 from dpsplit.device.link_messages import TicksPaused
 from dpsplit.device.pacing import Pacing
@@ -47,9 +46,15 @@ class Camera:
     def __init__(self, source_kind=SourceKind.FILE, candidates=((9, 9, 30, 60, 0.9, 0),)):
         self.now_s, self.results, self.messages = time.monotonic(), [], []
         self.frame_count = self.tick_count = self.outcome_count = 0
-        self.processor = FrameProcessor(ConstantDetector(candidates), PROFILE, self.results.append)
-        options = {"send_message": self.messages.append, "get_time_s": lambda: self.now_s}
-        self.machine = CameraStateMachine(self.processor, Pacing(period_s=1 / 15, lead_s=0.04), source_kind, **options)
+        self.machine = CameraStateMachine(
+            ConstantDetector(candidates),
+            PROFILE,
+            Pacing(period_s=1 / 15, lead_s=0.04),
+            source_kind,
+            send_message=self.messages.append,
+            on_result=self.results.append,
+            get_time_s=lambda: self.now_s,
+        )
 
     def submit_frame(self, fps=15):
         pixels = np.full((192, 256, 3), self.frame_count % 256, np.uint8)
@@ -133,7 +138,7 @@ def test_training_frame_is_masked_and_comes_with_its_predecessor():
     for index in range(4):
         camera.issue_request(is_training_frame=index == 3)
         camera.submit_frame()
-    [frame] = camera.processor.take_training_frames()
+    [frame] = camera.machine.training_frames
     assert [set(np.unique(pixels)) for pixels in frame[:2]] == [{2, PADDING_VALUE}, {3, PADDING_VALUE}]
 
 

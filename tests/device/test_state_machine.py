@@ -134,6 +134,10 @@ class World:
                 if (reply_status := status if request[1].kind == Kind.RELEASE else Status.OK) is not None:
                     self.answer_request(request, reply_status)
 
+    def request_training_frames(self, duration_s):
+        for machine in (self.machine, self.twin):
+            machine.training_times_s[:] = [self.now_s + duration_s * index / 4 for index in range(4)]
+
     def list_actions(self, action_type):
         return [action for action in self.actions if isinstance(action, action_type)]
 
@@ -282,7 +286,7 @@ class DeviceRules(RuleBasedStateMachine):
 
     @rule()
     def request_training_frames(self):
-        self.world.give_input(transitions.TrainingFramesRequested(4, 1.0))
+        self.world.request_training_frames(1.0)
 
     def teardown(self):
         if hasattr(self, "world"):
@@ -357,7 +361,7 @@ def test_no_frame_is_released_after_the_lease_until_it_is_renewed():
 
 def test_training_frames_are_spread_over_their_duration_and_are_released_too():
     world = World().go_online()
-    world.give_input(transitions.TrainingFramesRequested(4, 0.9))
+    world.request_training_frames(0.9)
     world.run_frames(FPS)
     assert [index for index, order in enumerate(world.orders) if order.is_training_frame] == [0, 4, 7, 11]
     assert all(order.release_cost for order in world.orders)

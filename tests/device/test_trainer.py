@@ -3,17 +3,15 @@
 import asyncio
 import collections
 import contextlib
-import itertools
-import types
 
 import numpy as np
 import pytest
 
 from dpsplit.accountant.server import run_accountant
 from dpsplit.aggregation.masking import build_mechanism
-from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import trainer as trainer_module
+from dpsplit.device.link_messages import ComputeUpdate, UpdateComputed
 from dpsplit.device.trainer import UPLOAD_FILE_NAME, Schedule, Trainer, draw_schedule
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.privacy.accounting import compute_update_cost
@@ -63,29 +61,39 @@ class TrainerHarness(Network):
             await edge.handlers[SYNC_EDGE](None, SyncEdgeRequest(0, round_number, announcement, b"", [DEVICE_ID], 0))
 
     @contextlib.asynccontextmanager
-    async def run_trainer(self, compute_update=None, get_frame_count=lambda: 4):
+    async def run_trainer(
+        self, build_update=lambda due_at_s: UpdateComputed(due_at_s, UPDATE), tick_interval_s=0.01, tick_count=2**32
+    ):
         def record_event(event):
             self.events[event.name].append(event.get_values())
 
-        async def get_update(model, mechanism, timeout_s):
-            return UPDATE
+        def take_update():
+            return build_update(
+                [each for each in self.events["messages"] if isinstance(each, ComputeUpdate)][-1].due_at_s
+            )
 
+        async def issue_ticks():
+            for _ in range(tick_count):
+                await wait_until(lambda: frame_times_s)
+                await asyncio.sleep(tick_interval_s)
+                self.events["training_ticks"].append(frame_times_s.pop(0))
+
+        frame_times_s = []
         trainer = Trainer(
             self.deployment.build_runtime(Role.DEVICE, DEVICE_ID, network=self, on_event=record_event),
-            types.SimpleNamespace(
-                start_up_s=0, compute_update=compute_update or get_update, discard_training_frames=lambda: None
-            ),
             fps=15,
-            request_frames=self.events["frames_requested"].append,
-            get_frame_count=get_frame_count,
+            send_message=self.events["messages"].append,
+            take_update=take_update,
+            frame_times_s=frame_times_s,
             fetch_parent=lambda parameters: asyncio.sleep(0, MODEL),
             get_edge=lambda: self.deployment.configuration.edges[self.edge_index],
         )
         trainer.observe_invitation(1)
         async with asyncio.TaskGroup() as task_group:
-            task = task_group.create_task(trainer.join_rounds())
+            tasks = [task_group.create_task(coroutine) for coroutine in (trainer.join_rounds(), issue_ticks())]
             yield trainer
-            task.cancel()
+            for task in tasks:
+                task.cancel()
 
     async def read_spend(self):
         async with open_operator(self.deployment) as operator:
@@ -114,7 +122,7 @@ async def test_upload_holds_the_update_of_the_requested_frames(harness):
     async with harness.run_trainer():
         [(_, request)] = await wait_until(lambda: harness.sent_uploads)
     [event] = harness.events["upload_created"]
-    assert [item.frame_count for item in harness.events["frames_requested"][:2]] == [4, 0]
+    assert len(harness.events["training_ticks"]) == 4
     assert np.array_equal(event["clipped_update"], UPDATE)
     assert event["values"] in request
 
@@ -169,15 +177,14 @@ async def test_upload_that_cannot_be_stored_is_neither_charged_nor_sent(harness,
 
 
 async def test_capture_is_extended_until_the_training_frames_are_complete(harness):
-    poll_counts = itertools.count()
-    async with harness.run_trainer(get_frame_count=lambda: next(poll_counts) // 2):
+    async with harness.run_trainer(tick_interval_s=0.25):
         await wait_until(lambda: harness.sent_uploads)
-    assert next(poll_counts) > 8
+    assert len(harness.events["training_ticks"]) == 4
 
 
 async def test_device_without_training_frames_is_not_charged(harness, caplog):
     await harness.announce_round(2, remaining_s=5)
-    async with harness.run_trainer(get_frame_count=lambda: 2) as trainer:
+    async with harness.run_trainer(tick_count=2) as trainer:
         trainer.observe_invitation(2)
         await wait_until(lambda: "2 of 4 training frames" in caplog.text)
     assert harness.events["charge_update"] == harness.events["upload_created"] == []
@@ -188,15 +195,12 @@ async def test_noise_multiplier_that_would_exceed_the_profiles_limit_is_refused(
     async with harness.run_trainer() as trainer:
         trainer.observe_invitation(2)
         await wait_until(lambda: "more than the profile's limit" in caplog.text)
-    assert harness.events["frames_requested"] == harness.events["upload_created"] == []
+    assert harness.events["training_ticks"] == harness.events["upload_created"] == []
 
 
-@pytest.mark.parametrize("error", [DpsplitError("the graph failed"), TimeoutError()])
-async def test_failed_gradient_sends_a_noised_zero_update(harness, error):
-    async def compute_update(*arguments):
-        raise error
-
-    async with harness.run_trainer(compute_update):
+@pytest.mark.parametrize("update", [None, UpdateComputed(0, UPDATE)], ids=["absent", "of an earlier request"])
+async def test_failed_gradient_sends_a_noised_zero_update(harness, update):
+    async with harness.run_trainer(lambda due_at_s: update):
         await wait_until(lambda: harness.sent_uploads)
     [event] = harness.events["upload_created"]
     assert not event["clipped_update"].any()

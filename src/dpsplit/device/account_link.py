@@ -18,7 +18,6 @@ from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.device import transitions
 from dpsplit.device.board import HardwareLock, get_suspended_s
 from dpsplit.device.budget import Budget, compute_grant_s
-from dpsplit.device.camera_reports import build_camera_settings
 from dpsplit.device.frames import Camera
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import budget_messages
@@ -62,7 +61,7 @@ class AccountLink:
         handle_input: Callable[[transitions.Input], None],
     ) -> None:
         self._runtime = runtime
-        self._settings = build_camera_settings(camera, runtime.configuration.privacy)
+        self._settings = camera.build_settings(runtime.configuration.privacy)
         self._budget = budget
         budget.renewal_advance = _MAX_RENEWAL_ADVANCE_FRACTION * zlib.crc32(runtime.name.encode()) / 2**32
         budget.get_suspended_s = get_suspended_s

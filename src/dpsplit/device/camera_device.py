@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import contextlib
-import dataclasses
 import logging
 import time
 from collections.abc import Callable, Coroutine
@@ -11,8 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from dpsplit.camera.video_schedule import FramePlan
-from dpsplit.common.child_process import start_child
+from dpsplit.common.child_process import ChildProcess, start_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.detector.camera_detector import CameraDetector
@@ -21,7 +19,6 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.device import link_messages
 from dpsplit.device.camera_state import MAX_QUEUE_DELAY_S, CameraStateMachine, SourceKind
 from dpsplit.device.driver import lock_device_key
-from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.link_process import LinkOptions, run_link
 from dpsplit.device.model_work import ModelWork
@@ -42,41 +39,40 @@ _DECODING_ALLOWANCE_PER_PIXEL_S = 1e-8
 _logger = logging.getLogger(__name__)
 
 
-@dataclasses.dataclass(frozen=True, kw_only=True)
-class CameraOptions:
-    camera: Camera
-    edge_name: str | None = None  # may be omitted if the deployment has one edge
-    plan: FramePlan | None = None  # None for a live source
-    awaits_results: bool = False  # the source gives a frame only after the previous frame's result
-    on_feed_frame: Callable[[TrackedFrame], None] | None = None
-
-
 class CameraDevice:
     """Connects a `CameraStateMachine` to the link process and to the callers that await results."""
 
-    def __init__(self, runtime: Runtime, options: CameraOptions) -> None:
-        configuration, view = runtime.configuration, options.camera.view
+    _link: ChildProcess
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        camera: Camera,
+        edge_name: str | None = None,
+        on_feed_frame: Callable[[TrackedFrame], None] | None = None,
+    ) -> None:
+        configuration, view = runtime.configuration, camera.view
         edge_names = [edge.name for edge in configuration.edges]
-        if options.edge_name is None and len(edge_names) > 1:
+        if edge_name is None and len(edge_names) > 1:
             raise InvalidInputError(f"name the edge of this device's district, one of {edge_names}")
-        self._home_edge = configuration.get_endpoint(Role.EDGE, options.edge_name or edge_names[0]).name
+        self._home_edge = configuration.get_endpoint(Role.EDGE, edge_name or edge_names[0]).name
         self._runtime = runtime
-        self._options = options
+        self._camera = camera
+        self._on_feed_frame = on_feed_frame
         self._graphs = graphs = load_graphs(configuration.model.graph_directory)
         self._first_model, detector = load_first_model(runtime, lambda model: CameraDetector(graphs, model, view))
-        processor = FrameProcessor(detector, configuration.privacy.build_profile(), self._set_result)
         self._pacing = self._build_pacing()
-        live_kind = SourceKind.CALLS if options.awaits_results else SourceKind.LIVE
+        live_kind = SourceKind.CALLS if camera.awaits_results else SourceKind.LIVE
         self._machine = CameraStateMachine(
-            processor,
+            detector,
+            configuration.privacy.build_profile(),
             self._pacing,
-            live_kind if options.plan is None else SourceKind.FILE,
-            send_message=self._send_message,
+            live_kind if camera.plan is None else SourceKind.FILE,
+            send_message=lambda message: self._link.send_message(message),
+            on_result=self._set_result,
             get_time_s=time.monotonic,
         )
-        self._model_work = ModelWork(
-            processor, graphs, options.camera, send_message=self._send_message, load_model=self._machine.queue_model
-        )
+        self._model_work = ModelWork(self._machine, graphs, camera)
         self._results: collections.deque[asyncio.Future[DetectionResult]] = collections.deque()
         self._has_no_frames = asyncio.Event()
         self._is_online = asyncio.Event()
@@ -88,12 +84,10 @@ class CameraDevice:
         options = LinkOptions(
             configuration=self._runtime.configuration,
             device_id=self._runtime.name,
-            camera=self._options.camera,
+            camera=self._camera,
             home_edge=self._home_edge,
             held=self._first_model,
-            plan=self._options.plan,
-            awaits_results=self._options.awaits_results,
-            reads_feed=self._options.on_feed_frame is not None,
+            reads_feed=self._on_feed_frame is not None,
             log_level=_logger.getEffectiveLevel(),
         )
 
@@ -123,7 +117,7 @@ class CameraDevice:
 
     async def submit_frame(self, frame: Frame) -> asyncio.Future[DetectionResult]:
         """Queue a frame, whose `captured_at_s` is the present time. A recording's frame first waits for the last."""
-        if self._options.plan is not None and self._machine.has_queued_frames:
+        if self._camera.plan is not None and self._machine.has_queued_frames:
             self._has_no_frames.clear()
             await self._has_no_frames.wait()
         self._results.append(result := asyncio.get_running_loop().create_future())
@@ -132,7 +126,7 @@ class CameraDevice:
 
     def _build_pacing(self) -> Pacing:
         """Suit the schedule to the board's speed and load, which are measured on a synthetic image."""
-        view = self._options.camera.view
+        view = self._camera.view
         detector, letterbox, fps = CameraDetector(self._graphs, self._first_model.model, view), view.letterbox, view.fps
         image, durations_s = np.full((letterbox.source_height, letterbox.source_width, 3), 100, np.uint8), []
         for index in range(2 + _BENCHMARK_FRAME_COUNT):
@@ -141,22 +135,19 @@ class CameraDevice:
             detector.decode_result(observation, None)
             durations_s.append(time.monotonic() - start_s)
         allowance_s = 2 * float(np.mean(durations_s[2:]))
-        if self._options.plan is None:
-            min_lead_s = LIVE_LEAD_S - RELEASE_OFFSET_S * self._options.awaits_results
+        if self._camera.plan is None:
+            min_lead_s = LIVE_LEAD_S - RELEASE_OFFSET_S * self._camera.awaits_results
             return Pacing(period_s=1 / fps, lead_s=min(max(min_lead_s, allowance_s), MAX_QUEUE_DELAY_S / 2))
-        min_period_s = MIN_PERIOD_S if self._options.camera.is_recording else max(MIN_PERIOD_S, 1 / fps)
+        min_period_s = MIN_PERIOD_S if self._camera.is_recording else max(MIN_PERIOD_S, 1 / fps)
         period_s = max(min_period_s, allowance_s + _DECODING_ALLOWANCE_PER_PIXEL_S * image[..., 0].size)
         return Pacing(period_s=period_s, lead_s=RECORDED_LEAD_TICK_COUNT * period_s)
-
-    def _send_message(self, message: object) -> None:
-        self._link.send_message(message)
 
     def _set_result(self, result: DetectionResult) -> None:
         def resolve_future() -> None:
             if self._results and not (future := self._results.popleft()).done():
                 future.set_result(result)
 
-        if not self._options.awaits_results:
+        if not self._camera.awaits_results:
             resolve_future()
             return
         # The time of the caller's next frame must not show how long these boxes took.
@@ -170,7 +161,7 @@ class CameraDevice:
         while not (await asyncio.wait([reader], timeout=1))[0]:
             is_silent = (self._results or self._machine.is_link_silent) and time.monotonic() > self._message_at_s + 1
             silent_interval_count = silent_interval_count + 1 if is_silent else 0
-            if self._options.plan is None and silent_interval_count > 1 + 2 * self._pacing.period_s:
+            if self._camera.plan is None and silent_interval_count > 1 + 2 * self._pacing.period_s:
                 self._machine.handle_silence(has_link_ended=False)
             if silent_interval_count > _LINK_TIMEOUT_S:
                 reader.cancel()
@@ -197,7 +188,7 @@ class CameraDevice:
             case link_messages.LinkOnline():
                 self._refusal = message.error
                 self._is_online.set()
-            case TrackedFrame() if self._options.on_feed_frame:
-                self._options.on_feed_frame(message)
+            case TrackedFrame() if self._on_feed_frame:
+                self._on_feed_frame(message)
             case logging.LogRecord():
                 logging.getLogger(message.name).handle(message)

@@ -4,16 +4,28 @@ Frames come from the source and requests from the link, in any interleaving. Eac
 """
 
 import collections
+import dataclasses
 import enum
 import math
+import time
 from collections.abc import Callable
+from typing import Protocol
 
+from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.model import Model
-from dpsplit.device import link_messages, transitions
-from dpsplit.device.frame_processor import FrameProcessor
-from dpsplit.device.frames import Frame, Reason
+from dpsplit.detector.view import CameraView
+from dpsplit.device import link_messages
+from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
 from dpsplit.device.pacing import Pacing
+from dpsplit.device.training_data import TrainingFrame
+from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
+from dpsplit.privacy.emission import EmittedObjects, Observation, encode_objects
+from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.profiles import Profile
+from dpsplit.privacy.release import CleanCells
+from dpsplit.privacy.spending import TokenBucket
+from dpsplit.protocol.datagrams import DEADLINE_MS
 
 MAX_QUEUE_DELAY_S = 0.2
 
@@ -24,27 +36,64 @@ class SourceKind(enum.Enum):
     CALLS = enum.auto()  # live, and the next frame comes only after the previous frame's result
 
 
+class FrameDetector(Protocol):
+    """The part of `CameraDetector` that a device uses."""
+
+    view: CameraView
+
+    @property
+    def model(self) -> Model: ...
+
+    def prepare_model(self, model: Model) -> None: ...
+
+    def load_model(self, model: Model) -> None: ...
+
+    def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation: ...
+
+    def draw_objects(self, observation: Observation) -> EmittedObjects: ...
+
+    def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes: ...
+
+
+@dataclasses.dataclass(slots=True)
+class _PendingFrame:
+    frame: Frame
+    model: Model
+    observation: Observation
+    tick_number: int
+    outcome: DeliverResult | None = None
+
+
 class CameraStateMachine:
     """Puts the frames on the link's ticks, and changes the ticks' schedule when the source does not fill it."""
 
     def __init__(
         self,
-        processor: FrameProcessor,
+        detector: FrameDetector,
+        profile: Profile,
         pacing: Pacing,
         source_kind: SourceKind,
         *,
         send_message: Callable[[object], None],
+        on_result: Callable[[DetectionResult], None],
         get_time_s: Callable[[], float],
     ) -> None:
-        self._processor = processor
+        self.detector = detector
+        self._bucket = TokenBucket(compute_limits(profile, fps=detector.view.fps))
         self._pacing = pacing
         self._source_kind = source_kind
-        self._send_message = send_message
+        self.send_message = send_message
+        self._on_result = on_result
         self._get_time_s = get_time_s
-        self._requests: collections.deque[transitions.EncodeFrame] = collections.deque()
-        self._early_outcomes: dict[int, transitions.DeliverResult] = {}  # of the ticks in `_requests`
+        self._requests: collections.deque[EncodeFrame] = collections.deque()
+        self._early_outcomes: dict[int, DeliverResult] = {}  # of the ticks in `_requests`
         self._frames: collections.deque[Frame] = collections.deque()
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # each follows that tick
+        self._pending: collections.deque[_PendingFrame] = collections.deque()
+        self.training_frames: list[TrainingFrame] = []
+        self._model_version: int | None = None
+        self._timestamp_s = 0.0
+        self._previous_pixels: Pixels | None = None
         self._skip_reason = Reason.STARTING
         self._outcome_at_s = self._captured_at_s = 0.0  # of the latest frame
         self._is_ticking = self._is_single_tick = self._has_empty_tick = False
@@ -71,12 +120,12 @@ class CameraStateMachine:
         """Take any message of the link. Those that concern neither ticks nor frames only show that it runs."""
         self.is_link_silent = False
         match message:
-            case transitions.EncodeFrame():
+            case EncodeFrame():
                 self._requests.append(message)
                 self._match_frames()
-            case transitions.DeliverResult() if self._requests and message.tick_number >= self._requests[0].tick_number:
+            case DeliverResult() if self._requests and message.tick_number >= self._requests[0].tick_number:
                 self._early_outcomes[message.tick_number] = message
-            case transitions.DeliverResult():
+            case DeliverResult():
                 self._accept_outcome(message)
             case link_messages.TicksPaused():
                 self._is_ticking = False
@@ -84,7 +133,7 @@ class CameraStateMachine:
             case link_messages.LinkOnline():
                 self._skip_reason = Reason.DEVICE_OVERLOADED
             case link_messages.DiscardTrainingFrames():
-                self._processor.discard_training_frames()
+                self.training_frames = []
 
     def queue_model(self, model: Model) -> None:
         """Load `model` after the requests that wait for a frame: their headers name the previous one."""
@@ -96,22 +145,32 @@ class CameraStateMachine:
         self.is_link_silent = True
         if has_link_ended:
             self._skip_reason = Reason.OFFLOADING_STOPPED
-        self._processor.expire_pending_frames()
+        for pending in self._pending:
+            if pending.outcome is None:
+                pending.outcome = DeliverResult(pending.tick_number, Reason.TIMEOUT, None, 0, None, self._model_version)
+        self._deliver_results()
         self._match_frames()
+
+    def get_candidates(self, frame_index: int) -> Boxes | None:
+        """Return the network's output for a frame that has no result yet."""
+        return next((each.observation.candidates for each in self._pending if each.frame.index == frame_index), None)
 
     def _load_due_models(self) -> None:
         while self._models and not (self._requests and self._requests[0].tick_number <= self._models[0][0]):
-            self._processor.detector.load_model(self._models.popleft()[1])
+            self.detector.load_model(self._models.popleft()[1])
 
-    def _accept_outcome(self, outcome: transitions.DeliverResult) -> None:
-        now_s = self._get_time_s()
-        if self._processor.accept_outcome(outcome):
-            self._outcome_at_s = now_s
+    def _accept_outcome(self, outcome: DeliverResult) -> None:
+        """The outcome of a tick that had no frame is ignored."""
+        for pending in self._pending:
+            if pending.tick_number == outcome.tick_number:
+                pending.outcome, self._outcome_at_s = outcome, self._get_time_s()
+                self._deliver_results()
+                return
 
     def _send_schedule(self, start: link_messages.StartTicks | None) -> None:
         if start is not None:
             self._is_ticking, self._is_single_tick = True, start.period_s == math.inf
-            self._send_message(start)
+            self.send_message(start)
 
     def _match_frames(self) -> None:
         frames, requests, is_live = self._frames, self._requests, self._source_kind is not SourceKind.FILE
@@ -126,21 +185,74 @@ class CameraStateMachine:
             elif requests and not is_overtaken:
                 self._encode_frame(requests.popleft(), frames.popleft())
             elif is_overtaken or self.is_link_silent:
-                self._processor.add_local_frame(frames.popleft()._replace(captured_at_s=now_s), self._skip_reason)
+                pending = self._observe_frame(frames.popleft()._replace(captured_at_s=now_s), 0)
+                pending.outcome = DeliverResult(0, self._skip_reason, None, 0, None, None)
+                self._deliver_results()
             else:
                 if not self._is_ticking:
                     self._send_schedule(self._pacing.restart_ticks(now_s))
                 return
 
-    def _encode_frame(self, request: transitions.EncodeFrame, frame: Frame) -> None:
+    def _encode_frame(self, request: EncodeFrame, frame: Frame) -> None:
         self._captured_at_s, tick_frame = request.captured_at_s, frame
         if frame.captured_at_s != request.captured_at_s:
             timestamp_s = frame.timestamp_s if frame.has_source_time else request.captured_at_s
             tick_frame = frame._replace(timestamp_s=timestamp_s, captured_at_s=request.captured_at_s)
-        self._send_message(self._processor.encode_frame(request, tick_frame))
+        self.send_message(FrameEncoded(request.tick_number, self._compute_cells(request, tick_frame)))
         if outcome := self._early_outcomes.pop(request.tick_number, None):
             self._accept_outcome(outcome)
         pacing, now_s = self._pacing, self._get_time_s()
         has_drifted = min(now_s - frame.captured_at_s, pacing.period_s) > MAX_QUEUE_DELAY_S and not self._frames
         if self._source_kind is SourceKind.LIVE and has_drifted:
             self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
+
+    def _compute_cells(self, request: EncodeFrame, frame: Frame) -> CleanCells | None:
+        """Use `frame` for the request's tick.
+
+        The link's limits count ticks. They are applied again here, to the frame's own index and timestamp,
+        since a delayed link or a damaged file can put other frames on the ticks than the schedule assumed.
+        """
+        if request.is_training_frame and self._previous_pixels is not None:
+            previous_pixels, pixels = map(self.detector.view.mask_frame, (self._previous_pixels, frame.pixels))
+            self.training_frames.append(TrainingFrame(previous_pixels, pixels, frame.index, frame.labels))
+        pending = self._observe_frame(frame, request.tick_number)
+        is_reserved = request.reserved_indexes is None or frame.index in request.reserved_indexes
+        if not (is_reserved and 0 < request.release_cost <= self._bucket.add_frame(self._timestamp_s)):
+            return None
+        self._bucket.spend_tokens(request.release_cost)
+        objects, layout = self.detector.draw_objects(pending.observation), pending.model.spec.layout
+        return encode_objects(objects, layout=layout, sequence=request.sequence)
+
+    def _observe_frame(self, frame: Frame, tick_number: int) -> _PendingFrame:
+        self._timestamp_s, self._previous_pixels = max(frame.timestamp_s, self._timestamp_s), frame.pixels
+        observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
+        self._pending.append(pending := _PendingFrame(frame, self.detector.model, observation, tick_number))
+        return pending
+
+    def _deliver_results(self) -> None:
+        while self._pending and (outcome := self._pending[0].outcome) is not None:
+            pending = self._pending.popleft()
+            frame, reason, reply = pending.frame, outcome.reason, outcome.reply
+            if pending.tick_number:
+                self._model_version = outcome.model_version
+            boxes = self.detector.decode_result(pending.observation, reply)
+            latency_ms = (time.monotonic() - frame.captured_at_s) * 1000
+            if reply is not None and latency_ms > DEADLINE_MS:
+                reason, reply, boxes = Reason.TIMEOUT, None, self.detector.decode_result(pending.observation, None)
+            self._on_result(
+                DetectionResult(
+                    frame_index=frame.index,
+                    timestamp_s=frame.timestamp_s,
+                    source="local" if reply is None else "offloaded",
+                    reason=reason,
+                    model_version=self._model_version,
+                    model_digest=pending.model.digest,
+                    latency_ms=max(latency_ms, 0),
+                    boxes=boxes,
+                    sequence=outcome.sequence,
+                    reply=reply,
+                    incarnation=outcome.incarnation,
+                    class_names=pending.model.class_names,
+                    cost=outcome.cost,
+                )
+            )

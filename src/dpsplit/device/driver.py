@@ -6,42 +6,28 @@ import fcntl
 import logging
 import math
 import time
-from collections.abc import Iterator
-from typing import Protocol
+from collections.abc import Callable, Iterator
 
 from dpsplit.common.errors import ConflictError, DpsplitError, FencedError
 from dpsplit.common.events import Event, Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.detector.model import Model
-from dpsplit.device import transitions
+from dpsplit.device import link_messages, transitions
 from dpsplit.device.account_link import AccountLink
-from dpsplit.device.camera_reports import build_camera_description
 from dpsplit.device.edge_link import EdgeLink
 from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.models import HeldModel, ModelUpdater
 from dpsplit.device.state_machine import DeviceStateMachine
-from dpsplit.device.trainer import Trainer, UpdateWork
+from dpsplit.device.trainer import Trainer
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import follow_statement_on_device
 
-_POLL_INTERVAL_S = 0.02
+_POLL_INTERVAL_S, _MODEL_POLL_INTERVAL_S = 0.02, 0.5
 _LOCAL_MESSAGE_DELAY_S = 3.0
 
 _logger = logging.getLogger(__name__)
-
-
-class PixelWork(UpdateWork, Protocol):
-    """The half of a device that holds the frames."""
-
-    def encode_frame(self, request: transitions.EncodeFrame) -> None:
-        """The answer, a `FrameEncoded`, reaches `Driver.handle_input` after this call."""
-
-    def deliver_result(self, outcome: transitions.DeliverResult) -> None: ...
-
-    async def load_model(self, model: Model) -> None:
-        """Use `model` for exactly the requests that follow the return. Raise InvalidInputError if it cannot run."""
 
 
 @contextlib.contextmanager
@@ -61,14 +47,28 @@ def _describe_model(model: Model, version: int | None) -> transitions.ModelLoade
 
 
 class Driver:
-    """Construct it inside an event loop, and keep `run` running while the caller holds `lock_device_key`."""
+    """Construct it inside an event loop, and keep `run` running while the caller holds `lock_device_key`.
+
+    `send_message` reaches the half of the device that holds the frames, and `read_messages` passes that half's queued
+    answers to `handle_message`. The driver looks at an answer only at a time of its own schedule, so nothing that
+    follows shows how long the work took.
+    """
 
     def __init__(
-        self, runtime: Runtime, camera: Camera, held: HeldModel, pixel_work: PixelWork, *, home_edge: str
+        self,
+        runtime: Runtime,
+        camera: Camera,
+        held: HeldModel,
+        *,
+        home_edge: str,
+        send_message: Callable[[object], None],
+        read_messages: Callable[[], None] = lambda: None,
     ) -> None:
         self._runtime = runtime
-        self._view = camera.view
-        self._pixel_work = pixel_work
+        self._send_message = send_message
+        self._read_messages = read_messages
+        self._model_check: link_messages.ModelChecked | None = None
+        self._update: link_messages.UpdateComputed | None = None
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
@@ -77,37 +77,32 @@ class Driver:
         self.failure: DpsplitError | None = None
         self.machine = DeviceStateMachine(
             _describe_model(held.model, None),
-            compute_limits(runtime.configuration.privacy.build_profile(), fps=self._view.fps),
+            compute_limits(runtime.configuration.privacy.build_profile(), fps=camera.view.fps),
             is_recorded=camera.source_digest is not None,
             now_s=time.monotonic(),
         )
         self._link: EdgeLink = EdgeLink(
             runtime,
             home_edge=runtime.configuration.get_endpoint(Role.EDGE, home_edge),
-            camera=build_camera_description(camera, runtime.configuration.privacy),
+            camera=camera.build_description(runtime.configuration.privacy),
             budget=self.machine.budget,
             handle_input=self.handle_input,
-            on_session=lambda: self._trainer.observe_edge_change(),
+            on_session=lambda: self.trainer.observe_edge_change(),
         )
-        self._account = AccountLink(
-            runtime,
-            camera,
-            self.machine.budget,
-            handle_input=self.handle_input,
-        )
+        self._account = AccountLink(runtime, camera, self.machine.budget, handle_input=self.handle_input)
         self._models = ModelUpdater(
             runtime,
             held,
             link=self._link,
-            load_model=pixel_work.load_model,
+            load_model=self._load_model,
             on_change=lambda model, version: self.handle_input(_describe_model(model, version)),
         )
-        self._trainer: Trainer = Trainer(
+        self.trainer: Trainer = Trainer(
             runtime,
-            pixel_work,
-            fps=self._view.fps,
-            request_frames=self.handle_input,
-            get_frame_count=lambda: self.machine.training_frame_count,
+            fps=camera.view.fps,
+            send_message=send_message,
+            take_update=self._take_update,
+            frame_times_s=self.machine.training_times_s,
             fetch_parent=self._models.fetch_parent,
             get_edge=lambda: self._link.edge,
         )
@@ -159,6 +154,30 @@ class Driver:
             if timer_s < math.inf:
                 self._timer = self._loop.call_later(timer_s - time.monotonic(), self._expire_timer)
 
+    def handle_message(self, message: object) -> None:
+        match message:
+            case transitions.FrameEncoded():
+                self.handle_input(message)
+            case link_messages.ModelChecked():
+                self._model_check = message
+            case link_messages.UpdateComputed():
+                self._update = message
+
+    async def _load_model(self, model: Model) -> None:
+        """Use `model` for exactly the ticks that follow the return. Raise InvalidInputError if it cannot run."""
+        self._model_check = None
+        self._send_message(link_messages.CheckModel(model))
+        while self._model_check is None or self._model_check.digest != model.digest:  # noqa: ASYNC110
+            await asyncio.sleep(_MODEL_POLL_INTERVAL_S)
+        if self._model_check.error is not None:
+            raise self._model_check.error
+        self._send_message(link_messages.LoadCheckedModel())
+
+    def _take_update(self) -> link_messages.UpdateComputed | None:
+        self._read_messages()
+        update, self._update = self._update, None
+        return update
+
     def _expire_timer(self) -> None:
         timer_s, self._timer_s = self._timer_s, math.inf
         self.handle_input(transitions.TimerExpired(), timer_s)  # the event loop rounds a delay to milliseconds
@@ -171,15 +190,15 @@ class Driver:
                 case transitions.SendDatagram():
                     self._link.send_message(action.session_number, action.plaintext)
                 case transitions.EncodeFrame():
-                    self._pixel_work.encode_frame(action)
+                    self._send_message(action)
                 case transitions.DeliverResult():
-                    self._pixel_work.deliver_result(action)
+                    self._send_message(action)
                     self._log_outcome(action.reason)
                 case transitions.ReserveBudget():
                     self._account.request_reservation()
                 case transitions.FollowAnnouncement():
                     self._models.observe_version(action.latest_version)
-                    self._trainer.observe_invitation(action.invited_round)
+                    self.trainer.observe_invitation(action.invited_round)
                 case transitions.LeaveEdge():
                     self._link.leave_edge(action.fault)
                 case transitions.CloseSession():
@@ -205,7 +224,7 @@ class Driver:
                 self._account.maintain_reservation(),
                 self._maintain_session(minimum_version),
                 self._models.follow_versions(minimum_version),
-                self._trainer.join_rounds(),
+                self.trainer.join_rounds(),
             )
         except FencedError as error:
             _logger.warning("%s", error)

@@ -1,6 +1,7 @@
 """What goes into a device, and what comes out."""
 
 import enum
+import math
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -8,18 +9,45 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.camera.video_schedule import FramePlan
+from dpsplit.common.version import get_software_version
+from dpsplit.configuration.privacy import PrivacySettings
 from dpsplit.detector.view import CameraView
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
+from dpsplit.protocol.account_messages import CameraSettings
+from dpsplit.protocol.messages import CameraDescription
+
+_MAX_REPORTED_FPS = 1000
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
 class Camera:
-    """The constants of one frame source."""
+    """The constants of one frame source. What it reports to the servers depends on no frame."""
 
     view: CameraView
     source_digest: bytes | None = None  # of a recording's first images; None for a live source
     file_digest: bytes | None = None  # of the whole file, by which ledgers of format version 1 identify a recording
     is_recording: bool = False  # a file that is not paced like a camera
+    plan: FramePlan | None = None  # None for a live source
+    awaits_results: bool = False  # the source gives a frame only after the previous frame's result
     label_directory: Path | None = None
+
+    def build_description(self, privacy: PrivacySettings) -> CameraDescription:
+        """Return what an edge needs to open a session."""
+        letterbox, fps = self.view.letterbox, min(self.view.fps, _MAX_REPORTED_FPS)
+        geometry = letterbox.source_width, letterbox.source_height, letterbox.pixel_aspect_ratio
+        return CameraDescription(*geometry, fps, privacy.profile, get_software_version(), is_recorded=self.is_recording)
+
+    def build_settings(self, privacy: PrivacySettings) -> CameraSettings:
+        """Return what the accountant stores for the privacy report."""
+        limits = compute_limits(privacy.build_profile(), fps=self.view.fps)
+        return CameraSettings(
+            profile=privacy.profile,
+            max_frame_cost=limits.cap,
+            max_window_cost=math.ceil(limits.compute_max_spend(APPEARANCE_DURATION_S)),
+            fps=limits.fps,
+            software_version=get_software_version(),
+        )
 
 
 class Frame(NamedTuple):

@@ -13,7 +13,6 @@ import math
 import time
 from dataclasses import dataclass
 
-from dpsplit.camera.video_schedule import FramePlan
 from dpsplit.common.child_process import ParentConnection, pack_message
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently
@@ -22,7 +21,6 @@ from dpsplit.device import link_messages, transitions
 from dpsplit.device.driver import Driver
 from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.jitter_selector import JitterSelector
-from dpsplit.device.link import Link
 from dpsplit.device.models import HeldModel
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
 from dpsplit.device.ticker import Ticker
@@ -52,8 +50,6 @@ class LinkOptions:
     camera: Camera
     home_edge: str
     held: HeldModel
-    plan: FramePlan | None  # None for a live source
-    awaits_results: bool  # the source gives a frame only after the previous frame's result
     reads_feed: bool
     log_level: int
 
@@ -105,19 +101,25 @@ class _ParentWriter(logging.Handler):
                 del self._backlog[: self._socket.send(self._backlog)]
 
 
-class _LinkProcess(Link):
+class _LinkProcess:
     """Issues the ticks, and holds each frame's cells back until a fixed time before its release."""
 
     def __init__(self, parent: ParentConnection, options: LinkOptions) -> None:
         self._parent = parent
         self._writer = _ParentWriter(parent)
-        super().__init__(self._writer.send_message)
         logging.basicConfig(level=options.log_level, handlers=[self._writer], format="%(message)s")
         self._options = options
         self._loop = asyncio.get_running_loop()
         self._runtime = Runtime(options.configuration, Role.DEVICE, options.device_id)
-        self._driver = Driver(self._runtime, options.camera, options.held, self, home_edge=options.home_edge)
-        self._ticker = Ticker(options.plan, wall_offset_s=time.time() - time.monotonic())
+        self._driver = Driver(
+            self._runtime,
+            options.camera,
+            options.held,
+            home_edge=options.home_edge,
+            send_message=self._send_message,
+            read_messages=self._read_messages,
+        )
+        self._ticker = Ticker(options.camera.plan, wall_offset_s=time.time() - time.monotonic())
         self._feed = FeedReader(self._runtime) if options.reads_feed else None
         self._answers: dict[int, transitions.FrameEncoded] = {}
         self._due_answers: collections.deque[tuple[float, int]] = collections.deque()
@@ -145,30 +147,28 @@ class _LinkProcess(Link):
             self._parent.socket.setblocking(True)
             self._writer.flush_backlog()
 
-    def encode_frame(self, request: transitions.EncodeFrame) -> None:
-        super().encode_frame(request)
-        if request.release_cost:
-            self._answers[request.tick_number] = transitions.FrameEncoded(request.tick_number, None)
-            due_at_s = request.captured_at_s + RELEASE_OFFSET_S - _NOISE_ALLOWANCE_S
-            self._due_answers.append((due_at_s, request.tick_number))
-            self._loop.call_later(due_at_s - time.monotonic(), self._collect_answers, due_at_s)
-            self._writer.pause_before_release(request.captured_at_s + RELEASE_OFFSET_S)
-
-    def deliver_result(self, outcome: transitions.DeliverResult) -> None:
-        super().deliver_result(outcome)
-        self._has_outcome.set()
-        if outcome.reports_miss:
-            self._ticker.observe_reported_miss(outcome.tick_number)
-        if outcome.reason is None and outcome.sequence is not None:
-            self._last_served_release = outcome.incarnation, outcome.sequence
+    def _send_message(self, message: object) -> None:
+        self._writer.send_message(message)
+        if isinstance(message, transitions.EncodeFrame) and message.release_cost:
+            self._answers[message.tick_number] = transitions.FrameEncoded(message.tick_number, None)
+            due_at_s = message.captured_at_s + RELEASE_OFFSET_S - _NOISE_ALLOWANCE_S
+            self._due_answers.append((due_at_s, message.tick_number))
+            self._loop.call_at(due_at_s, self._collect_answers, due_at_s)
+            self._writer.pause_before_release(message.captured_at_s + RELEASE_OFFSET_S)
+        elif isinstance(message, transitions.DeliverResult):
+            self._has_outcome.set()
+            if message.reports_miss:
+                self._ticker.observe_reported_miss(message.tick_number)
+            if message.reason is None and message.sequence is not None:
+                self._last_served_release = message.incarnation, message.sequence
 
     def _collect_answers(self, due_at_s: float) -> None:
         """After a stall of this process, several are due, and the next timer sends all their releases."""
-        self.read_messages()
+        self._read_messages()
         while self._due_answers and self._due_answers[0][0] <= max(due_at_s, time.monotonic()):
             self._driver.handle_input(self._answers.pop(self._due_answers.popleft()[1]))
 
-    def read_messages(self) -> None:
+    def _read_messages(self) -> None:
         self._writer.send_backlog()
         for message in self._parent.read_messages(is_blocking=False):
             match message:
@@ -181,23 +181,19 @@ class _LinkProcess(Link):
                 case link_messages.StopTicks():
                     self._is_stopping = True
                 case _:
-                    self.handle_message(message)
+                    self._driver.handle_message(message)
         self._is_stopping |= self._parent.is_closed
 
     async def _report_online_state(self) -> None:
         try:
             await self._driver.wait_until_online()
+            if self._feed:
+                await self._feed.start()
         except DpsplitError as error:
             self._writer.send_message(link_messages.LinkOnline(error))
-            return
-        feed_error = None
-        if self._feed:
-            try:
-                await self._feed.start()
-            except DpsplitError as error:
-                feed_error = error
-        self._writer.send_message(link_messages.LinkOnline(feed_error))
-        if self._feed:
+        else:
+            self._writer.send_message(link_messages.LinkOnline(None))
+        if self._feed and not self._driver.failure:
             await self._feed.run(self._writer.send_message)
 
     async def _issue_ticks(self) -> None:
@@ -205,19 +201,19 @@ class _LinkProcess(Link):
         while not (self._is_stopping or ticker.is_finished):
             request_at_s = ticker.request_at_s
             await asyncio.sleep(_POLL_INTERVAL_S if request_at_s == math.inf else request_at_s - time.monotonic())
-            self.read_messages()
+            self._read_messages()
             if self._is_stopping or request_at_s == math.inf or ticker.request_at_s != request_at_s:
                 continue
-            if self._options.plan is not None:
+            if self._options.camera.plan is not None:
                 await self._wait_for_capacity(ticker.next_frame_index)
             if (tick := ticker.take_tick(time.monotonic())) is None:
                 self._writer.send_message(link_messages.TicksPaused())
                 continue
             self._driver.handle_input(tick)
-            if self._options.awaits_results:
+            if self._options.camera.awaits_results:
                 # An edge could otherwise delay its reply until the boxes' decoding time decides the next tick.
                 await self._wait_for_outcomes()
-                self.read_messages()
+                self._read_messages()
                 ticker.delay_request(time.monotonic())
 
     async def _wait_for_outcomes(self) -> None:
@@ -234,5 +230,5 @@ class _LinkProcess(Link):
                 self._waits_for_capacity = False  # an outage delays the source once, not at every frame
                 return
             await asyncio.sleep(_POLL_INTERVAL_S)
-            self.read_messages()
+            self._read_messages()
         self._waits_for_capacity = True

@@ -16,7 +16,7 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages
-from dpsplit.device.frame_processor import FrameProcessor
+from dpsplit.device.camera_state import CameraStateMachine
 from dpsplit.device.frames import Camera
 from dpsplit.device.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism
@@ -31,7 +31,7 @@ _NICENESS = 10  # on Linux it belongs to one thread, so the frames' thread keeps
 _logger = logging.getLogger(__name__)
 
 
-async def compute_update_in_child(
+async def _compute_update_in_child(
     source: UpdateSource, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism, timeout_s: float
 ) -> NDArray[np.int64]:
     return await compute_in_child(source.compute_update, model, frames, mechanism, timeout_s=timeout_s)
@@ -41,22 +41,11 @@ class ModelWork:
     """Answers the link's messages about models. Its owner cancels `tasks` at the end."""
 
     def __init__(
-        self,
-        processor: FrameProcessor,
-        graphs: Graphs,
-        camera: Camera,
-        *,
-        send_message: Callable[[object], None],
-        load_model: Callable[[Model], None],
-        run_update: UpdateRunner = compute_update_in_child,
+        self, machine: CameraStateMachine, graphs: Graphs, camera: Camera, run_update: UpdateRunner | None = None
     ) -> None:
-        self._processor = processor
-        self._source = UpdateSource(
-            graphs=graphs, label_directory=camera.label_directory, letterbox=camera.view.letterbox
-        )
-        self._send_message = send_message
-        self._load_model = load_model
-        self._run_update = run_update
+        self._machine = machine
+        self._source = UpdateSource(graphs, camera.label_directory, camera.view.letterbox)
+        self._run_update = run_update or _compute_update_in_child
         self.tasks: set[asyncio.Task[None]] = set()
 
     def handle_message(self, message: object) -> None:
@@ -64,9 +53,9 @@ class ModelWork:
             case link_messages.CheckModel():
                 self._start_task(self._check_model(message.model))
             case link_messages.LoadCheckedModel():
-                self._load_model(self._checked_model)
+                self._machine.queue_model(self._checked_model)
             case link_messages.ComputeUpdate():
-                self._start_task(self._compute_update(message))
+                self._start_task(self._compute_update(message, self._machine.training_frames))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self.tasks.add(task := asyncio.create_task(coroutine))
@@ -74,23 +63,24 @@ class ModelWork:
 
     async def _check_model(self, model: Model) -> None:
         executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICENESS,))
-        preparation = executor.submit(self._processor.detector.prepare_model, model)
+        preparation = executor.submit(self._machine.detector.prepare_model, model)
         executor.shutdown(wait=False)
         try:
             await asyncio.wrap_future(preparation)
         except DpsplitError as error:
-            self._send_message(link_messages.ModelChecked(model.digest, error))
+            self._machine.send_message(link_messages.ModelChecked(model.digest, error))
         else:
             self._checked_model = model
-            self._send_message(link_messages.ModelChecked(model.digest, None))
+            self._machine.send_message(link_messages.ModelChecked(model.digest, None))
 
-    async def _compute_update(self, request: link_messages.ComputeUpdate) -> None:
+    async def _compute_update(self, request: link_messages.ComputeUpdate, frames: list[TrainingFrame]) -> None:
         timeout_s = request.due_at_s - time.monotonic()
         try:
-            frames = self._processor.take_training_frames()
+            if not frames:
+                raise DpsplitError("no frame was available for training")
             update = await self._run_update(self._source, request.model, frames, request.mechanism, timeout_s)
         except (DpsplitError, OSError) as error:
             _logger.warning("no update was computed within %.1f s: %r", timeout_s, error)
             return
         await asyncio.sleep(request.due_at_s - time.monotonic())
-        self._send_message(link_messages.UpdateComputed(request.due_at_s, update))
+        self._machine.send_message(link_messages.UpdateComputed(request.due_at_s, update))

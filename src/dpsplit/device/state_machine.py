@@ -58,8 +58,7 @@ class DeviceStateMachine:
         self._max_gap_s = max(_MIN_IDLE_DURATION_S, 3 / limits.fps)
         self._reply_sequence = 0
         self._status_ticks: collections.deque[Tick] = collections.deque()
-        self._training_times_s: list[float] = []  # the earliest time of each remaining training frame
-        self.training_frame_count = 0  # since the latest request
+        self.training_times_s: list[float] = []  # the earliest time of each frame that the trainer still needs
         self._ticked_at_s = self._released_at_s = self._idle_reported_at_s = now_s
         self._idle_reason = Reason.STARTING
 
@@ -111,10 +110,6 @@ class DeviceStateMachine:
                 self.budget.next_frame_index = event.frame_index
                 if self.budget.needs_frame_limit:
                     self._actions.append(transitions.ReserveBudget())
-            case transitions.TrainingFramesRequested():
-                count = event.frame_count
-                self._training_times_s = [now_s + event.duration_s * index / count for index in range(count)]
-                self.training_frame_count = 0
         actions = self._actions.copy()
         self._actions.clear()
         return actions
@@ -164,9 +159,8 @@ class DeviceStateMachine:
             self._idle_reason = reason
         if budget.needs_reservation:
             self._actions.append(transitions.ReserveBudget())
-        if is_training_frame := bool(self._training_times_s) and self._training_times_s[0] <= self._now_s:
-            del self._training_times_s[0]
-            self.training_frame_count += 1
+        if is_training_frame := bool(self.training_times_s) and self.training_times_s[0] <= self._now_s:
+            del self.training_times_s[0]
         self._actions.append(
             transitions.EncodeFrame(
                 tick.number, frame.captured_at_s, cost, self._sequence, is_training_frame, budget.reserved_indexes

@@ -6,25 +6,19 @@ import logging
 import random
 import time
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.aggregation.masking import VerifiedRound
-from dpsplit.common.errors import (
-    ConflictError,
-    DpsplitError,
-    InvalidInputError,
-    UnavailableError,
-)
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.files import read_bounded_file, write_file_atomically
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model
 from dpsplit.device.events import ParentSelected, UploadCreated, UploadSent, UploadStored
-from dpsplit.device.transitions import TrainingFramesRequested
+from dpsplit.device.link_messages import ComputeUpdate, DiscardTrainingFrames, UpdateComputed
 from dpsplit.device.uploads import StoredUpload, build_upload, check_round
-from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
@@ -35,28 +29,18 @@ from dpsplit.transport.rpc_client import ReplicaClient, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 UPLOAD_FILE_NAME = "upload.msgpack"
-CHILD_START_UP_S = 15.0  # a new interpreter and its imports, on a slow and busy board
+_CHILD_START_UP_S = 15.0  # a new interpreter and its imports, on a slow and busy board
 # An upload is charged this long after its update was due, however long its noise and its proof took.
 _MAX_BUILD_TIME_S = 1.0
 _MIN_FRAME_COUNT = 3  # the network's background is the median of the training frames
 _POLL_INTERVAL_S = 0.1
 _MAX_COMPUTE_TIME_S = 120
+_MAX_TRANSFER_TIME_S = 0.5  # of an update, from the camera's process to the link process
 _MIN_RESEND_TIME_S = 60
 _MAX_SPREAD_S = 10
 _EDGE_TIMEOUT_S = 10
 
 _logger = logging.getLogger(__name__)
-
-
-class UpdateWork(Protocol):
-    """The holder of the training frames."""
-
-    start_up_s: float  # the part of a computation's time that precedes its arithmetic
-
-    async def compute_update(self, model: Model, mechanism: UpdateMechanism, timeout_s: float) -> NDArray[np.int64]:
-        """Return the clipped update of the training frames, and discard them. Raise DpsplitError or TimeoutError."""
-
-    def discard_training_frames(self) -> None: ...
 
 
 class Schedule(NamedTuple):
@@ -81,21 +65,22 @@ class Trainer:
     def __init__(
         self,
         runtime: Runtime,
-        work: UpdateWork,
         *,
         fps: float,
-        request_frames: Callable[[TrainingFramesRequested], None],
-        get_frame_count: Callable[[], int],
+        send_message: Callable[[object], None],
+        take_update: Callable[[], UpdateComputed | None],
+        frame_times_s: list[float],
         fetch_parent: Callable[[RoundParameters], Awaitable[Model]],
         get_edge: Callable[[], Endpoint | None],
     ) -> None:
         self._runtime = runtime
         self._settings = runtime.configuration.rounds
         self._spread_s = min(self._settings.interval_s / 20, _MAX_SPREAD_S)
-        self._work = work
+        self.start_up_s = _CHILD_START_UP_S  # the part of a computation's time that precedes its arithmetic
+        self._send_message = send_message
+        self._take_update = take_update
         self._fps = fps
-        self._request_frames = request_frames
-        self._get_frame_count = get_frame_count
+        self._frame_times_s = frame_times_s  # the state machine removes a time when it assigns a tick to it
         self._fetch_parent = fetch_parent
         self._get_edge = get_edge
         self._accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
@@ -195,30 +180,31 @@ class Trainer:
     ) -> NDArray[np.int64]:
         """Return the clipped update at the scheduled time. It is zero if its computation fails or is late."""
         frame_count = self._settings.training_frame_count
-        schedule = draw_schedule(remaining_s, frame_count=frame_count, fps=self._fps, start_up_s=self._work.start_up_s)
+        schedule = draw_schedule(remaining_s, frame_count=frame_count, fps=self._fps, start_up_s=self.start_up_s)
         capture_timeout_at_s = time.monotonic() + 0.8 * remaining_s - schedule.compute_s
         await asyncio.sleep(schedule.delay_s)
         try:
             # The frames are spread over the interval, since consecutive ones give nearly equal gradients.
-            self._request_frames(TrainingFramesRequested(frame_count, schedule.capture_s))
+            start_s, interval_s = time.monotonic(), schedule.capture_s / frame_count
+            self._frame_times_s[:] = [start_s + index * interval_s for index in range(frame_count)]
             await asyncio.sleep(schedule.capture_s)
             # This counts ticks, not encoded frames, so it does not depend on pixel work.
-            while self._get_frame_count() < frame_count and time.monotonic() < capture_timeout_at_s:  # noqa: ASYNC110
+            while self._frame_times_s and time.monotonic() < capture_timeout_at_s:  # noqa: ASYNC110
                 await asyncio.sleep(_POLL_INTERVAL_S)
-            ends_at_s = time.monotonic() + schedule.compute_s
-            if (tick_count := self._get_frame_count()) < min(frame_count, _MIN_FRAME_COUNT):
+            if (tick_count := frame_count - len(self._frame_times_s)) < min(frame_count, _MIN_FRAME_COUNT):
                 raise UnavailableError(f"{tick_count} of {frame_count} training frames were available")
-            self._request_frames(TrainingFramesRequested(0, 0))
-            try:
-                update = await self._work.compute_update(model, verified_round.mechanism, ends_at_s - time.monotonic())
-            except (DpsplitError, OSError) as error:  # whether a device sends must not depend on its frames or labels
-                _logger.warning("the update of round %d is zero: %r", verified_round.round_number, error)
-                update = np.zeros(verified_round.value_count, np.int64)
+            ends_at_s = time.monotonic() + schedule.compute_s
+            due_at_s = ends_at_s - min(schedule.compute_s / 8, _MAX_TRANSFER_TIME_S)
+            self._send_message(ComputeUpdate(model, verified_round.mechanism, due_at_s))
         finally:
-            self._request_frames(TrainingFramesRequested(0, 0))
-            self._work.discard_training_frames()
+            self._frame_times_s.clear()
+            self._send_message(DiscardTrainingFrames())
         await asyncio.sleep(ends_at_s - time.monotonic())
-        return update
+        if (update := self._take_update()) is None or update.due_at_s != due_at_s:
+            # Whether a device sends must not depend on its frames or labels.
+            _logger.warning("the update of round %d is zero: none was computed in time", verified_round.round_number)
+            return np.zeros(verified_round.value_count, np.int64)
+        return update.clipped_update
 
     async def _charge_upload(self, stored: StoredUpload, round_number: int) -> Upload:
         """Pay only while an edge shows the invitation, so that an aborted round or a lost link costs nothing."""

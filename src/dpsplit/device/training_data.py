@@ -27,7 +27,7 @@ class TrainingFrame(NamedTuple):
     labels: Boxes | None
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(frozen=True)
 class UpdateSource:
     """The constants from which a device computes its updates."""
 

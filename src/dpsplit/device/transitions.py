@@ -74,13 +74,6 @@ class ModelLoaded(Struct, frozen=True):
     layout: ReleaseLayout
 
 
-class TrainingFramesRequested(Struct, frozen=True):
-    """Use `frame_count` frames, spaced over at least `duration_s`, for training. It replaces an earlier request."""
-
-    frame_count: int
-    duration_s: float
-
-
 Input: TypeAlias = (
     FrameDue
     | FrameExpected
@@ -93,7 +86,6 @@ Input: TypeAlias = (
     | IncarnationEnded
     | GrantReceived
     | ModelLoaded
-    | TrainingFramesRequested
 )
 
 

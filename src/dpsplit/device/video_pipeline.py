@@ -20,7 +20,7 @@ from dpsplit.camera.video_schedule import FramePlan, plan_frames
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
-from dpsplit.device.camera_device import CameraDevice, CameraOptions
+from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_files import FeedLines, LineFile
@@ -106,11 +106,10 @@ class VideoPipeline:
             source_digest=None if source.is_live else video.compute_recording_digest(source),
             file_digest=None if source.is_live else video.compute_file_digest(source),
             is_recording=not (source.is_live or job.is_service),
+            plan=job.plan,
             label_directory=job.label_directory,
         )
-        on_feed_frame = self._queue_feed_frame if job.feed_path else None
-        options = CameraOptions(camera=camera, edge_name=job.edge_name, plan=job.plan, on_feed_frame=on_feed_frame)
-        self._device = CameraDevice(runtime, options)
+        self._device = CameraDevice(runtime, camera, job.edge_name, self._queue_feed_frame if job.feed_path else None)
         self._job = job
         self._on_result = on_result
         self._format = ResultFormat(runtime.name, camera.view.letterbox, job.min_score)

@@ -202,7 +202,7 @@ class SimulationProgram:
 
         if self._scenario.fleet.has_steady_grants:
             device.driver.machine.budget.initial_age_s = STEADY_AGE_S
-        recorder.get_candidates = device.processor.get_candidates
+        recorder.get_candidates = device.camera.get_candidates
 
         def submit_frame(frame: Frame) -> None:
             device.submit_frame(frame if self._scenario.fleet.has_labels else frame._replace(labels=None))

@@ -14,7 +14,6 @@ from dpsplit.detector.frames import Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.camera_reports import build_camera_description, build_camera_settings
 from dpsplit.device.frames import Camera
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.local_configuration import generate_free_ports
@@ -41,7 +40,7 @@ def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels
         cells = select_cells(observation, layout=layout, sequence=index)
         find_canary(create_release(cells, cost=LEVEL_COSTS[index % len(LEVEL_COSTS)], layout=layout).payload)
         detector.decode_result(observation, None)
-    for build_report in (build_camera_description, build_camera_settings):
+    for build_report in (Camera.build_description, Camera.build_settings):
         build_report(Camera(view=view), configuration.privacy)
 
 
