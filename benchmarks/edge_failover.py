@@ -1,4 +1,4 @@
-"""Measure a failover: the edge of district 0 stops answering, or runs for only half of every 200 ms.
+"""Measure a failover: the edge of district 0 stops answering, gets SIGTERM, or runs for only half of every 200 ms.
 
 The servers are the product's. Each device has the product's link, sessions and retries, and sends recorded releases.
 The defaults need 32 idle cores.
@@ -179,6 +179,9 @@ async def inject_fault(connector: EdgeConnector, fault: str, has_started: asynci
 
     await has_started.wait()
     group_id, start_s = connector.process_group_ids[0], time.monotonic()
+    if fault == "terminate":
+        os.kill(group_id, signal.SIGTERM)
+        return
     with contextlib.ExitStack() as stack:
         stack.callback(os.killpg, group_id, signal.SIGCONT)
         if fault == "limit_cpu":
@@ -236,7 +239,7 @@ async def measure_failover(arguments: argparse.Namespace, workload: Workload, di
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--json", action="store_true", help="print one JSON object on stdout")
-    parser.add_argument("--fault", choices=["stop", "limit_cpu"], default="stop")
+    parser.add_argument("--fault", choices=["stop", "terminate", "limit_cpu"], default="stop")
     parser.add_argument("--duration-s", type=int, default=24, help=f"the fault starts after {FAULT_TIME_S} s")
     parser.add_argument("--round-trip-ms", type=float, nargs=2, default=[20, 80], help="the range over the devices")
     parser.add_argument("--device-counts", type=int, nargs="+", default=[1700, *[200] * 5], help="by district")

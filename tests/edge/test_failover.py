@@ -6,6 +6,7 @@ import psutil
 import pytest
 
 from dpsplit.common.errors import NoSpareCapacityError, UnavailableError
+from dpsplit.common.tasks import TERMINATION_MESSAGE
 from dpsplit.edge import worker_pool
 from dpsplit.protocol.datagrams import Status
 from tests.edge.test_partial_failures import find_worker, get_errors
@@ -70,6 +71,27 @@ async def test_move_to_the_edge_of_the_standby_opens_no_session(tmp_path):
         link.leave_edge("a fault")
         await wait_until(lambda: link.edge == standby_session.edge)
         assert link._primary is standby_session
+        await running.detect_until_offloaded()
+
+
+@pytest.mark.parametrize("has_standby_restarted", [False, True])
+async def test_terminated_edge_serves_until_its_device_has_moved(tmp_path, monkeypatch, caplog, has_standby_restarted):
+    monkeypatch.setattr("dpsplit.edge.balancing._MIN_HANDOVER_S", 600)
+    monkeypatch.setattr("dpsplit.edge.balancing._MAX_HANDOVER_S", 600)
+    async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
+        link = running.device.driver._link
+        await running.detect_until(lambda result: link._standby and result.source == "offloaded")
+        edge, other_edge, other_device = link.edge, link._standby.edge, await cluster.enroll_device("other")
+        if has_standby_restarted:
+            await cluster.stop_server(other_edge.name)
+            await cluster.start_server(other_edge.role, other_edge.name)
+        await cluster.wait_for_edge_status(lambda status: status.session_count or status.idle_session_count, edge)
+        cluster.tasks[edge.name].cancel(TERMINATION_MESSAGE)
+        await running.detect_until(lambda result: link.edge == other_edge)
+        assert not cluster.tasks[edge.name].done() and "it is stopping" in caplog.text
+        with pytest.raises(UnavailableError):
+            await cluster.open_session(other_device, edge)
+        await wait_until(cluster.tasks[edge.name].cancelled)
         await running.detect_until_offloaded()
 
 

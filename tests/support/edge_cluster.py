@@ -80,7 +80,7 @@ class RawSession:
 class EdgeCluster(DetectionCluster):
     def __init__(self, directory, **table_options):
         super().__init__(directory, **table_options)
-        self.networks, self._sockets = {}, contextlib.ExitStack()
+        self.networks, self.tasks, self._sockets = {}, {}, contextlib.ExitStack()
         self.monitor = self.deployment.build_runtime(Role.MONITOR)
 
     async def start_server(self, role, name, configuration=None):
@@ -89,7 +89,7 @@ class EdgeCluster(DetectionCluster):
         )
         runtime.configuration = configuration or runtime.configuration
         stack = self._servers[name] = contextlib.AsyncExitStack()
-        await stack.enter_async_context(run_role(load_entry_point(role), runtime))
+        self.tasks[name] = await stack.enter_async_context(run_role(load_entry_point(role), runtime))
 
     @contextlib.asynccontextmanager
     async def run_servers(self):

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 ItemT = TypeVar("ItemT", bound=Hashable)
 
+TERMINATION_MESSAGE = "terminated"  # of the cancellation that SIGTERM or SIGINT causes
 _ITEM_CHECK_INTERVAL_S = 0.5
 _PROGRESS_INTERVAL_S = 5
 
@@ -21,6 +22,21 @@ async def run_concurrently(*coroutines: Coroutine[Any, Any, object]) -> None:
                 task_group.create_task(coroutine)
     except ExceptionGroup as group:
         raise group.exceptions[0] from group.exceptions[0].__cause__
+
+
+async def run_with_shutdown(coroutine: Coroutine[Any, Any, object], shut_down: Callable[[], Awaitable[None]]) -> None:
+    """Run `coroutine`. After SIGTERM or SIGINT, it keeps running until `shut_down()` has returned."""
+    task = asyncio.create_task(coroutine)
+    try:
+        await asyncio.shield(task)
+    except asyncio.CancelledError as error:
+        try:
+            if TERMINATION_MESSAGE in error.args:
+                await shut_down()
+        finally:
+            task.cancel()
+            await task
+        raise
 
 
 async def run_for_each(items: Collection[ItemT], function: Callable[[ItemT], Coroutine[Any, Any, object]]) -> None:

@@ -5,6 +5,7 @@ from dpsplit.device.transitions import Action, LeaveEdge, SendDatagram
 from dpsplit.privacy.release import Release
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import (
+    EDGE_STOPPING,
     HEARTBEAT_INTERVAL_S,
     REQUEST_STRUCT,
     STANDBY_HEARTBEAT_INTERVAL_S,
@@ -30,6 +31,7 @@ class EdgeSession:
     def __init__(self, number: int, budget: Budget, actions: list[Action]) -> None:
         self.number = number
         self.epoch = 0
+        self.is_edge_stopping = False
         self.timer_s = self.heartbeat_sent_at_s = 0.0
         self.heartbeat_sequence = 0
         self._budget = budget
@@ -42,6 +44,10 @@ class EdgeSession:
         self.epoch, self.timer_s = epoch, now_s + HEARTBEAT_INTERVAL_S
         self._silent_interval_count, self._unserved_count = 1, 0
         self.send_heartbeat(now_s)
+
+    def start_probe(self, now_s: float) -> None:
+        """Make a heartbeat due at once, so that an edge that no longer answers is found within seconds."""
+        self._silent_interval_count, self.timer_s = 1, now_s
 
     def send_release(self, header: RequestHeader, release: Release, now_s: float) -> None:
         if not isinstance(release, Release):
@@ -89,5 +95,6 @@ class EdgeSession:
             self._unserved_count = 0
         elif header.kind == Kind.RELEASE:
             self._refusal_status = header.status
-        if header.should_move and self.epoch:
+        self.is_edge_stopping |= header.should_move == EDGE_STOPPING
+        if header.should_move and self.epoch and not self.is_edge_stopping:
             self._actions.append(LeaveEdge(None))

@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 
 from dpsplit.device.budget import Budget
 from dpsplit.device.edge_session import EdgeSession
-from dpsplit.device.transitions import Action, CloseSession, PromoteStandby
+from dpsplit.device.transitions import Action, CloseSession, LeaveEdge, PromoteStandby
 from dpsplit.privacy.release import Release
-from dpsplit.protocol.datagrams import DEADLINE_MS, Kind, ReplyHeader, RequestHeader, Status
+from dpsplit.protocol.datagrams import DEADLINE_MS, EDGE_STOPPING, Kind, ReplyHeader, RequestHeader, Status
 
 MAX_TRANSMISSION_COUNT = 3
 # Both sessions get heartbeats from `_FIRST_PROBE_S` after an unanswered release. The standby takes over at the time of
@@ -129,6 +129,8 @@ class SessionPair:
     def receive_header(self, number: int, header: ReplyHeader, now_s: float) -> bool:
         """Return whether the reply decides a release's outcome. A refusal does not while another edge may serve it."""
         if (primary := self.primary) and number == primary.number:
+            if header.should_move == EDGE_STOPPING:
+                self._prepare_departure(primary, now_s)
             primary.receive_header(header)
             self._end_silence()
             self.is_stopped = header.status == Status.STOPPED
@@ -138,6 +140,8 @@ class SessionPair:
             self._standby.receive_header(header)
             if self._silent_since_s < math.inf:
                 self._standby_reply_s = min(self._standby_reply_s, now_s)
+            if primary and primary.is_edge_stopping and not self._standby.is_edge_stopping:
+                self._promote_standby("it is stopping", now_s)
         if header.kind != Kind.RELEASE or not (sent := self._sent.get(header.sequence)):
             return header.kind == Kind.RELEASE
         if session := next((item for item in sent.sessions if item.number == number), None):
@@ -145,6 +149,13 @@ class SessionPair:
                 self._record_response_time(now_s - sent.sent_at_s, header)
             sent.is_on_time.setdefault(session, header.status == Status.OK and now_s <= sent.timeout_at_s)
         return header.status == Status.OK or all(item in sent.is_on_time for item in sent.sessions)
+
+    def _prepare_departure(self, primary: EdgeSession, now_s: float) -> None:
+        """The standby takes over from a stopping edge only once it answers, since its own edge may have restarted."""
+        if self._standby is None:
+            self._actions.append(LeaveEdge("it is stopping"))
+        elif not primary.is_edge_stopping:
+            self._standby.start_probe(now_s)
 
     def _end_silence(self) -> None:
         self._silent_since_s = self._probe_at_s = self._standby_reply_s = math.inf

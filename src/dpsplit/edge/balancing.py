@@ -20,6 +20,7 @@ from dpsplit.transport.runtime import Runtime
 
 _ANNOUNCEMENT_INTERVAL_S = 1.0
 _MOVE_INTERVAL_S = 0.5
+_MIN_HANDOVER_S, _MAX_HANDOVER_S = 1.0, 5.0
 # Of an outdated edge's devices at a time. Each asks an accountant for the list of edges.
 _OUTDATED_MOVE_FRACTION = 0.25
 
@@ -30,6 +31,7 @@ class Balancer:
         self._pool = pool
         self._models = models
         self._peers: dict[str, tuple[float, EdgeListing]] = {}
+        self._is_stopping = False
 
     async def run_forever(self) -> None:
         accountants = self._runtime.fleet.get_endpoints(Role.ACCOUNTANT)
@@ -41,8 +43,22 @@ class Balancer:
         return not self._models.latest_version or (is_behind and self._models.dependency.find_problem() is not None)
 
     def compute_spare_frame_rate(self) -> int:
-        workers = [] if self.is_outdated() else self._pool.list_serving_workers()
+        workers = [] if self._is_stopping or self.is_outdated() else self._pool.list_serving_workers()
         return int(sum(worker.spare_frame_rate for worker in workers if not worker.is_unreachable))
+
+    async def hand_over_devices(self) -> None:
+        """Ask every device to leave, and return once all have. The wait is short if no other edge offers capacity."""
+        self._is_stopping, start_s = True, time.monotonic()
+        self._pool.announce_stop()
+        min_duration_s = _MIN_HANDOVER_S if len(self._runtime.fleet.get_endpoints(Role.EDGE)) > 1 else 0
+        while time.monotonic() - start_s < (_MAX_HANDOVER_S if self._sum_spare_rates_of_peers() else min_duration_s):
+            reports = [worker.report for worker in self._pool.list_serving_workers()]
+            if not any(report.active_session_count or report.idle_reasons for report in reports):
+                return
+            await asyncio.sleep(_MOVE_INTERVAL_S)
+
+    def _sum_spare_rates_of_peers(self) -> int:
+        return sum(peer.spare_frame_rate for peer in self._list_peers() if peer.name != self._runtime.name)
 
     def _list_peers(self) -> list[EdgeListing]:
         return [peer for expires_at_s, peer in self._peers.values() if time.monotonic() < expires_at_s]
@@ -69,7 +85,7 @@ class Balancer:
         while True:
             await asyncio.sleep(_MOVE_INTERVAL_S)
             workers, peers = self._pool.list_serving_workers(), self._list_peers()
-            spare_rate = sum(peer.spare_frame_rate for peer in peers if peer.name != self._runtime.name)
+            spare_rate = self._sum_spare_rates_of_peers()
             excess_rates = [max(0.0, -worker.report.spare_frame_rate) for worker in workers]
             movable_fraction = min(1.0, (spare_rate + self.compute_spare_frame_rate()) / max(1.0, sum(excess_rates)))
             should_drain = self.is_outdated() and spare_rate > 0

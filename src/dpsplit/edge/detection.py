@@ -22,6 +22,7 @@ from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.datagrams import (
     DEADLINE_MS,
+    EDGE_STOPPING,
     FEED_DEADLINE_S,
     HEARTBEAT_REPLY_STRUCT,
     IDLE_REASON_PATTERN,
@@ -47,6 +48,7 @@ def _write_reply_headers(
     statuses: NDArray[np.int64],
     sessions: Any,
     latest_version: int,
+    is_edge_stopping: bool,
     now_s: float,
     status_counts: NDArray[np.int64],
     latency_counts: NDArray[np.int64],
@@ -59,7 +61,8 @@ def _write_reply_headers(
         reply.kind, reply.sequence, reply.status = request.kind, request.sequence, status
         reply.edge_latency_ms = max(0, min(latency_ms, MAX_EDGE_LATENCY_MS))
         reply.covered_total, reply.latest_version = session.covered_total, latest_version
-        reply.invited_round, reply.should_move = session.invited_round, session.should_move
+        reply.invited_round = session.invited_round
+        reply.should_move = EDGE_STOPPING if is_edge_stopping else int(session.should_move)
         if request.kind == _RELEASE_KIND:
             status_counts[status] += 1
             latency_counts[reply.edge_latency_ms] += status == Status.OK.value
@@ -78,7 +81,7 @@ class DetectionService:
         self._trust = trust
         self._feed = feed
         self.load = LoadEstimator()
-        self.announcement = SetAnnouncement(latest_version=0, is_stopped=False)
+        self.announcement = SetAnnouncement(latest_version=0, is_offloading_stopped=False)
         self.missing_digest_prefixes: set[int] = set()
         self.flooding_session_ids: set[int] = set()
         self.promoted_session_ids: list[int] = []
@@ -107,11 +110,11 @@ class DetectionService:
             self._feed.start_stream(int(session_ids[index]), int(headers["session_epoch"][index]))
             self.promoted_session_ids.append(int(session_ids[index]))
         is_release, is_valid = headers["kind"][indexes] == _RELEASE_KIND, statuses[indexes] == Status.OK.value
-        is_admitted = is_release & is_valid & (not self.announcement.is_stopped)
+        is_admitted = is_release & is_valid & (not self.announcement.is_offloading_stopped)
         if not is_admitted.all():
             for index in indexes[is_valid & ~is_release & (body_sizes[indexes] > 0)].tolist():
                 self._read_control_message(requests, index)
-            if self.announcement.is_stopped:
+            if self.announcement.is_offloading_stopped:
                 statuses[:] = Status.STOPPED
             self._record_refusals(requests, indexes[~is_valid | (is_release & ~is_admitted)], statuses)
             others, body = indexes[~is_admitted], HEARTBEAT_REPLY_STRUCT.pack(self.announcement.statement_number)
@@ -235,6 +238,7 @@ class DetectionService:
             statuses,
             self._table.records,
             self.announcement.latest_version,
+            self.announcement.is_edge_stopping,
             time.monotonic(),
             self.status_counts,
             self.latency_counts,

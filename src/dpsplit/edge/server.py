@@ -7,7 +7,7 @@ import prometheus_client
 
 from dpsplit.common.errors import InvalidInputError, NoSpareCapacityError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, run_with_shutdown
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.federation import EdgeFederation
@@ -30,7 +30,8 @@ _START_POLL_INTERVAL_S = 0.02
 
 async def run_edge(runtime: Runtime) -> None:
     """Serve until cancelled. An edge takes the fleet statement and the models from other servers."""
-    await _Edge(runtime).serve_forever()
+    edge = _Edge(runtime)
+    await run_with_shutdown(edge.serve_forever(), edge.shut_down)
 
 
 class _Edge:
@@ -67,6 +68,11 @@ class _Edge:
                 self._balance_when_ready(),
                 self._feed.run_forever(self._pool.exchange_feed),
             )
+
+    async def shut_down(self) -> None:
+        await self._balancer.hand_over_devices()
+        self._pool.close_sessions(lambda _: True)
+        await self._feed.flush_counts()
 
     async def _follow_models(self) -> None:
         while len(self._pool.list_serving_workers()) < self._pool.worker_count:  # noqa: ASYNC110
@@ -152,5 +158,5 @@ class _Edge:
         """A revoked edge closes every session, so that its devices move at once."""
         fleet = self._runtime.fleet
         is_revoked = fleet.is_revoked(self._runtime.credentials.identity)
-        self._pool.close_revoked_sessions(lambda key_digest: is_revoked or key_digest in fleet.revoked_device_keys)
+        self._pool.close_sessions(lambda key_digest: is_revoked or key_digest in fleet.revoked_device_keys)
         self._pool.apply_statement(fleet.statement)

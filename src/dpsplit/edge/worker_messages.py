@@ -42,8 +42,9 @@ class LoadModel(Struct, frozen=True):
 
 class SetAnnouncement(Struct):
     latest_version: int
-    is_stopped: bool
+    is_offloading_stopped: bool
     statement_number: int = 0
+    is_edge_stopping: bool = False
 
 
 class RequestMoves(Struct):

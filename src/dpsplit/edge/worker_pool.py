@@ -64,7 +64,7 @@ class WorkerPool:
         self._models = ServedModels()
         self._feed_answers: list[asyncio.Future[bytes]] = []
         self._model_lock = asyncio.Lock()
-        self._announcement = worker_messages.SetAnnouncement(latest_version=0, is_stopped=False)
+        self._announcement = worker_messages.SetAnnouncement(latest_version=0, is_offloading_stopped=False)
 
     async def run_workers(self) -> None:
         """Run until cancelled. Raise DpsplitError if a worker's first start fails."""
@@ -97,6 +97,8 @@ class WorkerPool:
     async def open_session(
         self, device: Identity, grant: Grant, request: OpenSessionRequest, *, invited_round: int
     ) -> SessionTicket:
+        if self._announcement.is_edge_stopping:
+            raise UnavailableError(f"the edge {self._runtime.name} is stopping")
         previous = self._assignments.get(device.name)
         if previous and previous.incarnation > grant.incarnation:
             raise FencedError(f"incarnation {grant.incarnation} is older than the session's, {previous.incarnation}")
@@ -126,9 +128,10 @@ class WorkerPool:
             raise UnavailableError(f"a worker of the edge {self._runtime.name} failed: {error}") from error
         return SessionTicket(session_id, key, worker.datagram_port)
 
-    def close_revoked_sessions(self, is_revoked: Callable[[bytes], bool]) -> None:
+    def close_sessions(self, is_selected: Callable[[bytes], bool]) -> None:
+        """`is_selected` takes the digest of a device's key."""
         for device_id, assignment in list(self._assignments.items()):
-            if is_revoked(assignment.key_digest):
+            if is_selected(assignment.key_digest):
                 self._close_session(device_id)
 
     def set_invitations(self, get_invited_round: Callable[[str], int]) -> None:
@@ -148,7 +151,12 @@ class WorkerPool:
         self._update_announcement(latest_version=max(self._announcement.latest_version, version))
 
     def apply_statement(self, statement: FleetStatement) -> None:
-        self._update_announcement(is_stopped=statement.is_offloading_stopped, statement_number=statement.device_number)
+        self._update_announcement(
+            is_offloading_stopped=statement.is_offloading_stopped, statement_number=statement.device_number
+        )
+
+    def announce_stop(self) -> None:
+        self._update_announcement(is_edge_stopping=True)
 
     async def exchange_feed(self, command: FeedCommand) -> list[bytes]:
         """A stalled worker gets every command too, and a later call returns its answers, so that no count is lost."""

@@ -13,6 +13,7 @@ import uvloop
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.events import Event, Ready
+from dpsplit.common.tasks import TERMINATION_MESSAGE
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
@@ -82,7 +83,7 @@ def run_until_terminated(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT | N
             _logger.info("received %s, and stops", signal_number.name)
             received_signals.append(signal_number)
             if not task.cancelling():
-                task.cancel()
+                task.cancel(TERMINATION_MESSAGE)
 
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, cancel_task, signal_number)

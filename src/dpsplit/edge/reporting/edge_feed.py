@@ -43,6 +43,8 @@ from dpsplit.transport.runtime import Runtime
 
 _MIN_CLOCK_CORRECTION_S = 0.25
 _REPORT_PHASE_S = REPORT_INTERVAL_S + 0.05  # the summaries of a second have arrived by then
+# One exchange with the workers, the next report, and a poll of each feed service.
+_FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
 _STREAM_TIMEOUT_S = 3600  # outlasts a paused worker
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
@@ -110,6 +112,11 @@ class EdgeFeed:
                 run_for_each(self._runtime.fleet.get_endpoints(Role.FEED), self._serve_liveness),
                 *([publisher.publish_forever()] if publisher else []),
             )
+
+    async def flush_counts(self) -> None:
+        """Wait for the last counts of closed sessions to leave. An edge that has had no line or zone has none."""
+        self._builder.is_flushing = True
+        await asyncio.sleep(_FLUSH_DURATION_S if self._shape_names else 0)
 
     def _build_command(self, *, needs_snapshot: bool) -> FeedCommand:
         layouts = []

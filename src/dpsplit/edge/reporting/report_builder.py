@@ -37,6 +37,7 @@ class ReportBuilder:
         self._crossings: dict[_StreamKey, list[_Event]] = {}
         self._held_records: dict[_StreamKey, _Records] = {}
         self._call_count = 0
+        self.is_flushing = False  # if set, nothing is held for a later report
 
     def add_crossing(self, crossing: Crossing, class_names: Mapping[int, tuple[str, ...]]) -> None:
         if key := self._get_key(crossing, class_names):
@@ -66,7 +67,7 @@ class ReportBuilder:
     def take_report(self) -> CountReport:
         self._call_count += 1
         crossings, self._crossings, records = self._crossings, {}, dict[_StreamKey, _Records]()
-        if self._call_count % MAX_HELD_REPORT_COUNT == 0:
+        if self.is_flushing or self._call_count % MAX_HELD_REPORT_COUNT == 0:
             records, self._held_records = self._held_records, {}
         for key, events in crossings.items():
             items = records.setdefault(key, {})
