@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.accountant.client import Enrollment
-from dpsplit.administration.device_list import fetch_device_records, fetch_fleet_summary
+from dpsplit.clients.device_list import fetch_device_records, fetch_fleet_summary
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.identity import Role

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from dpsplit.accountant.client import Enrollment
 from dpsplit.accountant.server import ChargeCommitted, run_accountant
-from dpsplit.administration.device_list import fetch_fleet_summary
+from dpsplit.clients.device_list import fetch_fleet_summary
 from dpsplit.common.errors import (
     BudgetExhaustedError,
     ConflictError,

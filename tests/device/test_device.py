@@ -12,6 +12,7 @@ import pytest
 
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.clients.model_file import MODEL_FILE_NAME
 from dpsplit.common.errors import ConflictError, PermissionDeniedError, UnavailableError
 from dpsplit.common.version import get_software_version
 from dpsplit.configuration.endpoints import EdgeEndpoint
@@ -26,7 +27,6 @@ from dpsplit.protocol.budget_messages import OPEN_INCARNATION, OpenIncarnationRe
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import Transaction
-from dpsplit.transport.model_file import MODEL_FILE_NAME
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
 

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from dpsplit.clients.feed_client import FeedReader, call_feed_service
 from dpsplit.common.errors import PermissionDeniedError, UnavailableError
 from dpsplit.feed.server import run_feed_service
 from dpsplit.launcher.local_configuration import generate_free_ports
@@ -19,7 +20,6 @@ from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
-from dpsplit.transport.feed_client import FeedReader, call_feed_service
 from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_topic
 from tests.support.command import COMMAND
 from tests.support.control_room import ControlRoom, poll_until, run_in_background

@@ -12,10 +12,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
-from dpsplit.transport.feed_client import call_feed_service
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
 

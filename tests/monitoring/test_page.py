@@ -12,13 +12,13 @@ import pytest
 from playwright.async_api import expect
 
 from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.status_page import run_status_page
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
-from dpsplit.transport.feed_client import call_feed_service
 from tests.support.browser import PHONE_VIEWPORT, list_overflowing_elements, open_page, requires_chromium
 from tests.support.control_room import DEFAULT_ROLES, ControlRoom, poll_until, run_in_background
 from tests.support.deployment import wait_until

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from dpsplit.administration.registry_client import RegistryClient
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.pki.authority import Authority

@@ -12,6 +12,8 @@ from msgspec.structs import replace
 
 from dpsplit.approval.approver import Approver, list_unattended_faults
 from dpsplit.approval.inspection import Inspector
+from dpsplit.clients.approval_policy import compute_graph_digest
+from dpsplit.clients.model_file import StoredModel, write_model_file
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.coordinator.registry import Candidate, Registry
@@ -28,8 +30,6 @@ from dpsplit.protocol.messages import Empty, GetModelResponse, ModelVersion, Rou
 from dpsplit.protocol.signatures import Signer
 from dpsplit.store.interface import Transaction
 from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
-from dpsplit.transport.approval_policy import compute_graph_digest
-from dpsplit.transport.model_file import StoredModel, write_model_file
 from tests.support.approval import build_trained_model, serve_model, sign_model
 from tests.support.command import run_command, run_command_async
 from tests.support.deployment import wait_until

@@ -10,7 +10,8 @@ import safetensors.numpy
 import tomli_w
 from msgspec.structs import replace
 
-from dpsplit.administration.registry_client import RegistryClient
+from dpsplit.clients.model_file import MODEL_FILE_NAME
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.registry import Candidate, Registry
@@ -30,7 +31,6 @@ from dpsplit.protocol.round_messages import COMMIT_MODEL, CommitModelRequest
 from dpsplit.scenes.training_samples import select_training_sample
 from dpsplit.store.interface import Transaction
 from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
-from dpsplit.transport.model_file import MODEL_FILE_NAME
 from tests.support.accountant import open_operator
 from tests.support.approval import build_trained_model, serve_model
 from tests.support.command import run_command_async

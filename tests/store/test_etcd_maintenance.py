@@ -11,7 +11,7 @@ import pytest
 import tomli_w
 
 from dpsplit.accountant.client import retry_unavailable
-from dpsplit.administration.registry_client import RegistryClient
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.monitoring.status import StatusPoller

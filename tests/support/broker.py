@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from dpsplit.clients.mqtt import connect_broker
 from dpsplit.protocol.identity import Role
-from dpsplit.transport.mqtt import connect_broker
 from tests.support.deployment import wait_until
 
 MOSQUITTO_PATH = shutil.which("mosquitto") or shutil.which("mosquitto", path="/usr/sbin")

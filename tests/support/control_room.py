@@ -6,6 +6,7 @@ import time
 
 import aiohttp
 
+from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.feed.camera_setups import list_actions
 from dpsplit.launcher.feed_setup import build_feed_service_table
@@ -18,7 +19,6 @@ from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.store.client import connect_store
-from dpsplit.transport.feed_client import call_feed_service
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
 from tests.support.command import run_command_async

@@ -9,7 +9,7 @@ import contextlib
 import functools
 
 from dpsplit.accountant import ledger, records
-from dpsplit.administration.registry_client import RegistryClient
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.events import Ready
 from dpsplit.coordinator import model_builder
 from dpsplit.coordinator.districts import OpenRound

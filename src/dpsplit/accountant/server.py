@@ -16,6 +16,7 @@ from dpsplit.accountant import ledger, records
 from dpsplit.accountant.fleet_reader import FleetReader
 from dpsplit.accountant.lease_clock import LeaseClock
 from dpsplit.accountant.ledger import Account
+from dpsplit.clients.edge_list import EdgeList
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Event, Ready
 from dpsplit.privacy.accounting import compute_update_cost
@@ -29,7 +30,6 @@ from dpsplit.store.batching import Batcher
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
 from dpsplit.store.rollback import describe_rollback
-from dpsplit.transport.edge_list import EdgeList
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime

@@ -1,1 +1,1 @@
-"""The clients through which operators, monitors and other roles read and change a running fleet."""
+"""What operators do to a deployment: changes of budgets and trust, backup and restore."""

@@ -10,9 +10,10 @@ from typing import Literal, NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from dpsplit.administration.registry_client import RegistryClient
 from dpsplit.approval import DEFAULT_MAX_NORM
 from dpsplit.approval.inspection import Inspector, Measurement
+from dpsplit.clients.approval_policy import MISSING_KEY_REASON, compute_graph_digest
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, PermissionDeniedError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
 from dpsplit.configuration.deployment import Configuration
@@ -23,7 +24,6 @@ from dpsplit.protocol.approval import Approval, sign_approval, verify_approval
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
-from dpsplit.transport.approval_policy import MISSING_KEY_REASON, compute_graph_digest
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
 

@@ -26,8 +26,8 @@ from dpsplit.cli.output import (
 from dpsplit.common.errors import DpsplitError
 
 if TYPE_CHECKING:
-    from dpsplit.backup.restore import RestoreResult
-    from dpsplit.backup.restore_plan import RestoreOptions
+    from dpsplit.administration.restore import RestoreResult
+    from dpsplit.administration.restore_plan import RestoreOptions
     from dpsplit.transport.runtime import Runtime
 
 
@@ -43,7 +43,7 @@ def create_backup(
 ) -> None:
     """Write a consistent backup of the accounts, models, lines and counts to a file."""
     from dpsplit.accountant.client import retry_unavailable
-    from dpsplit.backup.backup_file import write_backup
+    from dpsplit.administration.backup_file import write_backup
 
     header = run_with_client(
         runtime,
@@ -75,7 +75,7 @@ def _build_restore_options(
     reason: ReasonOption = "",
     is_confirmed: YesOption = False,
 ) -> "RestoreOptions":
-    from dpsplit.backup.restore_plan import RestoreOptions
+    from dpsplit.administration.restore_plan import RestoreOptions
 
     if is_change_log_lost:
         changes = (
@@ -107,9 +107,9 @@ def restore_store(
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into a new store, and charge every device the most that it can have spent since."""
-    from dpsplit.backup.backup_file import read_header
-    from dpsplit.backup.restore import restore_backup
-    from dpsplit.backup.restore_plan import plan_restore
+    from dpsplit.administration.backup_file import read_header
+    from dpsplit.administration.restore import restore_backup
+    from dpsplit.administration.restore_plan import plan_restore
 
     options = dataclasses.replace(options, stopped_at_s=stopped_at.timestamp() if stopped_at else None)
     plan = plan_restore(runtime, path, options)
@@ -127,7 +127,7 @@ def restore_store(
 
 def merge_counts(runtime: "Runtime", path: Path) -> str:
     """Return the name of the feed service that took the backup's counts."""
-    from dpsplit.backup.backup_file import restore_counts
+    from dpsplit.administration.backup_file import restore_counts
 
     return run_calls(runtime, restore_counts(runtime, path))
 
@@ -144,7 +144,7 @@ def reconcile_store(
     as_json: JsonOption = False,
 ) -> None:
     """Return a store that was put back from a copy to service, and charge for the time that it has lost."""
-    from dpsplit.backup import restore
+    from dpsplit.administration import restore
 
     path = restore.choose_reconciliation_path(runtime)
     stderr_console.print(f"If this is interrupted after {path} exists, restore that file.", soft_wrap=True)
@@ -164,7 +164,7 @@ def _run_restore(
     *,
     resets_data: bool,
 ) -> "RestoreResult":
-    from dpsplit.backup.restore import provide_store
+    from dpsplit.administration.restore import provide_store
     from dpsplit.launcher.roles import run_until_terminated
 
     async def restore_with_store() -> "RestoreResult":

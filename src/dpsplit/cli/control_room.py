@@ -160,9 +160,9 @@ def acknowledge_alerts(
     as_json: JsonOption = False,
 ) -> None:
     """Acknowledge the current alerts of cameras. An alert returns when its cause occurs again."""
+    from dpsplit.clients.feed_client import call_feed_service
     from dpsplit.pki.enrollment import check_name
     from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS, ChangeRequest
-    from dpsplit.transport.feed_client import call_feed_service
 
     request = ChangeRequest(acknowledged_device_ids=list(map(check_name, device_ids)), reason=reason)
     changed_ids = run_calls(runtime, call_feed_service(runtime, CHANGE_CAMERAS, request))
@@ -191,10 +191,10 @@ def import_layouts(
 @add_option_groups(runtime=build_monitor_runtime)
 def export_layouts(device_ids: DevicesArgument = None, *, runtime: "Runtime", as_json: JsonOption = False) -> None:
     """Print the lines and zones of the named cameras, or of all, as JSON."""
+    from dpsplit.clients.feed_client import call_feed_service
     from dpsplit.monitoring.cameras import format_layout_file
     from dpsplit.pki.enrollment import check_name
     from dpsplit.protocol.control_room_messages import GET_LAYOUTS, LayoutsRequest
-    from dpsplit.transport.feed_client import call_feed_service
 
     request = LayoutsRequest(list(map(check_name, device_ids)) if device_ids else None)
     layouts = run_calls(runtime, call_feed_service(runtime, GET_LAYOUTS, request))
@@ -209,10 +209,10 @@ def print_sign_in_link(
     as_json: JsonOption = False,
 ) -> None:
     """Print a secret link that signs one browser in as this operator for 12 hours, for live tracks and changes."""
+    from dpsplit.clients.feed_client import call_feed_service
     from dpsplit.configuration.endpoints import LOOPBACK_HOST
     from dpsplit.protocol.control_room_messages import ISSUE_TOKEN
     from dpsplit.protocol.messages import Empty
-    from dpsplit.transport.feed_client import call_feed_service
 
     token = run_calls(runtime, call_feed_service(runtime, ISSUE_TOKEN, Empty()))
     url = url or f"http://{LOOPBACK_HOST}:{_get_page_port(runtime)}/"

@@ -23,9 +23,9 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
     from dpsplit.accountant.client import OperatorClient
-    from dpsplit.administration.registry_client import RegistryClient
     from dpsplit.approval.approver import Verdict
     from dpsplit.approval.inspection import Inspector
+    from dpsplit.clients.registry_client import RegistryClient
     from dpsplit.detector.model import Model
     from dpsplit.protocol.messages import ModelVersion
     from dpsplit.transport.runtime import Runtime
@@ -86,7 +86,7 @@ def _run_with_registry(
     runtime: "Runtime", operation: Callable[["RegistryClient"], Awaitable[ResultT]], reason: str = ""
 ) -> ResultT:
     from dpsplit.accountant.client import check_reason
-    from dpsplit.administration.registry_client import RegistryClient
+    from dpsplit.clients.registry_client import RegistryClient
 
     check_reason(reason)
     try:
@@ -230,8 +230,8 @@ def roll_back_model(
 def _commit_model(
     options: ApprovalOptions, model: "Model", name: str, reason: str, as_json: bool, **source: Any
 ) -> None:
+    from dpsplit.administration.model_changes import log_model_change
     from dpsplit.approval.approver import Approver, load_reference_model
-    from dpsplit.backup.model_changes import log_model_change
     from dpsplit.pki.approval_key import KEY_FILE_NAME
 
     runtime = options.runtime

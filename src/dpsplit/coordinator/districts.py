@@ -9,6 +9,7 @@ import time
 from dataclasses import dataclass, field
 
 from dpsplit.aggregation.masking import VerifiedRound
+from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
@@ -24,7 +25,6 @@ from dpsplit.protocol.round_messages import (
     RoundAnnouncement,
     SyncEdgeRequest,
 )
-from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 

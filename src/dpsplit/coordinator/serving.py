@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
+from dpsplit.clients.approval_policy import check_approval, is_installed_model
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.detector.model import Model, load_initial_model
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.store.interface import Store
 from dpsplit.store.numbered_records import read_restore_marker
-from dpsplit.transport.approval_policy import check_approval, is_installed_model
 from dpsplit.transport.runtime import Runtime
 
 _EARLIER_PACKAGED_DIGESTS = (

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError, NoSpareCapacityError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
@@ -21,7 +22,6 @@ from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import datagrams, messages
 from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
 from dpsplit.protocol.identity import Identity, Role
-from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.network import Channel
 from dpsplit.transport.rpc_client import ReplicaClient, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime

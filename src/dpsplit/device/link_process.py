@@ -13,6 +13,7 @@ import math
 import time
 from dataclasses import dataclass
 
+from dpsplit.clients.feed_client import FeedReader
 from dpsplit.common.child_process import ParentConnection, pack_message
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently
@@ -27,7 +28,6 @@ from dpsplit.device.ticker import Ticker
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.release import create_release
 from dpsplit.protocol.identity import Role
-from dpsplit.transport.feed_client import FeedReader
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 0.02

@@ -10,6 +10,8 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
+from dpsplit.clients.approval_policy import check_approval
+from dpsplit.clients.model_file import MODEL_FILE_NAME, StoredModel, read_model_file, write_model_file
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
@@ -21,8 +23,6 @@ from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import messages
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.signatures import Signed, verify_statement
-from dpsplit.transport.approval_policy import check_approval
-from dpsplit.transport.model_file import MODEL_FILE_NAME, StoredModel, read_model_file, write_model_file
 from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 

@@ -7,7 +7,8 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
-from dpsplit.administration.registry_client import RegistryClient
+from dpsplit.clients.model_file import StoredModel, read_model_file, write_model_file
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.detector.model import Model, parse_model
@@ -16,7 +17,6 @@ from dpsplit.edge.model_transfers import ModelTransfers, OfferedModel
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import GetModelRequest, GetModelResponse, ModelVersion
 from dpsplit.protocol.signatures import Signed
-from dpsplit.transport.model_file import StoredModel, read_model_file, write_model_file
 from dpsplit.transport.runtime import Runtime
 
 MODEL_POLL_INTERVAL_S = 2.0

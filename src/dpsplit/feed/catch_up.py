@@ -14,6 +14,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
+from dpsplit.clients.feed_client import fetch_hour
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
@@ -32,7 +33,6 @@ from dpsplit.protocol.count_messages import (
 )
 from dpsplit.protocol.identity import Role
 from dpsplit.store.batching import Batcher
-from dpsplit.transport.feed_client import fetch_hour
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.runtime import Runtime
 

@@ -3,12 +3,12 @@
 import functools
 from collections.abc import Callable
 
+from dpsplit.clients.mqtt import CrossingMessage, FeedClient, FeedCrossing, connect_broker, encode_items
 from dpsplit.common.child_process import ChildProcess, ParentConnection, start_child
 from dpsplit.configuration.feed import FeedSettings
 from dpsplit.protocol.camera_layout import DIRECTIONS
 from dpsplit.protocol.count_messages import CountReport, decode_camera, split_line_series
 from dpsplit.transport.credentials import Credentials
-from dpsplit.transport.mqtt import CrossingMessage, FeedClient, FeedCrossing, connect_broker, encode_items
 
 _MAX_BACKLOG_BYTES = 2**25
 

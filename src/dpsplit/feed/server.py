@@ -14,7 +14,7 @@ from typing import NoReturn, TypeVar
 
 import prometheus_client
 
-from dpsplit.administration.device_list import fetch_device_records
+from dpsplit.clients.device_list import fetch_device_records
 from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently

@@ -8,7 +8,8 @@ from typing import Any, Literal
 
 import msgspec
 
-from dpsplit.administration.device_list import fetch_device_records
+from dpsplit.clients.device_list import fetch_device_records
+from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_bounded_file
 from dpsplit.pki.enrollment import check_name
@@ -20,7 +21,6 @@ from dpsplit.protocol.control_room_messages import (
     CamerasResponse,
     ChangeRequest,
 )
-from dpsplit.transport.feed_client import call_feed_service
 from dpsplit.transport.runtime import Runtime
 
 MAX_LAYOUT_FILE_BYTES = 64 * 2**20

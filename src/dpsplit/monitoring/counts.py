@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Iterator
 
 from msgspec import Struct, structs
 
+from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.control_room_messages import (
@@ -21,7 +22,6 @@ from dpsplit.protocol.control_room_messages import (
     CountsRequest,
     CountsResponse,
 )
-from dpsplit.transport.feed_client import call_feed_service
 from dpsplit.transport.runtime import Runtime
 
 _DAY_MINUTES = 1440

@@ -10,7 +10,7 @@ import msgspec
 from dpsplit.accountant.client import OperatorClient, retry_unavailable
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.summary import build_device_record, summarize_fleet
-from dpsplit.administration.registry_client import RegistryClient
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.detector.model import Model, load_packaged_model, parse_model
 from dpsplit.feed.camera_setups import list_actions
 from dpsplit.monitoring import camera_guarantees

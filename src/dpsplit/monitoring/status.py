@@ -9,7 +9,8 @@ from typing import Any
 
 import msgspec
 
-from dpsplit.administration.device_list import fetch_fleet_summary
+from dpsplit.clients.device_list import fetch_fleet_summary
+from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.monitoring.server_states import Observation, describe_servers
@@ -23,7 +24,6 @@ from dpsplit.protocol.round_messages import GET_COORDINATOR_STATUS
 from dpsplit.store.etcd.messages import GET_MEMBER_STATUS, MemberStatus
 from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS, describe_expiry
-from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
 

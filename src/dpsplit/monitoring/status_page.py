@@ -19,6 +19,7 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
+from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.common.errors import (
     DpsplitError,
     InvalidInputError,
@@ -34,7 +35,6 @@ from dpsplit.protocol import camera_layout
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.feed_messages import READ_FRAMES
 from dpsplit.protocol.method import Method
-from dpsplit.transport.feed_client import call_feed_service
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 2

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import Struct
 
 from dpsplit.accountant.client import retry_unavailable
+from dpsplit.clients.feed_client import call_any_service, call_feed_service
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.tasks import run_concurrently
@@ -20,7 +21,6 @@ from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountSeries, Co
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest, TrackedFrame
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.fleet import DevicePlan
-from dpsplit.transport.feed_client import call_any_service, call_feed_service
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.runtime import Runtime
 

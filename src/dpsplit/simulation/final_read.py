@@ -8,7 +8,7 @@ import msgspec
 
 from dpsplit.accountant.client import open_operator_client
 from dpsplit.accountant.ledger import Account
-from dpsplit.administration.registry_client import RegistryClient
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.detector.model import load_initial_model

@@ -9,7 +9,7 @@ from pathlib import Path
 from dpsplit.accountant import records
 from dpsplit.accountant.change_log import Change, list_change_logs, read_changes
 from dpsplit.accountant.client import check_reason
-from dpsplit.backup.backup_file import BackupHeader, read_header, read_verified_pages
+from dpsplit.administration.backup_file import BackupHeader, read_header, read_verified_pages
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.protocol.account_messages import OperatorAction

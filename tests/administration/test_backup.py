@@ -17,13 +17,13 @@ from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, Usage, create_accou
 from dpsplit.accountant.records import ACTION_PREFIX
 from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.accountant.server import run_accountant
-from dpsplit.administration.registry_client import RegistryClient
-from dpsplit.backup.backup_file import read_header, read_verified_pages, write_backup
-from dpsplit.backup.fenced_writer import FENCE_KEY
-from dpsplit.backup.model_changes import log_model_change
-from dpsplit.backup.restore import restore_backup
-from dpsplit.backup.restore_plan import RestoreOptions, plan_restore
-from dpsplit.backup.round_restoration import compute_max_planned_cost
+from dpsplit.administration.backup_file import read_header, read_verified_pages, write_backup
+from dpsplit.administration.fenced_writer import FENCE_KEY
+from dpsplit.administration.model_changes import log_model_change
+from dpsplit.administration.restore import restore_backup
+from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
+from dpsplit.administration.round_restoration import compute_max_planned_cost
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import (
     ConflictError,
     FencedError,

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from dpsplit.accountant.records import ACCOUNT_PREFIX, iterate_account_entries
-from dpsplit.backup.counts import merge_count_pages, read_count_pages
+from dpsplit.administration.counts import merge_count_pages, read_count_pages
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.files import open_file_atomically
 from dpsplit.protocol.codec import decode_message, encode_message

@@ -5,6 +5,7 @@ import itertools
 from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 
+from dpsplit.clients.feed_client import call_any_service, fetch_hour
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.files import inherit_directory_owner
 from dpsplit.configuration.endpoints import LOOPBACK_HOST, Endpoint
@@ -12,7 +13,6 @@ from dpsplit.feed import count_copies, database
 from dpsplit.feed.count_writer import CountWriter
 from dpsplit.protocol.count_messages import MERGE_HOUR, READ_COVERAGE, READ_HOUR, CoverageRequest, HourPage, HourRequest
 from dpsplit.protocol.identity import Role
-from dpsplit.transport.feed_client import call_any_service, fetch_hour
 from dpsplit.transport.runtime import Runtime
 
 _PAGE_TIMEOUT_S = 30

@@ -1,10 +1,10 @@
 import contextlib
 import os
 
+from dpsplit.clients.mqtt import connect_broker
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.launcher.roles import raise_open_file_limit
 from dpsplit.protocol.identity import Role
-from dpsplit.transport.mqtt import connect_broker
 from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_topic
 from tests.support.deployment import Deployment, wait_until
 

@@ -18,10 +18,10 @@ from dpsplit.accountant.restoration import (
     merge_changes,
     restore_accounts,
 )
-from dpsplit.backup.backup_file import read_pages, write_backup
-from dpsplit.backup.fenced_writer import start_fenced_writer
-from dpsplit.backup.model_changes import merge_model_changes
-from dpsplit.backup.restore_plan import (
+from dpsplit.administration.backup_file import read_pages, write_backup
+from dpsplit.administration.fenced_writer import start_fenced_writer
+from dpsplit.administration.model_changes import merge_model_changes
+from dpsplit.administration.restore_plan import (
     CLOCK_MARGIN_S,
     RESTORE_ACTION,
     RestoreOptions,
@@ -29,7 +29,7 @@ from dpsplit.backup.restore_plan import (
     is_copied_key,
     plan_restore,
 )
-from dpsplit.backup.round_restoration import build_restore_marker, compute_max_planned_cost, count_rounds
+from dpsplit.administration.round_restoration import build_restore_marker, compute_max_planned_cost, count_rounds
 from dpsplit.common.errors import ConflictError
 from dpsplit.common.events import Event
 from dpsplit.common.files import create_private_directory

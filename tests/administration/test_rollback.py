@@ -8,9 +8,9 @@ import time
 import pytest
 
 from dpsplit.accountant.client import open_operator_client
-from dpsplit.administration.registry_client import RegistryClient
-from dpsplit.backup.restore import reconcile_store
-from dpsplit.backup.restore_plan import RestoreOptions
+from dpsplit.administration.restore import reconcile_store
+from dpsplit.administration.restore_plan import RestoreOptions
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, FencedError, PermissionDeniedError, UnavailableError
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.privacy.profiles import get_profile
