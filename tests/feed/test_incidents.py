@@ -34,3 +34,22 @@ def test_a_slow_first_start_is_no_incident(tmp_path, uptime_s, expected_kinds):
     with database.open_writer(tmp_path / "feed.sqlite") as connection:
         IncidentLog(connection).record_answer(Role.EDGE, "edge-0", health, 1000)
         assert [kind for (kind,) in connection.execute("SELECT kind FROM incidents")] == expected_kinds
+
+
+def test_merging_adds_each_ended_incident_once_in_whichever_order_they_end(tmp_path):
+    with (
+        database.open_writer(tmp_path / "a" / "feed") as first,
+        database.open_writer(tmp_path / "b" / "feed") as second,
+    ):
+        source, target = IncidentLog(first), IncidentLog(second)
+        source.record_silence(Role.EDGE, "long", 50)
+        source.record_hang(Role.EDGE, "shared", 100, 110)
+        target.record_hang(Role.EDGE, "shared", 101, 111)
+        source.record_hang(Role.EDGE, "shared", 200, 210)
+        incidents = source.list_ended_incidents(0)
+        source.set_open_incidents(Role.EDGE, "long", {}, 300)
+        incidents += source.list_ended_incidents(incidents[-1].incident_id)
+        for _ in range(2):
+            target.merge_incidents(incidents)
+        times_s = [(item.start_s, item.end_s) for item in target.list_ended_incidents(0)]
+        assert times_s == [(101, 111), (200, 210), (50, 300)]

@@ -1,6 +1,7 @@
 """F2: a count that a query has returned outlives the loss or rollback of a disk."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
@@ -13,10 +14,13 @@ import msgspec
 import pytest
 
 from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.feed import database
+from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from tests.support.control_room import ControlRoom, poll_until
+from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
 
 SERVICE_NAMES = ("feed", "second")
@@ -64,6 +68,23 @@ async def count_crossings_at(room, endpoint):
     request = messages.CountsRequest([0, 2**30], "camera")
     response = await room.monitor.client.call_method(endpoint, messages.QUERY_COUNTS, request, timeout_s=30)
     return sum(series.values[0] or 0 for series in response.series if series.kind == "line")
+
+
+async def list_accountant_restarts(room, service_index=0):
+    endpoint = room.configuration.feed_services[service_index]
+    incidents = await room.monitor.client.call_method(endpoint, messages.LIST_INCIDENTS, messages.IncidentsRequest())
+    return [(item.start_s, item.end_s) for item in incidents if (item.role, item.kind) == ("accountant", "restart")]
+
+
+async def restart_accountant(room):
+    """Return the first service's list of restarts. It sees one only if it has polled the previous process."""
+    name = room.configuration.accountants[0].name
+    while not (restarts := await list_accountant_restarts(room)):
+        await room.kill_server(Role.ACCOUNTANT, name)
+        await room.start_server(Role.ACCOUNTANT, name)
+        with contextlib.suppress(AssertionError):
+            await poll_until(lambda: list_accountant_restarts(room), timeout_s=15)
+    return restarts
 
 
 async def copy_disk(room, name):
@@ -192,6 +213,7 @@ async def test_one_backup_restores_counts_and_lines_after_every_disk_is_lost(tmp
         await room.enroll_devices("camera")
         async with room.run_scripted_edge() as worker:
             await count_walk(room, worker)
+        restarts = await restart_accountant(room)
         link = await call_feed_service(room.operator, messages.ISSUE_TOKEN, Empty())
         if not is_service_running:
             await room.kill_server()
@@ -205,10 +227,48 @@ async def test_one_backup_restores_counts_and_lines_after_every_disk_is_lost(tmp
         await room.run_command("restore", "all.backup")
         await room.launcher.start_servers(room.configuration, lambda role, _: role in roles[: 4 - is_service_running])
         await room.run_command("feed", "restore", "all.backup")
-        assert await room.count_crossings() == 1
+        assert await room.count_crossings() == 1 and await list_accountant_restarts(room) == restarts
         assert await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest()) == {"camera": LAYOUT}
         with pytest.raises(Exception, match="has expired"):
             await room.call_method(messages.SIGN_IN, messages.SignInRequest(link.token, "x" * 32))
+
+
+async def test_a_service_copies_the_incidents_of_its_absence_once(tmp_path):
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await replace_disk(room, "second")
+        restarts = await restart_accountant(room)
+        await room.start_server(name="second")
+        assert await poll_until(lambda: list_accountant_restarts(room, 1)) == restarts
+        assert await list_accountant_restarts(room) == restarts
+
+
+@pytest.mark.parametrize("is_service_running", [False, True])
+async def test_lines_that_were_changed_after_the_backup_outlast_its_restore(tmp_path, is_service_running):
+    roles = (Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.FEED)
+    layouts = {"camera": messages.CameraLayout(zones=LAYOUT.zones), "new": LAYOUT}
+    async with ControlRoom(tmp_path).run_servers(roles) as room:
+        await room.enroll_devices("camera", "cleared", "unchanged")
+        await room.enroll_devices("new", layout=None)
+        await room.run_command("backup", "all.backup")
+        await apply_layouts(room.operator, layouts | {"cleared": messages.CameraLayout()})
+
+        def has_copy():
+            with database.open_reader(tmp_path / "data" / "feed" / "feed" / database.FILE_NAME) as reader:
+                return reader.execute("SELECT 1 FROM store_entries WHERE key = 'feed/cameras/new'").fetchone()
+
+        await wait_until(has_copy)
+        stopped_roles = roles[:-1] if is_service_running else roles
+        for role, name in list(room.launcher.processes):
+            if role in stopped_roles:
+                await room.kill_server(role, name)
+        shutil.rmtree(tmp_path / "data" / "store")
+        await room.run_command("restore", "all.backup")
+        await room.launcher.start_servers(room.configuration, lambda role, _: role in stopped_roles)
+        assert await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest()) == layouts | {
+            "unchanged": LAYOUT
+        }
+        action = (await room.list_actions())[-1]
+        assert (action.action, set(action.changes)) == ("restore_lines_and_zones", {"camera", "cleared", "new"})
 
 
 def write_old_database(directory, path):

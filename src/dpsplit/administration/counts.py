@@ -1,6 +1,7 @@
 """Reads counts for a backup, and merges them back. A stopped feed service of this machine is reached by its file."""
 
 import contextlib
+import functools
 import itertools
 from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
@@ -11,15 +12,27 @@ from dpsplit.common.files import inherit_directory_owner
 from dpsplit.configuration.endpoints import LOOPBACK_HOST, Endpoint
 from dpsplit.feed import count_copies, database
 from dpsplit.feed.count_writer import CountWriter
-from dpsplit.protocol.count_messages import MERGE_HOUR, READ_COVERAGE, READ_HOUR, CoverageRequest, HourPage, HourRequest
+from dpsplit.protocol.count_messages import (
+    MERGE_HOUR,
+    READ_COVERAGE,
+    READ_HOUR,
+    READ_INCIDENTS,
+    CoverageRequest,
+    HourPage,
+)
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.method import Method, RequestT
 from dpsplit.transport.runtime import Runtime
 
 _PAGE_TIMEOUT_S = 30
+_FILE_READERS: dict[str, Callable[..., HourPage]] = {
+    READ_HOUR.name: count_copies.read_hour,
+    READ_INCIDENTS.name: count_copies.read_incidents,
+}
 
 
 async def read_count_pages(runtime: Runtime) -> AsyncIterator[HourPage]:
-    """Yield all counts of one service, or raise UnavailableError."""
+    """Yield all counts and ended incidents of one service, or raise UnavailableError."""
     if not (endpoints := runtime.fleet.get_endpoints(Role.FEED)):
         return
     with contextlib.ExitStack() as stack:
@@ -34,14 +47,18 @@ async def read_count_pages(runtime: Runtime) -> AsyncIterator[HourPage]:
             connection = stack.enter_context(database.open_reader(path))
             coverage = count_copies.read_coverage(connection, 0)[1]
 
-        async def read_page(request: HourRequest) -> HourPage:
+        async def read_page(method: Method[RequestT, HourPage], request: RequestT) -> HourPage:
             if connection:
-                return count_copies.read_hour(connection, request)
-            return await runtime.client.call_method(endpoint, READ_HOUR, request, timeout_s=_PAGE_TIMEOUT_S)
+                return _FILE_READERS[method.name](connection, request)
+            return await runtime.client.call_method(endpoint, method, request, timeout_s=_PAGE_TIMEOUT_S)
 
         for hour, items in itertools.groupby(sorted(coverage, key=lambda item: item.hour), lambda item: item.hour):
-            async for page in fetch_hour(read_page, hour, list(items)):
+            async for page in fetch_hour(functools.partial(read_page, READ_HOUR), hour, list(items)):
                 yield page
+        incident_id = 0
+        while (page := await read_page(READ_INCIDENTS, incident_id)).incidents:
+            incident_id = page.incidents[-1].incident_id
+            yield page
 
 
 async def merge_count_pages(runtime: Runtime, read_pages: Callable[[], Iterable[HourPage]]) -> str:

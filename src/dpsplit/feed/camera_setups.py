@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
 import msgspec
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from dpsplit.accountant.client import check_reason
 from dpsplit.common.errors import ConflictError
@@ -15,13 +15,13 @@ from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import AlertKind, ChangeRequest
-from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Entry, Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, Entry, Store, Transaction
 from dpsplit.store.records import decode_record, read_record
 
 CAMERA_PREFIX = "feed/cameras/"
 _ACTION_PREFIX = "feed/actions/"
 # Each change of a camera rewrites one of a few keys, which services poll. A single key would serialise the changes.
-_CHANGE_PREFIX, _CHANGE_KEY_COUNT = "feed/changes/", 64
+CHANGE_PREFIX, _CHANGE_KEY_COUNT = "feed/changes/", 64
 _TRANSACTION_CAMERA_COUNT = 16  # the largest layouts then fit one entry of the log
 _CONCURRENT_TRANSACTION_COUNT = 8
 
@@ -29,6 +29,7 @@ _CONCURRENT_TRANSACTION_COUNT = 8
 class CameraSetup(Struct):
     layout: CameraLayout = CameraLayout()
     acknowledged_at_s: dict[AlertKind, float] = {}  # an alert that began by then is hidden
+    changed_at_s: float = 0.0  # it rises with each change, whatever the clock does
     format_version: Literal[1] = 1
 
 
@@ -69,16 +70,12 @@ async def change_cameras(
                     raise ConflictError(
                         f"another operator has changed the lines and zones of {device_id}; load them again"
                     )
-                layout_changes[device_id] = {
-                    "lines": "; ".join(line.name for line in layout.lines) or "none",
-                    "zones": "; ".join(zone.name for zone in layout.zones) or "none",
-                    "layout": msgspec.json.encode(layout).decode(),
-                }
+                layout_changes[device_id] = _describe_layout(layout)
             if kinds := alerts.get(device_id, ()):
                 alert_changes[device_id] = {"alerts": ", ".join(kinds)}
             if kinds or device_id in layout_changes:
                 times_s = setup.acknowledged_at_s | dict.fromkeys(kinds, now_s)
-                puts[key] = encode_message(structs.replace(setup, layout=layout, acknowledged_at_s=times_s))
+                puts[key] = encode_message(CameraSetup(layout, times_s, max(now_s, setup.changed_at_s + 0.001)))
         for name, changes in (("set_lines_and_zones", layout_changes), ("acknowledge_alerts", alert_changes)):
             if changes:
                 puts |= build_action_put(operator, name, request.reason, changes, now_s)
@@ -99,37 +96,34 @@ async def change_cameras(
     return sorted(changed_ids)
 
 
-async def add_absent_entries(store: Store, entries: Mapping[str, bytes]) -> None:
-    """Write those of `entries` whose keys the store lacks."""
-    while entries and (keys := sorted(entries.keys() - (await store.scan_prefix("feed/")).keys())):
-        for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT - 1):
-            puts = {key: entries[key] for key in keys[start : start + MAX_TRANSACTION_KEY_COUNT - 1]}
-            await store.commit_transaction(Transaction(dict.fromkeys(puts, 0), puts | _build_change_put()))
+def _describe_layout(layout: CameraLayout) -> dict[str, str]:
+    return {
+        "lines": "; ".join(line.name for line in layout.lines) or "none",
+        "zones": "; ".join(zone.name for zone in layout.zones) or "none",
+        "layout": msgspec.json.encode(layout).decode(),
+    }
 
 
 def _build_change_put() -> dict[str, bytes]:
-    return {f"{_CHANGE_PREFIX}{secrets.randbelow(_CHANGE_KEY_COUNT)}": secrets.token_bytes(16)}
+    return {f"{CHANGE_PREFIX}{secrets.randbelow(_CHANGE_KEY_COUNT)}": secrets.token_bytes(16)}
 
 
-class SetupReader:
-    """Follows the store. `setups` is None until the first read."""
-
-    def __init__(self, store: Store) -> None:
-        self._store = store
-        self._change: dict[str, Entry] = {}
-        self._contents: dict[str, bytes] = {}
-        self.setups: dict[str, CameraSetup] | None = None
-
-    async def read_changes(self) -> dict[str, CameraSetup]:
-        """Update `setups`, and return those that changed. A camera that a restore removed gets an empty one."""
-        change = await self._store.scan_prefix(_CHANGE_PREFIX)
-        if self.setups is not None and change == self._change:
-            return {}
-        entries = await self._store.scan_prefix(CAMERA_PREFIX)
-        contents = {key: entry.value for key, entry in entries.items()}
-        changes = {key.removeprefix(CAMERA_PREFIX): CameraSetup() for key in self._contents.keys() - contents.keys()}
-        for key, content in contents.items():
-            if self._contents.get(key) != content:
-                changes[key.removeprefix(CAMERA_PREFIX)] = decode_record(key, content, CameraSetup)
-        self._change, self._contents, self.setups = change, contents, (self.setups or {}) | changes
-        return changes
+async def restore_entries(
+    store: Store, copies: Mapping[str, bytes], entries: Mapping[str, Entry], service_name: str, now_s: float
+) -> bool:
+    """Write the `copies` that the store's `entries` lack or have in an older state. Return whether there were any."""
+    lost: dict[str, CameraSetup] = {}
+    for key, content in copies.items():
+        if (entry := entries.get(key)) is None or entry.value != content:
+            setup = decode_record(key, content, CameraSetup) if key.startswith(CAMERA_PREFIX) else CameraSetup()
+            if entry is None or setup.changed_at_s > decode_record(key, entry.value, CameraSetup).changed_at_s:
+                lost[key] = setup
+    keys = sorted(lost)
+    for start in range(0, len(keys), _TRANSACTION_CAMERA_COUNT):
+        puts = {key: copies[key] for key in keys[start : start + _TRANSACTION_CAMERA_COUNT]}
+        revisions = {key: entries[key].revision if key in entries else ABSENT_REVISION for key in puts}
+        layouts = {key.removeprefix(CAMERA_PREFIX): lost[key].layout for key in puts if lost[key].changed_at_s}
+        if changes := {device_id: _describe_layout(layout) for device_id, layout in layouts.items()}:
+            puts |= build_action_put(service_name, "restore_lines_and_zones", "", changes, now_s)
+        await store.commit_transaction(Transaction(revisions, puts | _build_change_put()))
+    return bool(lost)

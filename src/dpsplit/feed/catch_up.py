@@ -1,4 +1,4 @@
-"""Reads every edge's reports, and copies from other feed services the counts that no edge can supply.
+"""Reads every edge's reports, and copies from other feed services their incidents and the counts that no edge has.
 
 A service cannot tell that its disk is old or new, so every start is the same: it answers for counts only after it
 has all that the edges and its peers hold, or has failed to reach them.
@@ -24,6 +24,7 @@ from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.count_messages import (
     READ_COVERAGE,
     READ_HOUR,
+    READ_INCIDENTS,
     READ_REPORTS,
     Coverage,
     CoverageRequest,
@@ -147,14 +148,14 @@ class CatchUp:
         request, offered, state = CoverageRequest(), dict[tuple[int, str, int], Coverage](), self._thread.state
         # A camera that changed edges in a minute has counts here and in the copy, until a copy has that whole minute.
         repeat_until_s: dict[int, float] = {}
-        progress = self._peers.setdefault(peer.name, _ReadProgress())
+        progress, incident_id = self._peers.setdefault(peer.name, _ReadProgress()), 0
         while True:
             progress.is_queried.clear()
             pause_s, poll_start_s = _POLL_INTERVAL_S, time.monotonic()
             try:
                 response = await self._runtime.client.call_method(peer, READ_COVERAGE, request)
                 if response.instance_id != request.instance_id:
-                    offered = {}
+                    offered, incident_id = {}, 0
                 request = CoverageRequest(response.instance_id, response.change_number)
                 offered |= {(item.hour, item.edge, item.run_id): item for item in response.items}
                 await self._wait_for_servers(self._edges.values(), time.monotonic())
@@ -170,6 +171,7 @@ class CatchUp:
                 await self._copy_hours(peer, hours)
                 repeat_until_s = {hour: time_s for hour, time_s in repeat_until_s.items() if time_s > start_s}
                 pause_s = min(_COPY_PAUSE_FACTOR * (time.monotonic() - start_s), _OPEN_MINUTE_DURATION_S)
+                incident_id = await self._copy_incidents(peer, incident_id)
                 progress.is_reachable = True
             except DpsplitError:  # the watch of servers reports a peer's outage
                 progress.is_reachable = False
@@ -185,6 +187,14 @@ class CatchUp:
         for hour in sorted(hours, reverse=True):
             async for page in fetch_hour(read_page, hour, hours[hour]):
                 await self.merge_hour(page)
+
+    async def _copy_incidents(self, peer: Endpoint, after_id: int) -> int:
+        """Copy one page, so that a long list does not delay the start. Return the identifier to continue from."""
+        page = await self._runtime.client.call_method(peer, READ_INCIDENTS, after_id)
+        if not page.incidents:
+            return after_id
+        await self.merge_hour(page)
+        return page.incidents[-1].incident_id
 
     async def merge_hour(self, page: HourPage) -> None:
         state = self._thread.state

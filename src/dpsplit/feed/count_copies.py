@@ -1,4 +1,4 @@
-"""Hours of counts as pages, in which they pass to another feed service or through a backup."""
+"""Hours of counts, and incidents, as pages, in which they pass to another feed service or through a backup."""
 
 import json
 import sqlite3
@@ -8,6 +8,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.feed import count_records
 from dpsplit.feed.count_tables import RecordReader
 from dpsplit.feed.count_writer import CountWriter
+from dpsplit.feed.incidents import IncidentLog
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.count_messages import CameraHour, Coverage, HourPage, HourRequest, ShapeNames
 
@@ -72,6 +73,10 @@ def read_hour(connection: sqlite3.Connection, request: HourRequest) -> HourPage:
     return page
 
 
+def read_incidents(connection: sqlite3.Connection, after_id: int) -> HourPage:
+    return HourPage(0, {}, [], None, incidents=IncidentLog(connection).list_ended_incidents(after_id))
+
+
 def merge_hour(connection: sqlite3.Connection, writer: CountWriter, page: HourPage) -> None:
     """Add a page to `copied_counts`. This never lowers a count, and repeating it changes nothing."""
     records = count_records.decompress_records([(camera.layout_id, camera.records) for camera in page.cameras])
@@ -92,3 +97,4 @@ def merge_hour(connection: sqlite3.Connection, writer: CountWriter, page: HourPa
         connection.execute("REPLACE INTO copied_counts VALUES (?, ?, ?)", [*key, content])
     for item in page.coverage:
         writer.add_coverage(page.hour, item.edge, item.run_id, copied_count=item.report_count)
+    IncidentLog(connection).merge_incidents(page.incidents)

@@ -46,7 +46,7 @@ _SCHEMA = f"""
     CREATE TABLE claim_log (claims BLOB NOT NULL);
     CREATE TABLE retention_clock (time_s REAL);
     INSERT INTO retention_clock VALUES (NULL);
-    -- The lines and the log of format version 1. The service adds those that the store lacks.
+    -- Copies of the cameras' setups, and the log of format version 1. The service adds those that the store lacks.
     CREATE TABLE store_entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS cameras (device_id TEXT PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS servers (

@@ -10,6 +10,15 @@ from dpsplit.protocol.identity import Role
 _OUTAGE, _PROBLEM, _RESTART = "outage", "problem", "restart"
 _START_DURATION_S = 10  # within which an edge sends its first report
 _MIN_PROBLEM_UPTIME_S = 90  # a starting server may wait for the others, and an edge may compile its code
+_MAX_TIME_DIFFERENCE_S = 2  # between two services' records of one incident
+_PAGE_INCIDENT_COUNT = 2000
+# Identifiers follow the order in which incidents end, so a peer continues from the last one that it has read.
+_END_INCIDENT = """
+    UPDATE incidents SET end_s = ?, incident_id = (SELECT max(incident_id) + 1 FROM incidents) WHERE incident_id = ?
+"""
+_FIND_OVERLAPPING_INCIDENT = """
+    SELECT 1 FROM incidents WHERE role = ? AND name = ? AND kind = ? AND start_s <= ? AND (end_s >= ? OR end_s IS NULL)
+"""
 
 
 class IncidentLog:
@@ -23,18 +32,15 @@ class IncidentLog:
         query = "SELECT kind, incident_id FROM incidents WHERE role = ? AND name = ? AND end_s IS NULL"
         open_ids = dict(self._execute(query, [role, name]))
         for kind in open_ids.keys() - incidents.keys():
-            self._execute("UPDATE incidents SET end_s = ? WHERE incident_id = ?", [now_s, open_ids[kind]])
+            self._execute(_END_INCIDENT, [now_s, open_ids[kind]])
         for kind in incidents.keys() - open_ids.keys():
-            self._execute(
-                "INSERT INTO incidents VALUES (NULL, ?, ?, ?, ?, ?, NULL)", [role, name, kind, *incidents[kind]]
-            )
+            self._add_incident(role, name, kind, *incidents[kind], None)
 
     def record_silence(self, role: Role, name: str, now_s: float) -> None:
         self.set_open_incidents(role, name, {_OUTAGE: ("The server does not answer.", now_s)}, now_s)
 
     def record_hang(self, role: Role, name: str, start_s: float, end_s: float) -> None:
-        statement = "INSERT INTO incidents VALUES (NULL, ?, ?, ?, 'The server did not answer.', ?, ?)"
-        self._execute(statement, [role, name, _OUTAGE, start_s, end_s])
+        self._add_incident(role, name, _OUTAGE, "The server did not answer.", start_s, end_s)
 
     def record_answer(self, role: Role, name: str, health: ServerHealth, now_s: float) -> None:
         """An edge announces each start with its first report, which also shows two restarts between polls."""
@@ -44,12 +50,8 @@ class IncidentLog:
             return
         self._execute("UPDATE servers SET seen_at_s = ? WHERE role = ? AND name = ?", [now_s, role, name])
         problem = (health.problem or "").partition(": ")[0]  # `dpsplit status` prints the details that follow
-        self.set_open_incidents(
-            role,
-            name,
-            {_PROBLEM: (problem, now_s)} if problem and health.uptime_s > _MIN_PROBLEM_UPTIME_S else {},
-            now_s,
-        )
+        is_incident = problem and health.uptime_s > _MIN_PROBLEM_UPTIME_S
+        self.set_open_incidents(role, name, {_PROBLEM: (problem, now_s)} if is_incident else {}, now_s)
 
     def record_start(self, role: Role, name: str, instance_id: str, start_s: float) -> None:
         """A new `instance_id` shows a restart, however short. It replaces the outage that it ends."""
@@ -61,10 +63,8 @@ class IncidentLog:
         if previous_instance_id is not None:
             statement = "DELETE FROM incidents WHERE role = ? AND name = ? AND end_s IS NULL AND kind = ?"
             self._execute(statement, [role, name, _OUTAGE])
-            self._execute(
-                "INSERT INTO incidents VALUES (NULL, ?, ?, ?, 'The server stopped, and started again.', ?, ?)",
-                [role, name, _RESTART, seen_at_s, max(seen_at_s, start_s)],
-            )
+            description = "The server stopped, and started again."
+            self._add_incident(role, name, _RESTART, description, seen_at_s, max(seen_at_s, start_s))
 
     def remove_server(self, role: Role, name: str, now_s: float) -> None:
         self._execute("DELETE FROM servers WHERE role = ? AND name = ?", [role, name])
@@ -75,8 +75,28 @@ class IncidentLog:
         query = f"SELECT * FROM incidents WHERE {condition} ORDER BY start_s DESC LIMIT ?2"
         return [Incident(*row) for row in self._execute(query, [request.device_id, request.limit])]
 
+    def list_ended_incidents(self, after_id: int) -> list[Incident]:
+        """Return one page. After every incident has expired, identifiers start again, and so does the listing."""
+        (max_id,) = self._execute("SELECT coalesce(max(incident_id), 0) FROM incidents").fetchone()
+        query = "SELECT * FROM incidents NOT INDEXED WHERE incident_id > ? AND end_s IS NOT NULL ORDER BY 1 LIMIT ?"
+        rows = self._execute(query, [after_id if 0 <= after_id <= max_id else 0, _PAGE_INCIDENT_COUNT])
+        return [Incident(*row) for row in rows]
+
+    def merge_incidents(self, incidents: list[Incident]) -> None:
+        """Add the ended incidents of a peer or a backup, except those that this service has recorded too."""
+        for item in [item for item in incidents if not self._has_incident(item)]:
+            self._add_incident(item.role, item.name, item.kind, item.description, item.start_s, item.end_s)
+
     def delete_expired_incidents(self, min_time_s: float) -> None:
         self._execute(
             "DELETE FROM incidents WHERE rowid IN (SELECT rowid FROM incidents WHERE end_s < ? LIMIT ?)",
             [min_time_s, DELETION_STEP_ROW_COUNT],
         )
+
+    def _has_incident(self, item: Incident) -> bool:
+        start_s, end_s = sorted((item.start_s, item.end_s or item.start_s))  # the clock may have stepped back
+        times_s = end_s + _MAX_TIME_DIFFERENCE_S, start_s - _MAX_TIME_DIFFERENCE_S
+        return bool(self._execute(_FIND_OVERLAPPING_INCIDENT, [item.role, item.name, item.kind, *times_s]).fetchone())
+
+    def _add_incident(self, role: str, name: str, kind: str, text: str, start_s: float, end_s: float | None) -> None:
+        self._execute("INSERT INTO incidents VALUES (NULL, ?, ?, ?, ?, ?, ?)", [role, name, kind, text, start_s, end_s])

@@ -9,7 +9,6 @@ import sys
 import time
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
-from sqlite3 import Connection
 from typing import NoReturn, TypeVar
 
 import prometheus_client
@@ -20,7 +19,7 @@ from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.feed import FeedServiceEndpoint
 from dpsplit.feed import camera_setups, count_copies, count_queries, database, operators
-from dpsplit.feed.camera_setups import CameraSetup, SetupReader
+from dpsplit.feed.camera_setups import CameraSetup
 from dpsplit.feed.cameras import list_alert_kinds
 from dpsplit.feed.catch_up import CatchUp
 from dpsplit.feed.clock import FeedClock
@@ -31,12 +30,13 @@ from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.live_frames import LiveFrames
 from dpsplit.feed.metrics import FleetCollector
 from dpsplit.feed.server_watch import watch_servers
+from dpsplit.feed.setup_follower import SetupFollower
 from dpsplit.feed.state import FeedState
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol import count_messages, feed_messages
 from dpsplit.protocol.camera_layout import CameraLayout
-from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.count_messages import CoverageRequest, CoverageResponse, HourPage
 from dpsplit.protocol.feed_messages import (
     FramePart,
@@ -46,7 +46,6 @@ from dpsplit.protocol.feed_messages import (
     ReadFramesResponse,
 )
 from dpsplit.protocol.identity import Identity, Role
-from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store
@@ -56,10 +55,7 @@ from dpsplit.transport.runtime import Runtime
 _MAINTENANCE_INTERVAL_S = 1
 _MIN_HANG_DURATION_S = 5
 _METRICS_INTERVAL_S = 5
-_SETUP_INTERVAL_S = 0.5
 _ACCOUNT_READS_PER_S = 2000
-_SETUP_READS_PER_S = 20_000
-_SETUP_STEP_COUNT = 2000
 _MAX_CONCURRENT_QUERY_COUNT = 2
 _MAX_QUERY_WAIT_S = 2
 # SQLite releases the interpreter lock for each row, and the default interval of 5 ms would then stall the state thread.
@@ -94,9 +90,7 @@ class _FeedService:
             runtime, thread, can_publish=self._publisher.can_publish, on_stored=self._handle_report
         )
         self._live_frames = LiveFrames()
-        self._setups, self._setup_lock = SetupReader(store), asyncio.Lock()
-        self._unapplied_setups: dict[str, CameraSetup] = {}
-        self._layouts, self._are_layouts_current = LayoutTable(), False
+        self._setups = SetupFollower(store, thread, runtime.name)
         self._moved_ids = self._table.list_moved_devices()
         self._edge_run_ids: dict[str, int] = {}
         self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
@@ -119,7 +113,8 @@ class _FeedService:
             feed_messages.REPORT_LIVENESS: self._report_liveness,
             feed_messages.READ_FRAMES: self._read_frames,
             count_messages.READ_COVERAGE: self._read_coverage,
-            count_messages.READ_HOUR: lambda _, request: read(lambda reader: count_copies.read_hour(reader, request)),
+            count_messages.READ_HOUR: lambda _, request: read(count_copies.read_hour, request),
+            count_messages.READ_INCIDENTS: lambda _, after_id: read(count_copies.read_incidents, after_id),
             count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
             messages.LIST_CAMERAS: self._list_cameras,
@@ -142,7 +137,7 @@ class _FeedService:
                 self._keep_time(),
                 self._publisher.run_forever(self._runtime.credentials),
                 self._follow_accounts(),
-                self._follow_setups(),
+                self._setups.run_forever(),
                 watch_servers(self._runtime, self._thread, self._catch_up),
             )
 
@@ -170,7 +165,7 @@ class _FeedService:
                 )
                 self._edge_run_ids[caller.name] = report.run_id
         digests = report.layout_digests
-        buckets = self._layouts.select_buckets(digests) if digests and self._are_layouts_current else None
+        buckets = self._setups.layouts.select_buckets(digests) if digests and self._setups.is_current else None
         watched_ids = self._live_frames.list_watched_devices(caller.name)
         return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, self._moved_ids.get(caller.name, []))
 
@@ -186,7 +181,7 @@ class _FeedService:
         if caller.role is not Role.FEED:
             await self._catch_up.wait_until_current()
         change_number = request.change_number if request.instance_id == self._instance_id else 0
-        coverage = await self._read_database(lambda reader: count_copies.read_coverage(reader, change_number))
+        coverage = await self._read_database(count_copies.read_coverage, change_number)
         return CoverageResponse(self._instance_id, *coverage)
 
     async def _merge_hour(self, caller: Identity, page: HourPage) -> Empty:
@@ -204,7 +199,7 @@ class _FeedService:
     async def _query_counts(self, caller: Identity, request: messages.CountsRequest) -> messages.CountsResponse:
         await self._require_devices([request.device_id] if request.device_id else [])
         await (self._catch_up.wait_for_start() if request.first_device_id else self._catch_up.wait_until_current())
-        return await self._read_database(lambda reader: count_queries.query_counts(reader, request))
+        return await self._read_database(count_queries.query_counts, request)
 
     async def _list_cameras(self, caller: Identity, request: messages.CamerasRequest) -> messages.CamerasResponse:
         await self._require_devices(request.device_ids or [])
@@ -213,7 +208,7 @@ class _FeedService:
     async def _get_layouts(self, caller: Identity, request: messages.LayoutsRequest) -> dict[str, CameraLayout]:
         """Return the layouts of the named devices, or of every device that has a line or a zone."""
         await self._require_devices(request.device_ids or [])
-        setups = await self._read_setups()
+        setups = await self._setups.read_setups()
         if request.device_ids is None:
             return {name: setup.layout for name, setup in setups.items() if setup.layout != CameraLayout()}
         return {name: setups.get(name, CameraSetup()).layout for name in request.device_ids}
@@ -223,14 +218,14 @@ class _FeedService:
             caller.name if caller.role is Role.OPERATOR else (await self._check_token(request.token or "")).operator
         )
         await self._require_devices([*request.layouts, *request.acknowledged_device_ids])
-        if self._setups.setups is None:  # the lines of an upgraded database must reach the store first
-            await self._read_setups()
+        if not self._setups.is_current:  # after an upgrade or a restore, the copies must reach the store first
+            await self._setups.read_setups()
         alerts = {name: list_alert_kinds(self._table.cameras[name]) for name in request.acknowledged_device_ids}
         changed_ids = await camera_setups.change_cameras(
             self._store, operator, request, alerts, self._clock.get_time_s()
         )
         if alerts:
-            await self._read_setups()
+            await self._setups.read_setups()
         return changed_ids
 
     def _get_revoked_keys(self) -> Collection[bytes]:
@@ -243,10 +238,12 @@ class _FeedService:
         await operators.revoke_token(self._store, token)
         return Empty()
 
-    async def _read_database(self, query: Callable[[Connection], ResultT]) -> ResultT:
+    async def _read_database(self, query: Callable[..., ResultT], *arguments: object) -> ResultT:
+        """Return `query(connection, *arguments)`, from a snapshot of the durable data."""
+
         def run_query() -> ResultT:
             with database.open_reader(self._runtime.data_directory / database.FILE_NAME) as reader:
-                return query(reader)
+                return query(reader, *arguments)
 
         timeout_at_s = time.monotonic() + _MAX_QUERY_WAIT_S
         async with self._query_slots:
@@ -274,41 +271,6 @@ class _FeedService:
                     "The accounts cannot be read, so budgets and certificates may be outdated."
                 )
             await asyncio.sleep(1 + len(self._table.cameras) / _ACCOUNT_READS_PER_S)
-
-    async def _read_setups(self) -> dict[str, CameraSetup]:
-        """Return every camera's current setup, and pass its changes on to the alerts, the edges and the queries."""
-        async with self._setup_lock:
-            if self._setups.setups is None:
-                query = "SELECT key, value FROM store_entries"
-                entries = await self._thread.run_function(lambda: dict(self._state.connection.execute(query)))
-                await camera_setups.add_absent_entries(self._store, entries)
-            if changes := await self._setups.read_changes():
-                layouts = {name: encode_message(setup.layout) for name, setup in changes.items()}
-                self._layouts.set_layouts(self._layouts.layouts | layouts)
-                times_s = {name: setup.acknowledged_at_s for name, setup in changes.items()}
-                await self._thread.run_function(lambda: self._table.set_acknowledgements(times_s))
-                self._unapplied_setups |= changes
-            self._are_layouts_current = True
-            return self._setups.setups or {}
-
-    async def _store_current_layouts(self, device_ids: list[str]) -> None:
-        setups = {name: self._unapplied_setups[name] for name in device_ids}
-        names = {name: count_messages.get_shape_names(setup.layout) for name, setup in setups.items()}
-        await self._thread.run_transaction(lambda _: self._state.counts.set_current_layouts(names))
-        for name, setup in setups.items():
-            if self._unapplied_setups[name] is setup:
-                del self._unapplied_setups[name]
-
-    async def _follow_setups(self) -> NoReturn:
-        while True:
-            try:
-                await self._read_setups()
-            except DpsplitError:  # the store's own health reports it
-                self._are_layouts_current = False
-            with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
-                while self._unapplied_setups:
-                    await self._store_current_layouts(list(itertools.islice(self._unapplied_setups, _SETUP_STEP_COUNT)))
-            await asyncio.sleep(_SETUP_INTERVAL_S + len(self._layouts.layouts) / _SETUP_READS_PER_S)
 
     async def _keep_time(self) -> NoReturn:
         while True:

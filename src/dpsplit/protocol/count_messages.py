@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, CameraLayout, ShapeName
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.control_room_messages import Incident
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method
@@ -197,13 +198,17 @@ class CameraHour(Struct, array_like=True, gc=False):
 
 
 class HourPage(Struct):
-    """A part of one hour's counts. Its last page has the coverage that all pages together include."""
+    """A part of one hour's counts. Its last page has the coverage that all pages together include.
+
+    Ended incidents travel in pages of their own, which have no counts.
+    """
 
     hour: Count
     class_sets: dict[Annotated[int, Meta(ge=0, lt=2**31)], tuple[str, ...]]
     cameras: list[CameraHour]
     next_layout_id: Count | None
     coverage: list[Coverage] = []
+    incidents: list[Incident] = []
 
 
 # Served by edges.
@@ -215,4 +220,6 @@ READ_COVERAGE = Method(
     "read_coverage", CoverageRequest, CoverageResponse, [Role.FEED, Role.OPERATOR], max_response_bytes=2**28
 )
 READ_HOUR = Method("read_hour", HourRequest, HourPage, [Role.FEED, Role.OPERATOR], max_response_bytes=MAX_PAGE_BYTES)
+# Takes the `incident_id` of the last incident that the caller has read, or 0.
+READ_INCIDENTS = Method("read_incidents", int, HourPage, [Role.FEED, Role.OPERATOR], max_response_bytes=MAX_PAGE_BYTES)
 MERGE_HOUR = Method("merge_hour", HourPage, Empty, [Role.OPERATOR], max_request_bytes=MAX_PAGE_BYTES)

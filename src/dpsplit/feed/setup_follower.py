@@ -1,0 +1,89 @@
+"""Passes the store's camera setups on to the alerts, the edges and the queries.
+
+The service keeps a copy of each setup, and writes it back if a restore returns the store to an older one.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from typing import NoReturn
+
+from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.feed.camera_setups import CAMERA_PREFIX, CHANGE_PREFIX, CameraSetup, restore_entries
+from dpsplit.feed.state_thread import StateThread
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.count_messages import get_shape_names
+from dpsplit.protocol.layout_table import LayoutTable
+from dpsplit.store.interface import Entry, Store
+from dpsplit.store.records import decode_record
+
+_POLL_INTERVAL_S = 0.5
+_READS_PER_S = 20_000
+_TRANSACTION_SETUP_COUNT = 2000
+
+
+class SetupFollower:
+    def __init__(self, store: Store, thread: StateThread, service_name: str) -> None:
+        self._store, self._thread, self._service_name = store, thread, service_name
+        self._lock = asyncio.Lock()
+        self._change_entries: dict[str, Entry] | None = None  # None until the first read
+        self._contents: dict[str, bytes] = {}  # by key
+        self._setups: dict[str, CameraSetup] = {}  # by device
+        self._unsaved_setups: dict[str, CameraSetup] = {}
+        self.layouts, self.is_current = LayoutTable(), False
+
+    async def run_forever(self) -> NoReturn:
+        while True:
+            try:
+                await self.read_setups()
+            except DpsplitError:  # the store's own health reports it
+                self.is_current = False
+            with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
+                while self._unsaved_setups:
+                    await self._save_setups()
+            await asyncio.sleep(_POLL_INTERVAL_S + len(self._setups) / _READS_PER_S)
+
+    async def read_setups(self) -> dict[str, CameraSetup]:
+        """Return every camera's current setup."""
+        async with self._lock:
+            if (change_entries := await self._store.scan_prefix(CHANGE_PREFIX)) != self._change_entries:
+                await self._apply_contents(await self._read_contents())
+            self._change_entries, self.is_current = change_entries, True
+            return self._setups
+
+    async def _read_contents(self) -> dict[str, bytes]:
+        state, copies, prefix = self._thread.state, self._contents, CAMERA_PREFIX
+        if self._change_entries is None:  # an upgraded database also has the log of its changes
+            query, prefix = "SELECT key, value FROM store_entries", "feed/"
+            copies = await self._thread.run_function(lambda: dict(state.connection.execute(query)))
+        while True:
+            entries = await self._store.scan_prefix(prefix if copies else CAMERA_PREFIX)
+            if not await restore_entries(self._store, copies, entries, self._service_name, state.get_time_s()):
+                return {key: entry.value for key, entry in entries.items() if key.startswith(CAMERA_PREFIX)}
+
+    async def _apply_contents(self, contents: dict[str, bytes]) -> None:
+        changes = {
+            key.removeprefix(CAMERA_PREFIX): decode_record(key, content, CameraSetup)
+            for key, content in contents.items() - self._contents.items()
+        }
+        layouts = {name: encode_message(setup.layout) for name, setup in changes.items()}
+        self.layouts.set_layouts(self.layouts.layouts | layouts)
+        times_s = {name: setup.acknowledged_at_s for name, setup in changes.items()}
+        await self._thread.run_function(lambda: self._thread.state.table.set_acknowledgements(times_s))
+        self._contents = contents
+        self._setups |= changes
+        self._unsaved_setups |= changes
+
+    async def _save_setups(self) -> None:
+        setups = dict(itertools.islice(self._unsaved_setups.items(), _TRANSACTION_SETUP_COUNT))
+
+        def write_setups(now_s: float) -> None:
+            state = self._thread.state
+            state.counts.set_current_layouts({name: get_shape_names(setup.layout) for name, setup in setups.items()})
+            rows = [(CAMERA_PREFIX + name, encode_message(setup)) for name, setup in setups.items()]
+            state.connection.executemany("REPLACE INTO store_entries VALUES (?, ?)", rows)
+
+        await self._thread.run_transaction(write_setups)
+        for name, setup in setups.items():
+            if self._unsaved_setups[name] is setup:
+                del self._unsaved_setups[name]
