@@ -78,7 +78,7 @@ def test_detection_only_deployment_releases_a_recording_once(tmp_path):
     run_command("init", directory, "--detection-only")
     assert load_configuration(directory).aggregation_helper is None
     video_path = write_test_pattern(tmp_path / "street.mp4", duration_s=OFFLOADED_DURATION_S)
-    arguments = ("detect", video_path, "--face-size", 16, "--config", directory)
+    arguments = ("detect", video_path, "--config", directory)
     with start_command("up", directory, log_path=log_path) as process:
         wait_for_text(log_path, "servers are ready")
         servers = psutil.Process(process.pid).children(recursive=True)
@@ -147,7 +147,7 @@ def test_documented_multi_host_deployment_serves_a_device(tmp_path):
         for role in (Role.AGGREGATION_HELPER, Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.FEED, Role.EDGE):
             for endpoint in configuration.get_endpoints(role):
                 directory = tmp_path / endpoint.name
-                for parent in ("credentials", "data") if role in (Role.STORE, Role.FEED) else ("credentials",):
+                for parent in ("credentials", "data") if role is Role.STORE else ("credentials",):
                     part = Path(parent, role, endpoint.name)
                     shutil.copytree(fleet_directory / part, directory / part, dirs_exist_ok=True)
                 shutil.copy(fleet_directory / "dpsplit.toml", directory)
@@ -161,7 +161,7 @@ def test_documented_multi_host_deployment_serves_a_device(tmp_path):
         run_command("enroll", "sign", device_directory / "bus-1.csr", cwd=fleet_directory)
         run_command("enroll", "install", fleet_directory / "bus-1.bundle", cwd=device_directory)
         video_path = write_test_pattern(tmp_path / "street.mp4", duration_s=OFFLOADED_DURATION_S)
-        arguments = ("serve", "device", video_path, "--face-size", 16)
+        arguments = ("serve", "device", video_path)
         assert "['north', 'south']" in run_command(*arguments, cwd=device_directory, expected_status=2).stderr
         run_command(*arguments, "--edge", "south", "--output", "results.jsonl", cwd=device_directory)
     assert any(result["source"] == "offloaded" for result in read_results(device_directory / "results.jsonl"))

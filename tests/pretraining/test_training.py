@@ -34,7 +34,7 @@ def write_stills(directory, class_names):
 
 def test_training_on_footage_in_two_processes_gives_a_model_that_rounds_can_train(tmp_path):
     data_path, output_path = write_synthetic_yolo_dataset(tmp_path, clip_count=1, frame_count=6), tmp_path / "model"
-    run_training("--data", data_path, "--face-size", 22, "--fixed", "--output", output_path, process_count=2)
+    run_training("--data", data_path, "--fixed", "--output", output_path, process_count=2)
     model = load_model(output_path)
     load_graphs().check_model(model)
     assert not np.array_equal(model.weights[OUTPUT_NAME], MODEL.weights[OUTPUT_NAME])

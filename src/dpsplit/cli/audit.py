@@ -7,6 +7,7 @@ import typer
 
 from dpsplit.cli import model_options
 from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, print_table, stdout_console
+from dpsplit.cli.source_options import FaceSizesOption
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
@@ -55,7 +56,7 @@ def audit_model(
         list[Path] | None, typer.Option(help="Place the informed attackers' faces and plates in this video.")
     ] = None,
     faces: Annotated[Path | None, typer.Option(help="A directory with one image per head. Default: synthetic.")] = None,
-    face_size: model_options.FaceSizeOption = None,
+    _face_sizes: FaceSizesOption = None,
     seed: model_options.SeedOption = 0,
     appearance_count: Annotated[int, typer.Option(min=1, help="Informed attacks per scenario or video.")] = 3,
     training_count: Annotated[int, typer.Option(min=16, help="Appearances on which an attack is trained.")] = 8000,

@@ -7,7 +7,15 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 import typer
 from rich.table import Table
 
-from dpsplit.cli.model_options import DataOption, GraphsOption, ModelOption, ProfileOption, SeedOption, SplitOption
+from dpsplit.cli.model_options import (
+    DataOption,
+    GraphsOption,
+    ModelOption,
+    ProfileOption,
+    SeedOption,
+    SplitOption,
+    load_detector,
+)
 from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, stdout_console
 from dpsplit.cli.source_options import FaceSizesOption
 from dpsplit.common.errors import InvalidInputError
@@ -15,20 +23,6 @@ from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
 
 if TYPE_CHECKING:
     from dpsplit.datasets.dataset import Dataset
-    from dpsplit.evaluation.pipeline import SplitDetector
-
-
-def _load_detector(model_path: Path | None, graph_directory: Path | None) -> "SplitDetector":
-    from dpsplit.detector.graphs import load_graphs
-    from dpsplit.detector.model import load_initial_model
-    from dpsplit.evaluation.pipeline import SplitDetector
-
-    graphs, model = load_graphs(graph_directory), load_initial_model(model_path)
-    try:
-        graphs.check_model(model)
-    except InvalidInputError as error:
-        raise InvalidInputError(f"{model_path or graph_directory}: {error}") from error
-    return SplitDetector(graphs, model)
 
 
 def _format_fraction(value: float | None) -> str:
@@ -85,6 +79,7 @@ def evaluate_model(
     from dpsplit.detector.frames import FRAME_HEIGHT
     from dpsplit.evaluation.accuracy import Detectors, evaluate_footage
     from dpsplit.evaluation.footage import list_dataset_footage, list_synthetic_footage
+    from dpsplit.evaluation.pipeline import SplitDetector
     from dpsplit.privacy.accounting import COST_PER_EPSILON
     from dpsplit.privacy.levels import LEVEL_COSTS
     from dpsplit.scenes.sprites import CLASS_NAMES
@@ -97,7 +92,7 @@ def evaluate_model(
     if is_fixed and not data:
         raise InvalidInputError("--fixed needs --data: the synthetic scenes have both camera types")
     dataset = load_dataset(data, split) if data else None
-    detector = _load_detector(model, graphs)
+    detector = SplitDetector(*load_detector(model, graphs))
     class_names = detector.model.class_names
 
     details: dict[str, Any] = {"profile": profile}
@@ -111,10 +106,10 @@ def evaluate_model(
     else:
         raise InvalidInputError(f"{model}: class_names = {list(class_names)}: not the synthetic classes; pass --data")
 
-    def load_baseline(path: Path | None) -> "SplitDetector | None":
+    def load_baseline(path: Path | None) -> SplitDetector | None:
         if path is None:
             return None
-        baseline = _load_detector(path, graphs)
+        baseline = SplitDetector(*load_detector(path, graphs))
         if baseline.model.class_names != class_names:
             raise InvalidInputError(f"{path}: class_names = {baseline.model.class_names}: expected {class_names}")
         return baseline

@@ -21,14 +21,6 @@ SplitOption = Annotated[str | None, typer.Option(help="The key of data.yaml. Def
 SeedOption = Annotated[int, typer.Option(help="Selects the synthetic scenes. It never reaches the noise.")]
 
 
-def _refuse_face_size(value: str | None) -> None:
-    if value is not None:
-        raise InvalidInputError("--face-size no longer exists, since a release's bound covers the whole frame; omit it")
-
-
-FaceSizeOption = Annotated[str | None, typer.Option(hidden=True, callback=_refuse_face_size)]
-
-
 def load_detector(model_path: Path | None, graph_directory: Path | None) -> "tuple[Graphs, Model]":
     """Return the packaged graphs and model by default."""
     from dpsplit.detector.graphs import load_graphs

@@ -10,7 +10,7 @@ import typer
 
 from dpsplit.cli.model_options import require_module
 from dpsplit.cli.output import build_progress_printer, stderr_console
-from dpsplit.cli.source_options import CameraTypeOption, check_outputs
+from dpsplit.cli.source_options import CameraTypeOption, FaceSizesOption, check_outputs
 from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -22,8 +22,8 @@ if TYPE_CHECKING:
     from dpsplit.pretraining.optimization import Progress
 
 _REPORT_INTERVAL_S = 10
-# One network serves every camera, profile and face size, so these options are accepted and have no effect.
-_UnusedOption = Annotated[list[str] | None, typer.Option("--face-size", "--profile", "--camera", hidden=True)]
+# One network serves every camera and profile, so these options are accepted and have no effect.
+_UnusedOption = Annotated[list[str] | None, typer.Option("--profile", "--camera", hidden=True)]
 
 
 def train_model(
@@ -50,6 +50,7 @@ def train_model(
     ] = False,
     graphs: Annotated[Path | None, typer.Option(help="Also write the ONNX graphs to this directory.")] = None,
     _unused_values: _UnusedOption = None,
+    _face_sizes: FaceSizesOption = None,
     _is_fixed: CameraTypeOption = None,
 ) -> None:
     """Train an initial model on public data, by default on synthetic scenes. The data gets no privacy guarantee."""

@@ -17,7 +17,7 @@ from dpsplit.detector.network import build_targets
 from dpsplit.detector.training_sample import FrameLabels
 from dpsplit.pretraining.gradient_graph import export_gradient_graph
 from dpsplit.pretraining.network import INPUT_RANGES, TRAINABLE_LAYERS, DetectorNetwork, count_class_slots
-from dpsplit.pretraining.onnx_export import declare_constants, export_with_weights
+from dpsplit.pretraining.onnx_export import call_with_weights, declare_constants, export_function
 from dpsplit.pretraining.quantized_arithmetic import QuantizedArithmetic, QuantizedMap
 
 _INPUT_SHAPES = {
@@ -61,16 +61,17 @@ def export_graphs(output_directory: Path, *, class_count: int = 1) -> None:
 
     def run_network(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
         maps = (QuantizedMap(arrays[name], value_range) for name, value_range in INPUT_RANGES.items())
-        return [network(QuantizedArithmetic(), *maps).codes]
+        replacements = {name: arrays[name] for name in weights}
+        return [call_with_weights(network, replacements, lambda: network(QuantizedArithmetic(), *maps).codes)]
 
     weights, no_boxes = extract_weights(network), torch.empty(0, 5).numpy()
     inputs = {name: torch.zeros(shape, dtype=torch.uint8) for name, shape in _INPUT_SHAPES.items()}
     targets = {name: torch.tensor(array) for name, array in build_targets(FrameLabels(no_boxes, no_boxes)).items()}
     example = inputs | targets | {"negative_weights": torch.ones(network.class_slot_count)}
     output_directory.mkdir(parents=True, exist_ok=True)
-    network_graph = export_with_weights(network, run_network, inputs, ["predictions"])
+    network_graph = export_function(run_network, inputs | network.state_dict(), ["predictions"])
     onnx.save(declare_constants(network_graph, weights), output_directory / NETWORK_FILE_NAME)
-    onnx.save(export_gradient_graph(network, example, TRAINABLE_LAYERS), output_directory / GRADIENT_FILE_NAME)
+    onnx.save(export_gradient_graph(network, example), output_directory / GRADIENT_FILE_NAME)
     write_graph_index(
         output_directory, weights, class_slot_count=network.class_slot_count, trainable_layers=TRAINABLE_LAYERS
     )

@@ -5,24 +5,23 @@ from collections.abc import Mapping, Sequence
 import onnx
 import torch
 import torch.nn.functional as F
-from torch import Tensor, nn
+from torch import Tensor
 from torch.fx.experimental.proxy_tensor import make_fx
 
+from dpsplit.pretraining.network import TRAINABLE_LAYERS, DetectorNetwork
 from dpsplit.pretraining.onnx_export import call_with_weights, export_function
 
 
-def export_gradient_graph(
-    network: nn.Module, inputs: Mapping[str, Tensor], trainable_layers: Sequence[str]
-) -> onnx.ModelProto:
+def export_gradient_graph(network: DetectorNetwork, inputs: Mapping[str, Tensor]) -> onnx.ModelProto:
     """Return the graph of `network.compute_loss(inputs)`, and of each layer's gradient as (outputs, inputs + 1)."""
-    weights, compute_loss = network.state_dict(), getattr(network, "compute_loss")  # noqa: B009
-    names = [f"{layer}.{part}" for layer in trainable_layers for part in ("weight", "bias")]
+    weights = network.state_dict()
+    names = [f"{layer}.{part}" for layer in TRAINABLE_LAYERS for part in ("weight", "bias")]
 
     @torch.enable_grad()
     def compute_outputs(arrays: dict[str, Tensor]) -> Sequence[Tensor]:
         trainable = {name: arrays[name].detach().requires_grad_() for name in names}
         replacements = {name: arrays[name] for name in weights} | trainable
-        loss = call_with_weights(network, replacements, lambda: compute_loss(arrays))
+        loss = call_with_weights(network, replacements, lambda: network.compute_loss(arrays))
         parts = torch.autograd.grad(loss, list(trainable.values()))
         matrices = [
             torch.cat([weight.flatten(1), bias[:, None]], 1)
@@ -32,21 +31,15 @@ def export_gradient_graph(
 
     decompositions = dict(torch.export.default_decompositions())
     decompositions[torch.ops.aten.convolution_backward.default] = _decompose_convolution_backward
-    decompositions[torch.ops.aten.threshold_backward.default] = _decompose_relu_backward
     decompositions[torch.ops.aten.hardtanh_backward.default] = _decompose_clamp_backward
     decompositions[torch.ops.aten.empty_permuted.default] = lambda size, _, **options: torch.zeros(size, **options)
     arrays = {**inputs, **weights}
-    output_names = ["loss", *(f"{layer}.gradient" for layer in trainable_layers)]
+    output_names = ["loss", *(f"{layer}.gradient" for layer in TRAINABLE_LAYERS)]
     return export_function(make_fx(compute_outputs, decomposition_table=decompositions)(arrays), arrays, output_names)
 
 
 def _decompose_clamp_backward(gradient: Tensor, inputs: Tensor, low: float, high: float) -> Tensor:
     return gradient * ((inputs > low) & (inputs < high)).float()
-
-
-def _decompose_relu_backward(gradient: Tensor, outputs: Tensor, threshold: float) -> Tensor:
-    """A product with a mask, since ONNX Runtime's Where is several times slower."""
-    return gradient * (outputs > threshold).float()
 
 
 def _decompose_convolution_backward(

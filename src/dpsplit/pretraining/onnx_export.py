@@ -59,21 +59,6 @@ def export_function(
     return model
 
 
-def export_with_weights(
-    network: nn.Module,
-    function: Callable[[Mapping[str, Tensor]], Sequence[Tensor]],
-    inputs: Mapping[str, Tensor],
-    output_names: Sequence[str],
-) -> onnx.ModelProto:
-    """Return the graph of `function`, with an input for each weight of `network` that it reads."""
-    weights = network.state_dict()
-
-    def call_function(arrays: Mapping[str, Tensor]) -> Sequence[Tensor]:
-        return call_with_weights(network, {name: arrays[name] for name in weights}, lambda: function(arrays))
-
-    return export_function(call_function, {**inputs, **weights}, output_names)
-
-
 def declare_constants(model: onnx.ModelProto, names: Container[str]) -> onnx.ModelProto:
     """Turn the inputs with `names` into external initializers, which `create_session` fills."""
     graph = model.graph

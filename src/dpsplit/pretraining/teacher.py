@@ -12,14 +12,13 @@ from torch import Tensor, nn
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.overlap import compute_iou
+from dpsplit.scenes.sprites import CYCLIST, PEDESTRIAN, VEHICLE
 
 TEACHER_NAME = "facebook/detr-resnet-50"
-TEACHER_CLASS_NAMES = ("pedestrian", "cyclist", "vehicle")
 # A detection between these two scores becomes an ignore region.
 MIN_DETECTION_SCORE, MIN_LABEL_SCORE = 0.5, 0.85
 IMAGENET_MEAN, IMAGENET_DEVIATION = (123.7, 116.3, 103.5), (58.4, 57.1, 57.4)
 
-_PEDESTRIAN, _CYCLIST, _VEHICLE = range(3)
 _COCO_CLASS_COUNT = 91
 # COCO's indexes of person; of bicycle and motorcycle; of car, bus and truck.
 _COCO_GROUPS = ([1], [2, 4], [3, 6, 8])
@@ -107,16 +106,16 @@ def merge_detections(corners: Tensor, person_scores: Tensor, bicycle_scores: Ten
     """Join each person who is centred above a bicycle with it as a cyclist, and drop duplicates."""
     bicycles, candidates = corners[bicycle_scores >= MIN_DETECTION_SCORE], []
     for index in (person_scores >= MIN_DETECTION_SCORE).nonzero()[:, 0]:
-        box, class_index = corners[index], _PEDESTRIAN
+        box, class_index = corners[index], PEDESTRIAN
         center_x = (box[0] + box[2]) / 2
         is_below = (bicycles[:, 0] < center_x) & (center_x < bicycles[:, 2]) & (bicycles[:, 1] > box[1])
         overlaps = compute_iou(box.numpy(), bicycles.numpy()) * is_below.numpy()
         if (overlaps > _MIN_RIDER_OVERLAP).any():
-            bicycle, class_index = bicycles[int(overlaps.argmax())], _CYCLIST
+            bicycle, class_index = bicycles[int(overlaps.argmax())], CYCLIST
             box = torch.cat([box[:2].minimum(bicycle[:2]), box[2:].maximum(bicycle[2:])])
         candidates.append([*box.tolist(), person_scores[index].item(), class_index])
     for index in (vehicle_scores >= MIN_DETECTION_SCORE).nonzero()[:, 0]:
-        candidates.append([*corners[index].tolist(), vehicle_scores[index].item(), _VEHICLE])
+        candidates.append([*corners[index].tolist(), vehicle_scores[index].item(), VEHICLE])
     kept = np.empty((0, 6), np.float32)
     for row in np.array(sorted(candidates, key=lambda candidate: -candidate[4]), np.float32):
         if not (compute_iou(row, kept[kept[:, 5] == row[5]]) > _MAX_DUPLICATE_OVERLAP).any():

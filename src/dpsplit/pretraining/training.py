@@ -14,7 +14,6 @@ import torch
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
-from dpsplit.common.parallel import count_cores
 from dpsplit.detector.basis import attach_basis
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model, build_model
@@ -78,7 +77,7 @@ def train_network(
         backbone.initialize_network(network, lambda: images[torch.randint(len(images), (_STEM_BATCH_SIZE,))])
     network.share_memory()
     train_replica = functools.partial(_train_replica, network, settings, start_fraction, on_progress)
-    run_replicas(train_replica, min(settings.process_count, count_cores()))
+    run_replicas(train_replica, settings.process_count)
     return finish_model(network, settings.spec, settings.graphs, settings.source)
 
 

@@ -16,6 +16,7 @@ from dpsplit.datasets.dataset import Dataset, ImageSequence
 from dpsplit.datasets.labelled_images import LabelledImage, read_image
 from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.pretraining import teacher
+from dpsplit.scenes.sprites import CLASS_NAMES
 
 
 class Sampling(NamedTuple):
@@ -60,7 +61,7 @@ def label_videos(
         for source, windows in zip(videos, video_windows, strict=True)
         for window in windows
     ]
-    return Dataset(first_path, None, teacher.TEACHER_CLASS_NAMES, sequences)
+    return Dataset(first_path, None, CLASS_NAMES, sequences)
 
 
 def _extract_windows(source: VideoSource, sampling: Sampling, period: int, directory: Path) -> list[list[Path]]:
