@@ -102,9 +102,9 @@ class ReplayingDevice:
         match action:
             case transitions.SendDatagram():
                 self._count_bytes(action)
-                self._loop.call_later(
-                    self._round_trip_s, self.link.send_message, action.session_number, action.plaintext
-                )
+                for session in filter(None, (self.link._primary, self.link._standby)):
+                    if session.number == action.session_number:  # a later takeover does not recall a datagram
+                        self._loop.call_later(self._round_trip_s, session.channel.send_message, action.plaintext)
             case transitions.DeliverResult(reason=None):
                 self.on_time_indexes.append(action.tick_number)
             case transitions.LeaveEdge():

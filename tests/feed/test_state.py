@@ -18,7 +18,7 @@ from dpsplit.feed.state import FeedState
 from dpsplit.protocol.control_room_messages import CamerasRequest, CountsRequest, IncidentsRequest
 from dpsplit.protocol.count_messages import (
     FLAGS,
-    MAX_HELD_REPORT_COUNT,
+    MAX_DEFERRED_REPORT_COUNT,
     HourRequest,
     NumberedReport,
     ShapeNames,
@@ -71,9 +71,9 @@ class Service:
 
     def report_interval(self, crossing_count=0, **fields):
         """Report 5 s. The crossings are in the first."""
-        for second in range(MAX_HELD_REPORT_COUNT):
+        for second in range(MAX_DEFERRED_REPORT_COUNT):
             self.edge.add_second(self.time_s + second, [1] * crossing_count * (second == 0), **fields)
-        self.store_reports(self.edge.reports[-MAX_HELD_REPORT_COUNT:])
+        self.store_reports(self.edge.reports[-MAX_DEFERRED_REPORT_COUNT:])
         self.advance_time(5)
 
     def report_liveness(self, *, is_releasing=True, view_state="clear", idle_reason=""):

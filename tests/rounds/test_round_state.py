@@ -11,7 +11,7 @@ from dpsplit.aggregation import round_state
 from dpsplit.aggregation.round_state import FixedSum
 from dpsplit.common.errors import ConflictError
 from dpsplit.coordinator.upload_table import UploadTable
-from dpsplit.protocol.round_messages import HeldUpload, UploadHeader
+from dpsplit.protocol.round_messages import StoredUpload, UploadHeader
 from dpsplit.protocol.signatures import Signed
 
 EDGE_NAMES = ("a", "b", "c")
@@ -95,7 +95,7 @@ class RoundMachine(RuleBasedStateMachine):
     def sum_districts(self, index, failing_edges, is_validated):
         view = self.views[index]
         for edge, headers in self.held_headers.items():
-            view.table.add_uploads(edge, [HeldUpload(header, b"") for header in headers.values()])
+            view.table.add_uploads(edge, [StoredUpload(header, b"") for header in headers.values()])
         if is_validated:
             for upload in view.table.list_unverified_uploads():
                 view.table.record_verdict(upload.header, is_valid=upload.header.receipt_signature == VALID)

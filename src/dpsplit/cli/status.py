@@ -5,7 +5,7 @@ from typing import Any
 
 import typer
 
-from dpsplit.cli.control_room import MonitorNameOption, build_monitor_runtime
+from dpsplit.cli.control_room import MonitorNameOption, build_monitor_runtime, run_calls
 from dpsplit.cli.output import ConfigurationOption, JsonOption, format_number, print_json, print_table
 
 _SAMPLE_INTERVAL_S = 1
@@ -36,14 +36,11 @@ def print_status(
 
     async def sample_status() -> dict[str, Any]:
         poller = StatusPoller(runtime)
-        try:
-            await poller.sample_edges()
-            await asyncio.sleep(_SAMPLE_INTERVAL_S)
-            return await poller.poll_servers(summary_timeout_s=None)
-        finally:
-            await runtime.client.close()
+        await poller.sample_edges()
+        await asyncio.sleep(_SAMPLE_INTERVAL_S)
+        return await poller.poll_servers(summary_timeout_s=None)
 
-    status = asyncio.run(sample_status())
+    status = run_calls(runtime, sample_status())
     if as_json:
         print_json(status)
     else:

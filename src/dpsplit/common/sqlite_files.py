@@ -27,20 +27,22 @@ def translate_errors(subject: object) -> Iterator[None]:
         raise InvalidInputError(f"{subject}: {error}; move the damaged file's directory away") from error
 
 
-def connect_file(path: Path) -> sqlite3.Connection:
-    """Open an existing file. The connection serves one thread at a time, and begins no transaction by itself."""
+def connect_file(path: Path, application_id: int, max_version: int) -> tuple[sqlite3.Connection, int]:
+    """Open an existing file, and return its format version too, which is 0 if it is empty.
+
+    The connection serves one thread at a time, and begins no transaction by itself.
+    """
     uri = f"{path.resolve().as_uri()}?mode=rw"
-    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
-
-
-def read_format_version(connection: sqlite3.Connection, path: Path, application_id: int, max_version: int) -> int:
-    """Return the file's format version, which is 0 if it is empty."""
     query = "SELECT *, (SELECT count(*) FROM sqlite_master) FROM pragma_application_id, pragma_user_version"
-    found_id, version, table_count = connection.execute(query).fetchone()
-    if table_count and (found_id != application_id or version > max_version):
-        found = f"format version {version}" if found_id == application_id else "another kind of file"
-        raise InvalidInputError(f"{path}: expected a database of format version {max_version} or lower, got {found}")
-    return version
+    with translate_errors(path), contextlib.ExitStack() as stack:
+        connection = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+        stack.callback(connection.close)
+        found_id, version, table_count = connection.execute(query).fetchone()
+        if not table_count or (found_id == application_id and version <= max_version):
+            stack.pop_all()
+            return connection, version
+    found = f"format version {version}" if found_id == application_id else "another kind of file"
+    raise InvalidInputError(f"{path}: expected a database of format version {max_version} or lower, got {found}")
 
 
 def prepare_writes(connection: sqlite3.Connection) -> None:

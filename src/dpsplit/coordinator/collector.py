@@ -22,7 +22,7 @@ from dpsplit.protocol.round_messages import (
     MAX_VERIFIER_SHARE_COUNT,
     SUM_UPLOADS,
     HeaderList,
-    HeldUpload,
+    StoredUpload,
     SumUploadsRequest,
 )
 from dpsplit.transport.runtime import Runtime
@@ -112,7 +112,7 @@ class Collector:
             for header, is_valid in zip(request.headers, verdicts, strict=True):
                 self._table.record_verdict(header, is_valid=is_valid)
 
-    def _compute_verdicts(self, uploads: list[HeldUpload], helper_shares: list[bytes]) -> list[bool]:
+    def _compute_verdicts(self, uploads: list[StoredUpload], helper_shares: list[bytes]) -> list[bool]:
         return [
             self._round.proof.verify_shares(upload.verifier_share, helper_share, upload.header.commitment)
             for upload, helper_share in zip(uploads, helper_shares, strict=True)

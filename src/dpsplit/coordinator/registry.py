@@ -8,7 +8,6 @@ A restore skips version numbers, and weights that would have expired at one of t
 
 import asyncio
 import contextlib
-import hashlib
 from dataclasses import dataclass
 from typing import Literal
 
@@ -220,40 +219,19 @@ class Registry:
         return replace(record, signed_statement=self._signer.sign_body(record.signed_statement.body, ModelVersion))
 
     async def _write_blobs(self, candidate: Candidate, version: int, committed_at_s: float) -> VersionRecord:
-        manifest_version, manifest_digest, contributor_count = 0, b"", 0
-        round_number, source_version = candidate.round_number, 0
-        blobs = [candidate.content]
-        if candidate.manifest:
-            blobs.append(encode_message(candidate.manifest))
-            manifest_version, manifest_digest = version, hashlib.sha256(blobs[-1]).digest()
-            contributor_count = len(candidate.manifest.contributions)
+        prefix, manifest_version, source_version = build_key(BLOB_PREFIX, version), 0, 0
+        digest = await put_blob(self._store, prefix, candidate.content)
+        provenance = 0, b"", 0  # the round, the digest of its manifest, and the number of its contributors
+        if manifest := candidate.manifest:
+            manifest_version, manifest_digest = version, await put_blob(self._store, prefix, encode_message(manifest))
+            provenance = candidate.round_number, manifest_digest, len(manifest.contributions)
         elif candidate.source:
             source = candidate.source.statement
-            manifest_version, manifest_digest = candidate.source.manifest_version, source.manifest_digest
-            round_number, source_version, contributor_count = (
-                source.round_number,
-                source.version,
-                source.contributor_count,
-            )
-        prefix = build_key(BLOB_PREFIX, version)
-        await asyncio.gather(*(put_blob(self._store, prefix, blob) for blob in blobs))
-        statement = ModelVersion(
-            version,
-            hashlib.sha256(candidate.content).digest(),
-            candidate.parent_version,
-            candidate.origin,
-            round_number,
-            manifest_digest,
-            contributor_count,
-        )
-        signed_statement = self._signer.sign_statement(statement)
-        return VersionRecord(
-            signed_statement,
-            committed_at_s,
-            candidate.base_version or version,
-            manifest_version,
-            source_version,
-        )
+            manifest_version, source_version = candidate.source.manifest_version, source.version
+            provenance = source.round_number, source.manifest_digest, source.contributor_count
+        statement = ModelVersion(version, digest, candidate.parent_version, candidate.origin, *provenance)
+        signed_statement, base_version = self._signer.sign_statement(statement), candidate.base_version or version
+        return VersionRecord(signed_statement, committed_at_s, base_version, manifest_version, source_version)
 
     async def _delete_obsolete_blobs(self, latest: VersionRecord) -> None:
         """Delete what the commit of `latest` made obsolete. This precedes the next commit, so a crash skips nothing."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import secrets
 
@@ -33,7 +34,6 @@ from dpsplit.protocol.round_messages import (
     OpenRoundStatus,
     PageRequest,
     RoundOutcome,
-    VersionSummary,
 )
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.client import connect_store
@@ -70,9 +70,9 @@ class _Coordinator:
         handlers: Handlers = {
             round_messages.GET_COORDINATOR_STATUS: self._get_status,
             round_messages.LIST_OUTCOMES: self._list_outcomes,
-            round_messages.LIST_VERSIONS: self._list_versions,
+            round_messages.LIST_VERSIONS: lambda _, request: self._registry.list_versions(request.first_number),
             round_messages.GET_VERSION: self._get_version,
-            round_messages.GET_SERVING_VERSION: self._get_serving_version,
+            round_messages.GET_SERVING_VERSION: lambda *_: self._registry.read_serving_version(),
             round_messages.SERVE_VERSION: self._serve_version,
             round_messages.GET_MANIFEST: self._get_manifest,
             round_messages.GET_CONTENT: self._get_content,
@@ -132,32 +132,23 @@ class _Coordinator:
             return
         while True:
             await election.acquire_leadership()
-            await self._lead_rounds(election)
-
-    async def _lead_rounds(self, election: Election) -> None:
-        self._leader = Leader(self._runtime, self._store, self._builder, self._models)
-        self._runtime.emit_event(events.LeadershipAcquired())
-        try:
-            await run_concurrently(self._leader.lead_rounds(), election.hold_leadership())
-        except FencedError as error:
-            _logger.warning("%s", error)
-        finally:
+            self._leader = Leader(self._runtime, self._store, self._builder, self._models)
+            self._runtime.emit_event(events.LeadershipAcquired())
+            try:
+                await run_concurrently(self._leader.lead_rounds(), election.hold_leadership())
+            except FencedError as error:
+                _logger.warning("%s", error)
             self._leader = None
 
     def _build_metrics(self) -> prometheus_client.CollectorRegistry:
         registry = prometheus_client.CollectorRegistry()
-        for name, description, get_value in (
-            ("is_leader", "1 if this coordinator runs the rounds", lambda: self._leader is not None),
-            (
-                "round_uploads",
-                "Valid uploads in the open round",
-                lambda: self._leader.upload_count if self._leader else 0,
-            ),
-        ):
-            prometheus_client.Gauge(f"dpsplit_coordinator_{name}", description, registry=registry).set_function(
-                get_value
-            )
+        add_gauge = functools.partial(prometheus_client.Gauge, namespace="dpsplit_coordinator", registry=registry)
+        add_gauge("is_leader", "1 if this coordinator runs the rounds").set_function(lambda: self._leader is not None)
+        add_gauge("round_uploads", "Valid uploads in the open round").set_function(self._count_uploads)
         return registry
+
+    def _count_uploads(self) -> int:
+        return self._leader.upload_count if self._leader else 0
 
     async def _get_status(self, caller: Identity, request: Empty) -> CoordinatorStatus:
         current, latest_version = await self._log.read_round(), await self._registry.read_latest_version()
@@ -171,7 +162,7 @@ class _Coordinator:
                 record.closes_at_s,
                 current.parameters.noise_multiplier,
                 record.invited_count,
-                record.contributor_count or (leader.upload_count if leader else 0),
+                record.contributor_count or self._count_uploads(),
             )
         configuration, warnings = self._runtime.configuration, list(describe_outcome_faults(outcomes))
         idle_reason = leader.idle_reason if leader else configuration.rounds_disabled_reason
@@ -188,9 +179,6 @@ class _Coordinator:
         current = await self._log.read_round()
         return await self._log.list_outcomes(request.first_number, current.record.round_number if current else 0)
 
-    async def _list_versions(self, caller: Identity, request: PageRequest) -> list[VersionSummary]:
-        return await self._registry.list_versions(request.first_number)
-
     async def _get_version(self, caller: Identity, request: GetVersionRequest) -> Signed:
         version = request.version or await self._registry.read_latest_version()
         if request.digest_prefix is None:
@@ -199,9 +187,6 @@ class _Coordinator:
             if get_digest_prefix(record.statement.digest) == request.digest_prefix:
                 return (await self._registry.read_version(record.statement.version)).signed_statement
         raise NotFoundError(f"no recent version has the digest prefix {request.digest_prefix:#x}")
-
-    async def _get_serving_version(self, caller: Identity, request: Empty) -> ServingVersion:
-        return await self._registry.read_serving_version()
 
     async def _serve_version(self, caller: Identity, request: ServingVersion) -> Empty:
         await self._serving.serve_version(request)

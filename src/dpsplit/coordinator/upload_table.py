@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable
 
 from dpsplit.common.errors import ConflictError
-from dpsplit.protocol.round_messages import HeldUpload, UploadHeader
+from dpsplit.protocol.round_messages import StoredUpload, UploadHeader
 
 
 class UploadTable:
@@ -13,13 +13,13 @@ class UploadTable:
         self.valid_headers: dict[str, UploadHeader] = {}
         self.summed_ids: set[str] = set()
         self._rejected_ids: set[str] = set()
-        self._unverified_uploads: dict[UploadHeader, HeldUpload] = {}
+        self._unverified_uploads: dict[UploadHeader, StoredUpload] = {}
         self._headers_by_edge: dict[str, dict[str, UploadHeader]] = {}
 
-    def add_uploads(self, edge_name: str, uploads: Iterable[HeldUpload], rejected_ids: Iterable[str] = ()) -> None:
-        held_headers = self._headers_by_edge.setdefault(edge_name, {})
+    def add_uploads(self, edge_name: str, uploads: Iterable[StoredUpload], rejected_ids: Iterable[str] = ()) -> None:
+        stored_headers = self._headers_by_edge.setdefault(edge_name, {})
         for upload in uploads:
-            held_headers[upload.header.device_id] = upload.header
+            stored_headers[upload.header.device_id] = upload.header
             if upload.header.device_id not in self.valid_headers:
                 self._unverified_uploads[upload.header] = upload
         self._rejected_ids.update(rejected_ids)
@@ -28,7 +28,7 @@ class UploadTable:
         """Forget what an edge holds. Uploads that it has already summed stay in the sum."""
         self._headers_by_edge.pop(edge_name, None)
 
-    def list_unverified_uploads(self) -> list[HeldUpload]:
+    def list_unverified_uploads(self) -> list[StoredUpload]:
         return list(self._unverified_uploads.values())
 
     def record_verdict(self, header: UploadHeader, *, is_valid: bool) -> None:
@@ -48,8 +48,8 @@ class UploadTable:
             device_id: header for device_id, header in self.valid_headers.items() if device_id not in self.summed_ids
         }
         assignments = {}
-        for edge_name, held_headers in self._headers_by_edge.items():
-            device_ids = [key for key, header in held_headers.items() if pending_headers.get(key) == header]
+        for edge_name, stored_headers in self._headers_by_edge.items():
+            device_ids = [key for key, header in stored_headers.items() if pending_headers.get(key) == header]
             for device_id in device_ids:
                 del pending_headers[device_id]
             if device_ids:

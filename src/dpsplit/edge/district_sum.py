@@ -14,7 +14,7 @@ from dpsplit.common.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
-from dpsplit.protocol.round_messages import MAX_VERIFIER_SHARE_COUNT, HeldUpload, RoundAnnouncement, Upload
+from dpsplit.protocol.round_messages import MAX_VERIFIER_SHARE_COUNT, RoundAnnouncement, StoredUpload, Upload
 
 
 class DistrictSum:
@@ -27,7 +27,7 @@ class DistrictSum:
         self.rejected_ids: set[str] = set()
         self._closes_at_s = 0.0
         self._uploads: dict[str, Upload] = {}
-        self._held_uploads: list[HeldUpload] = []
+        self._stored_uploads: list[StoredUpload] = []
         proof = verified_round.proof
         self._upload_size_bytes = proof.edge_share_size_bytes + proof.verifier_share_size_bytes
         self._lock = asyncio.Lock()
@@ -72,17 +72,17 @@ class DistrictSum:
                 self.rejected_ids.add(caller_id)
                 raise
             self._uploads[caller_id] = upload
-            self._held_uploads.append(HeldUpload(header, verifier_share))
+            self._stored_uploads.append(StoredUpload(header, verifier_share))
 
-    def list_uploads(self, first_index: int) -> list[HeldUpload]:
+    def list_uploads(self, first_index: int) -> list[StoredUpload]:
         """Return one page, in order of arrival."""
-        return self._held_uploads[first_index : first_index + MAX_VERIFIER_SHARE_COUNT]
+        return self._stored_uploads[first_index : first_index + MAX_VERIFIER_SHARE_COUNT]
 
     async def sum_uploads(self, device_ids: Sequence[str]) -> Elements:
         """Return the masked sum of exactly `device_ids`, or raise NotFoundError."""
-        held_count = len(self._uploads.keys() & device_ids)
-        if held_count != len(device_ids):
-            raise NotFoundError(f"this edge holds {held_count} distinct uploads of the {len(device_ids)} requested")
+        stored_count = len(self._uploads.keys() & device_ids)
+        if stored_count != len(device_ids):
+            raise NotFoundError(f"this edge holds {stored_count} distinct uploads of the {len(device_ids)} requested")
         value_count = self.round.value_count
         contents = (self._uploads[device_id].values[: value_count * ELEMENT_SIZE_BYTES] for device_id in device_ids)
         vectors = (decode_elements(content, value_count) for content in contents)

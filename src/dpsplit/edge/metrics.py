@@ -17,18 +17,16 @@ class EdgeCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         status = self._get_status()
-        yield GaugeMetricFamily("dpsplit_edge_sessions", "Sessions of devices that offload", status.session_count)
-        yield GaugeMetricFamily(
-            "dpsplit_edge_guest_sessions", "Sessions of other districts", status.other_district_session_count
-        )
         for name, description, value in (
+            ("sessions", "Sessions of devices that offload", status.session_count),
+            ("guest_sessions", "Sessions of other districts", status.other_district_session_count),
+            ("latest_version", "The newest model version held", status.latest_version),
             ("idle_sessions", "Sessions of devices that offload nothing", status.idle_session_count),
             ("spare_frames_per_second", "The additional load that the edge offers to take", status.spare_frame_rate),
             ("problems", "Reasons why /healthz fails", len(status.problems)),
         ):
             yield GaugeMetricFamily(f"dpsplit_edge_{name}", description, value)
         yield CounterMetricFamily("dpsplit_edge_replaced_workers", "Failed workers", status.replaced_worker_count)
-        yield GaugeMetricFamily("dpsplit_edge_latest_version", "The newest model version held", status.latest_version)
         releases = CounterMetricFamily("dpsplit_edge_releases", "Releases by the reply's status", labels=["status"])
         for name, count in status.release_counts.items():
             releases.add_metric([name], count)

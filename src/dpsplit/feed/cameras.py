@@ -180,18 +180,18 @@ class CameraTable:
     def list_moved_devices(self) -> dict[str | None, list[str]]:
         """Return, by edge, the cameras whose `moved` alert is not acknowledged."""
         device_ids: dict[str | None, list[str]] = {}
-        for device_id in self._alerted_ids:
-            if "moved" in list_alert_kinds(camera := self.cameras[device_id]):
-                device_ids.setdefault(camera.record.edge, []).append(device_id)
+        for device_id, kind in self.list_alerts():
+            if kind == "moved":
+                device_ids.setdefault(self.cameras[device_id].record.edge, []).append(device_id)
         return device_ids
 
+    def list_alerts(self) -> list[tuple[str, AlertKind]]:
+        return [(name, kind) for name in self._alerted_ids for kind in list_alert_kinds(self.cameras[name])]
+
     def count_cameras(self) -> tuple[dict[CameraState, int], dict[AlertKind, int]]:
-        alerts = collections.Counter(
-            kind for name in self._alerted_ids for kind in list_alert_kinds(self.cameras[name])
-        )
-        return {name: self._state_counts[name] for name in get_args(CameraState)}, {
-            name: alerts[name] for name in ALERT_DESCRIPTIONS
-        }
+        alert_counts = collections.Counter(kind for _, kind in self.list_alerts())
+        state_counts = {name: self._state_counts[name] for name in get_args(CameraState)}
+        return state_counts, {name: alert_counts[name] for name in ALERT_DESCRIPTIONS}
 
     def _get_camera(self, device_id: str) -> Camera:
         if device_id not in self.cameras:

@@ -98,9 +98,8 @@ def _list_keys(connection: sqlite3.Connection, table: str, column: str, start: i
 
 
 def count_pending_bytes(connection: sqlite3.Connection, shard: int) -> int:
-    return connection.execute("SELECT total(length(records)) FROM pending_counts WHERE shard = ?", [shard]).fetchone()[
-        0
-    ]
+    query = "SELECT total(length(records)) FROM pending_counts WHERE shard = ?"
+    return connection.execute(query, [shard]).fetchone()[0]
 
 
 def sum_pending_counts(connection: sqlite3.Connection, shard: int) -> None:

@@ -17,7 +17,7 @@ from dpsplit.feed.count_records import RECORD_DTYPE, SHARD_COUNT, Records
 from dpsplit.feed.crossing_claims import CrossingClaims
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.count_messages import (
-    MAX_HELD_REPORT_COUNT,
+    MAX_DEFERRED_REPORT_COUNT,
     OBSERVATION_SERIES,
     CountReport,
     NumberedReport,
@@ -61,7 +61,7 @@ class CountWriter:
             report_counts: collections.Counter[int] = collections.Counter()
             for item in run_reports:
                 if item.number > number + 1:
-                    min_trusted_number = item.number + MAX_HELD_REPORT_COUNT + 1
+                    min_trusted_number = item.number + MAX_DEFERRED_REPORT_COUNT + 1
                 if item.number > number and (
                     report := self._add_report(item.content, item.number >= min_trusted_number)
                 ):

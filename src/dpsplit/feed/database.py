@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import functools
 import logging
 import os
 import sqlite3
@@ -61,6 +62,7 @@ _SCHEMA = f"""
 """
 _WRITER_SETTINGS = "PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192;"
 
+_connect = functools.partial(sqlite_files.connect_file, application_id=_APPLICATION_ID, max_version=FORMAT_VERSION)
 _logger = logging.getLogger(__name__)
 
 
@@ -136,15 +138,6 @@ def _copy_database(source_path: Path, target_path: Path) -> None:
         finally:
             temporary_path.unlink(missing_ok=True)
     synchronize_directory(target_path.parent)
-
-
-def _connect(path: Path) -> tuple[sqlite3.Connection, int]:
-    """Return a connection and the format version."""
-    with sqlite_files.translate_errors(path), contextlib.ExitStack() as stack:
-        connection = stack.enter_context(contextlib.closing(sqlite_files.connect_file(path)))
-        format_version = sqlite_files.read_format_version(connection, path, _APPLICATION_ID, FORMAT_VERSION)
-        stack.pop_all()
-    return connection, format_version
 
 
 @contextlib.contextmanager

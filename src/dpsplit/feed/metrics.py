@@ -1,7 +1,7 @@
 """Prometheus metrics of cameras and budgets. Their number does not grow with the fleet."""
 
 import collections
-import itertools
+import heapq
 from collections.abc import Iterable
 from typing import Any
 
@@ -9,7 +9,7 @@ import numpy as np
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from dpsplit.feed.cameras import CameraTable, list_alert_kinds
+from dpsplit.feed.cameras import CameraTable
 
 MAX_NAMED_ALERT_COUNT = 500
 _QUANTILES = (0.5, 0.9, 0.99, 1.0)
@@ -27,12 +27,6 @@ class FleetCollector(Collector):
 
     def update_metrics(self, table: CameraTable) -> None:
         cameras, (state_counts, alert_counts) = table.cameras, table.count_cameras()
-        alerts = (
-            (name, kind)
-            for name, item in cameras.items()
-            if item.record.alert_times_s
-            for kind in list_alert_kinds(item)
-        )
         accounts = [camera.account for camera in cameras.values() if camera.account and camera.state != "revoked"]
         edges = collections.Counter(camera.record.edge for camera in cameras.values() if camera.state == "offloading")
         fractions = {
@@ -50,7 +44,7 @@ class FleetCollector(Collector):
                 "camera_alert",
                 f"1 for each of the first {MAX_NAMED_ALERT_COUNT} unacknowledged alerts",
                 ["device", "kind"],
-                [(*labels, 1) for labels in itertools.islice(alerts, MAX_NAMED_ALERT_COUNT)],
+                [(*labels, 1) for labels in heapq.nsmallest(MAX_NAMED_ALERT_COUNT, table.list_alerts())],
             ),
             _build_gauge(
                 "budget_spent_ratio",

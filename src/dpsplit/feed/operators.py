@@ -2,18 +2,20 @@
 
 import hashlib
 import secrets
-from collections.abc import Container
 from typing import Literal
 
 from msgspec import Struct, structs
 
 from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.feed.camera_setups import build_action_put
+from dpsplit.feed.clock import FeedClock
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX, OperatorToken, SignInRequest
 from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.messages import Empty
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Store, Transaction
 from dpsplit.store.records import decode_record, read_record
+from dpsplit.transport.runtime import Runtime
 
 TOKEN_LIFETIME_S = 12 * 3600
 _SIGN_IN_STEP = "run `dpsplit sign-in`, and open the link that it prints"
@@ -27,44 +29,48 @@ class _TokenRecord(Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-async def issue_token(store: Store, operator: Identity, now_s: float) -> OperatorToken:
-    """Return the token of a link, and delete some expired tokens."""
-    token = OperatorToken(secrets.token_urlsafe(24), operator.name, now_s + TOKEN_LIFETIME_S)
-    record = _TokenRecord(operator.name, operator.key_digest, token.expires_at_s, is_link=True)
-    puts = {_build_key(token.token): encode_message(record)} | build_action_put(operator.name, "sign_in", "", {}, now_s)
-    entries = await store.scan_prefix(TOKEN_PREFIX)
-    keys = [key for key, entry in entries.items() if decode_record(key, entry.value, _TokenRecord).expires_at_s < now_s]
-    await store.commit_transaction(Transaction({}, puts, keys[: MAX_TRANSACTION_KEY_COUNT - len(puts)]))
-    return token
+class OperatorTokens:
+    def __init__(self, runtime: Runtime, store: Store, clock: FeedClock) -> None:
+        self._runtime, self._store, self._clock = runtime, store, clock
 
+    async def issue_token(self, operator: Identity, request: Empty) -> OperatorToken:
+        """Return the token of a link, and delete some expired tokens."""
+        now_s = self._clock.get_time_s()
+        token = OperatorToken(secrets.token_urlsafe(24), operator.name, now_s + TOKEN_LIFETIME_S)
+        record = _TokenRecord(operator.name, operator.key_digest, token.expires_at_s, is_link=True)
+        puts = build_action_put(operator.name, "sign_in", "", {}, now_s)
+        puts[_build_key(token.token)] = encode_message(record)
+        entries = (await self._store.scan_prefix(TOKEN_PREFIX)).items()
+        keys = [key for key, entry in entries if decode_record(key, entry.value, _TokenRecord).expires_at_s < now_s]
+        await self._store.commit_transaction(Transaction({}, puts, keys[: MAX_TRANSACTION_KEY_COUNT - len(puts)]))
+        return token
 
-async def sign_in(store: Store, request: SignInRequest, revoked_keys: Container[bytes], now_s: float) -> OperatorToken:
-    record, revision = await read_record(store, link_key := _build_key(request.link_token), _TokenRecord)
-    if record and record.is_link:
-        puts = {_build_key(request.token): encode_message(structs.replace(record, is_link=False))}
-        deletes = {link_key} - puts.keys()
-        await store.commit_transaction(Transaction({link_key: revision}, puts, list(deletes)))
-    try:
-        return await check_token(store, request.token, revoked_keys, now_s)
-    except PermissionDeniedError:
-        raise PermissionDeniedError(f"the link has expired, or was already used: {_SIGN_IN_STEP}") from None
+    async def sign_in(self, caller: Identity, request: SignInRequest) -> OperatorToken:
+        record, revision = await read_record(self._store, link_key := _build_key(request.link_token), _TokenRecord)
+        if record and record.is_link:
+            puts = {_build_key(request.token): encode_message(structs.replace(record, is_link=False))}
+            deletes = {link_key} - puts.keys()
+            await self._store.commit_transaction(Transaction({link_key: revision}, puts, list(deletes)))
+        try:
+            return await self.check_token(caller, request.token)
+        except PermissionDeniedError:
+            raise PermissionDeniedError(f"the link has expired, or was already used: {_SIGN_IN_STEP}") from None
 
+    async def check_token(self, caller: Identity, token: str) -> OperatorToken:
+        """Raise PermissionDeniedError unless `token` is that of a current sign-in."""
+        record, _ = await read_record(self._store, _build_key(token), _TokenRecord)
+        if (
+            not record
+            or record.is_link
+            or record.key_digest in self._runtime.fleet.revoked_credential_keys
+            or not 0 < record.expires_at_s - self._clock.get_time_s() < 2 * TOKEN_LIFETIME_S
+        ):
+            raise PermissionDeniedError(f"this needs an operator: {_SIGN_IN_STEP}")
+        return OperatorToken(token, record.operator, record.expires_at_s)
 
-async def check_token(store: Store, token: str, revoked_keys: Container[bytes], now_s: float) -> OperatorToken:
-    """Raise PermissionDeniedError unless `token` is that of a current sign-in."""
-    record, _ = await read_record(store, _build_key(token), _TokenRecord)
-    if (
-        not record
-        or record.is_link
-        or record.key_digest in revoked_keys
-        or not 0 < record.expires_at_s - now_s < 2 * TOKEN_LIFETIME_S
-    ):
-        raise PermissionDeniedError(f"this needs an operator: {_SIGN_IN_STEP}")
-    return OperatorToken(token, record.operator, record.expires_at_s)
-
-
-async def revoke_token(store: Store, token: str) -> None:
-    await store.commit_transaction(Transaction({}, deletes=[_build_key(token)]))
+    async def revoke_token(self, caller: Identity, token: str) -> Empty:
+        await self._store.commit_transaction(Transaction({}, deletes=[_build_key(token)]))
+        return Empty()
 
 
 def _build_key(token: str) -> str:

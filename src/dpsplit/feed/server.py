@@ -89,6 +89,7 @@ class _FeedService:
         self._catch_up = CatchUp(
             runtime, thread, can_publish=self._publisher.can_publish, on_stored=self._handle_report
         )
+        self._tokens = operators.OperatorTokens(runtime, store, clock)
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
         self._moved_ids = self._table.list_moved_devices()
@@ -108,7 +109,7 @@ class _FeedService:
         ).set_function(self._catch_up.count_remaining_reports)
 
     async def serve_forever(self) -> None:
-        read, store, get_time_s = self._read_database, self._store, self._clock.get_time_s
+        read = self._read_database
         handlers: Handlers = {
             feed_messages.REPORT_LIVENESS: self._report_liveness,
             feed_messages.READ_FRAMES: self._read_frames,
@@ -120,12 +121,10 @@ class _FeedService:
             messages.LIST_CAMERAS: self._list_cameras,
             messages.CHANGE_CAMERAS: self._change_cameras,
             messages.GET_LAYOUTS: self._get_layouts,
-            messages.ISSUE_TOKEN: lambda caller, _: operators.issue_token(store, caller, get_time_s()),
-            messages.SIGN_IN: lambda _, request: operators.sign_in(
-                store, request, self._get_revoked_keys(), get_time_s()
-            ),
-            messages.CHECK_TOKEN: lambda _, token: self._check_token(token),
-            messages.REVOKE_TOKEN: self._revoke_token,
+            messages.ISSUE_TOKEN: self._tokens.issue_token,
+            messages.SIGN_IN: self._tokens.sign_in,
+            messages.CHECK_TOKEN: self._tokens.check_token,
+            messages.REVOKE_TOKEN: self._tokens.revoke_token,
             messages.LIST_INCIDENTS: lambda _, request: read(
                 lambda reader: IncidentLog(reader).list_incidents(request)
             ),
@@ -214,9 +213,9 @@ class _FeedService:
         return {name: setups.get(name, CameraSetup()).layout for name in request.device_ids}
 
     async def _change_cameras(self, caller: Identity, request: messages.ChangeRequest) -> list[str]:
-        operator = (
-            caller.name if caller.role is Role.OPERATOR else (await self._check_token(request.token or "")).operator
-        )
+        operator = caller.name
+        if caller.role is not Role.OPERATOR:
+            operator = (await self._tokens.check_token(caller, request.token or "")).operator
         await self._require_devices([*request.layouts, *request.acknowledged_device_ids])
         if not self._setups.is_current:  # after an upgrade or a restore, the copies must reach the store first
             await self._setups.read_setups()
@@ -227,16 +226,6 @@ class _FeedService:
         if alerts:
             await self._setups.read_setups()
         return changed_ids
-
-    def _get_revoked_keys(self) -> Collection[bytes]:
-        return self._runtime.fleet.revoked_credential_keys
-
-    async def _check_token(self, token: str) -> messages.OperatorToken:
-        return await operators.check_token(self._store, token, self._get_revoked_keys(), self._clock.get_time_s())
-
-    async def _revoke_token(self, caller: Identity, token: str) -> Empty:
-        await operators.revoke_token(self._store, token)
-        return Empty()
 
     async def _read_database(self, query: Callable[..., ResultT], *arguments: object) -> ResultT:
         """Return `query(connection, *arguments)`, from a snapshot of the durable data."""

@@ -10,10 +10,9 @@ from dpsplit.accountant.plan_changes import infer_usage
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.privacy import DAYS_PER_YEAR
 from dpsplit.privacy.accounting import COST_PER_EPSILON, compute_epsilon, convert_cost_to_rho, format_epsilon
-from dpsplit.privacy.guarantees import compute_max_feature_spend
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_max_feature_spend
 
 _MAX_NAMED_DEVICE_COUNT = 5
-_APPEARANCE_DURATION_S = 10
 
 
 def describe_openings(
@@ -35,7 +34,7 @@ def describe_openings(
         profile = get_cached_profile(configuration.privacy, profile_name)
         old_budget = max(frozen.feature_budget for name in device_ids if (frozen := accounts[name].frozen))
         budget = max(plans[name].feature_budget for name in device_ids)
-        new_window_cost = compute_max_feature_spend(profile, max_fps=fps, duration_s=_APPEARANCE_DURATION_S)
+        new_window_cost = compute_max_feature_spend(profile, max_fps=fps, duration_s=APPEARANCE_DURATION_S)
         hours = f" ({budget / (profile.cap * fps * 3600):,.1f} hours at the cap)"
         yield f"{describe_devices(device_ids)}: profile {profile_name}, {fps:g} frames/s"
         for label, before, after in (

@@ -26,7 +26,7 @@ from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method
 
 COUNT_REPORT_INTERVAL_S = 1
-MAX_HELD_REPORT_COUNT = 5  # by which observed time and occupancy may follow the crossings of that time
+MAX_DEFERRED_REPORT_COUNT = 5  # by which observed time and occupancy may follow the crossings of that time
 REPORT_RETENTION_S = 24 * 3600
 MAX_DECODED_REPORT_BYTES = 64 * 2**20
 MAX_PAGE_BYTES = 32 * 2**20

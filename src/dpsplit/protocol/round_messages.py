@@ -61,7 +61,7 @@ class Upload(Struct, frozen=True):
     values: bytes
 
 
-class HeldUpload(Struct, frozen=True, array_like=True, gc=False):
+class StoredUpload(Struct, frozen=True, array_like=True, gc=False):
     """An upload that an edge holds, with that edge's part of the norm proof's verification."""
 
     header: UploadHeader
@@ -111,7 +111,7 @@ class SyncEdgeResponse(Struct, frozen=True):
 
     edge_epoch: bytes
     online_ids: list[str]
-    uploads: list[HeldUpload]
+    uploads: list[StoredUpload]
     rejected_ids: list[Name]
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import time
 from typing import NoReturn
 
@@ -56,29 +57,24 @@ class DetectionPublisher:
 def _build_frames(
     chunk: list[LatestFrame], class_names: dict[int, tuple[str, ...]], min_score: float
 ) -> list[FeedFrame]:
-    frames = [
-        FeedFrame(
+    """All frames' boxes are rounded in one call, since NumPy's cost is mostly per call."""
+    reply_boxes = [decode_reply(latest.reply).boxes for latest in chunk]
+    reply_boxes = [boxes[boxes[:, 4] >= min_score] for boxes in reply_boxes]
+    box_rows = iter(round_boxes(np.concatenate([np.empty((0, 6), np.float32), *reply_boxes])))
+    tracks = np.frombuffer(b"".join(latest.tracks for latest in chunk), TRACK_DTYPE)
+    track_rows, frames = zip(round_boxes(tracks["box"]), tracks["track_id"].tolist(), strict=True), []
+    for latest, boxes in zip(chunk, reply_boxes, strict=True):
+        names, own_boxes = class_names[latest.model_version], itertools.islice(box_rows, len(boxes))
+        own_tracks = itertools.islice(track_rows, len(latest.tracks) // TRACK_DTYPE.itemsize)
+        frame = FeedFrame(
             device_id=latest.device_id,
             incarnation=latest.incarnation,
             sequence=latest.sequence,
             timestamp_ms=latest.timestamp_ms,
-            boxes=[],
+            boxes=[FeedBox(names[index], score, box) for box, score, index in own_boxes],
             model_version=latest.model_version,
             tracked_sequence=latest.tracked_sequence,
-            tracks=[],
+            tracks=[FeedTrack(names[index], score, box, track_id) for (box, score, index), track_id in own_tracks],
         )
-        for latest in chunk
-    ]
-    names = [class_names[latest.model_version] for latest in chunk]
-    reply_boxes = [decode_reply(latest.reply).boxes for latest in chunk]
-    indexes = np.arange(len(chunk)).repeat(list(map(len, reply_boxes)))
-    boxes = np.concatenate([np.empty((0, 6), np.float32), *reply_boxes])
-    is_shown = boxes[:, 4] >= min_score
-    for index, (box, score, class_index) in zip(indexes[is_shown].tolist(), round_boxes(boxes[is_shown]), strict=True):
-        frames[index].boxes.append(FeedBox(names[index][class_index], score, box))
-    tracks = np.frombuffer(b"".join(latest.tracks for latest in chunk), TRACK_DTYPE)
-    indexes = np.arange(len(chunk)).repeat([len(latest.tracks) // TRACK_DTYPE.itemsize for latest in chunk])
-    rows = zip(indexes.tolist(), round_boxes(tracks["box"]), tracks["track_id"].tolist(), strict=True)
-    for index, (box, score, class_index), track_id in rows:
-        frames[index].tracks.append(FeedTrack(names[index][class_index], score, box, track_id))
+        frames.append(frame)
     return frames

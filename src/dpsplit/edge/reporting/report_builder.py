@@ -1,7 +1,7 @@
 """Sums the workers' crossings and summaries into reports. No I/O.
 
-Crossings enter the next report. Observed time and occupancy, which every camera has all the time, are held for several
-reports. The seconds that are held form the tail, which stands in for them if the edge dies.
+Crossings enter the next report. Observed time and occupancy, which every camera has all the time, wait for several
+reports. The deferred seconds form the tail, which stands in for them if the edge dies.
 """
 
 from collections.abc import Mapping
@@ -13,7 +13,7 @@ from dpsplit.protocol import count_messages
 from dpsplit.protocol.count_messages import (
     FLAGS,
     KIND_MASK,
-    MAX_HELD_REPORT_COUNT,
+    MAX_DEFERRED_REPORT_COUNT,
     OBSERVATION_SERIES,
     SECONDS_KIND,
     CountReport,
@@ -35,9 +35,9 @@ class ReportBuilder:
         """`shape_names` is a live mapping from the identifier of each layout that the workers have received."""
         self._shape_names = shape_names
         self._crossings: dict[_StreamKey, list[_Event]] = {}
-        self._held_records: dict[_StreamKey, _Records] = {}
+        self._deferred_records: dict[_StreamKey, _Records] = {}
         self._call_count = 0
-        self.is_flushing = False  # if set, nothing is held for a later report
+        self.is_flushing = False  # if set, nothing is deferred to a later report
 
     def add_crossing(self, crossing: Crossing, class_names: Mapping[int, tuple[str, ...]]) -> None:
         if key := self._get_key(crossing, class_names):
@@ -51,7 +51,7 @@ class ReportBuilder:
         """A covered camera's time is missing. In the other flagged states it counts, and its time is marked."""
         if not (summary.frame_count or summary.observed_seconds) or not (key := self._get_key(summary, class_names)):
             return
-        records = self._held_records.setdefault(key, {})
+        records = self._deferred_records.setdefault(key, {})
         if summary.view_state in FLAGS:
             series = count_messages.get_flag_series(summary.view_state)
             seconds = records.get(series, (0, 0))[1] | (summary.observed_seconds or _mark_seconds(summary))
@@ -67,8 +67,8 @@ class ReportBuilder:
     def take_report(self) -> CountReport:
         self._call_count += 1
         crossings, self._crossings, records = self._crossings, {}, dict[_StreamKey, _Records]()
-        if self.is_flushing or self._call_count % MAX_HELD_REPORT_COUNT == 0:
-            records, self._held_records = self._held_records, {}
+        if self.is_flushing or self._call_count % MAX_DEFERRED_REPORT_COUNT == 0:
+            records, self._deferred_records = self._deferred_records, {}
         for key, events in crossings.items():
             items = records.setdefault(key, {})
             for series, *_ in events:
@@ -76,10 +76,10 @@ class ReportBuilder:
         return self._build_report(records, crossings)
 
     def build_tail(self) -> CountReport:
-        """Return the held seconds without totals, so that storing them beside the later report changes nothing."""
+        """Return the deferred seconds without totals, so storing them beside the later report changes nothing."""
         records = {
             key: {series: (0, peak) for series, (_, peak) in items.items() if series & KIND_MASK == SECONDS_KIND}
-            for key, items in self._held_records.items()
+            for key, items in self._deferred_records.items()
         }
         return self._build_report(records, {})
 

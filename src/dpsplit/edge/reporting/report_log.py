@@ -4,18 +4,13 @@ import contextlib
 import secrets
 import sqlite3
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from dpsplit.common import sqlite_files
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import create_private_directory
-from dpsplit.protocol.count_messages import (
-    REPORT_RETENTION_S,
-    NumberedReport,
-    ReadReportsRequest,
-    ReadReportsResponse,
-)
+from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, ReadReportsRequest, ReadReportsResponse
 
 FILE_NAME = "reports.sqlite"
 FORMAT_VERSION = 1
@@ -44,12 +39,11 @@ class ReportLog:
         create_private_directory(directory)
         self._path, self._get_monotonic_time_s = directory / FILE_NAME, get_monotonic_time_s
         self._path.touch(0o600)
+        connection, format_version = sqlite_files.connect_file(self._path, _APPLICATION_ID, FORMAT_VERSION)
         with sqlite_files.translate_errors(self._path), contextlib.ExitStack() as stack:
-            self._connection = connection = sqlite_files.connect_file(self._path)
-            stack.callback(connection.close)
-            is_empty = not sqlite_files.read_format_version(connection, self._path, _APPLICATION_ID, FORMAT_VERSION)
+            self._connection = stack.enter_context(contextlib.closing(connection))
             sqlite_files.prepare_writes(connection)
-            if is_empty:
+            if not format_version:
                 connection.executescript(_SCHEMA)
             query = "SELECT uptime_s FROM reports ORDER BY position DESC LIMIT 1"
             (uptime_s,) = connection.execute(query).fetchone() or (0,)
@@ -69,7 +63,8 @@ class ReportLog:
         uptime_s = self._get_monotonic_time_s() + self._uptime_offset_s
         with sqlite_files.translate_errors(self._path):
             try:
-                with self._run_transaction():
+                with self._connection:
+                    self._connection.execute("BEGIN")
                     self._delete_oldest_reports(uptime_s - REPORT_RETENTION_S)
                     rows = [(report.run_id, report.number, uptime_s, report.content) for report in reports]
                     self._connection.executemany("INSERT INTO reports VALUES (NULL, ?, ?, ?, ?)", rows)
@@ -111,9 +106,3 @@ class ReportLog:
             "AND uptime_s < ?",
             [_DELETION_STEP_ROW_COUNT, max_uptime_s],
         )
-
-    @contextlib.contextmanager
-    def _run_transaction(self) -> Iterator[None]:
-        with self._connection:
-            self._connection.execute("BEGIN")
-            yield
