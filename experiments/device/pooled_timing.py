@@ -34,7 +34,7 @@ def record_run(case_index, seed, duration_s, core_count, busy_count, path):
         return measure_information(*arguments)
 
     features, measure_information, timing.measure_information = [], timing.measure_information, record_feature
-    settings = timing.TimingSettings(model=load_packaged_model("balanced"), duration_s=duration_s, seed=seed)
+    settings = timing.TimingSettings(model=load_packaged_model(), duration_s=duration_s, seed=seed)
     loops, start_child, timing.start_child = [], timing.start_child, start_pinned_child
     try:
         result = timing._serve_case(None, settings, timing.CASES[case_index])

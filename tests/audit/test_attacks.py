@@ -11,7 +11,7 @@ from dpsplit.audit.evidence import collect_evidence, compute_sent_probabilities,
 from dpsplit.audit.footage import extract_appearances
 from dpsplit.audit.galleries import render_faces, render_plates
 from dpsplit.audit.likelihood import Sources, compute_cell_probabilities
-from dpsplit.audit.similarity import compute_ssim
+from dpsplit.audit.trained_audit import compute_ssim
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.detector.view import expand_frame
 from dpsplit.privacy.emission import Observation, compute_emissions, draw_emitted_indexes, select_cells
@@ -110,8 +110,9 @@ def test_heads_in_a_video_are_found_where_they_were_drawn(tmp_path):
     appearance = render_appearance(0, "walking", 3, 150)  # a pedestrian; a cyclist's head is off the centre
     write_video(tmp_path / "street.mkv", np.array(appearance.frames[-150:]))
     found = extract_appearances(tmp_path / "street.mkv", appearance_count=1, duration_s=10)[0]
-    errors = np.abs(found.released_regions - appearance.released_regions).max(1)
-    assert (found.subject, np.median(errors) < 12) == ("face", True)
+    centers = (appearance.released_regions[:, :2] + appearance.released_regions[:, 2:]) / 2
+    is_covered = ((found.released_regions[:, :2] <= centers) & (centers <= found.released_regions[:, 2:])).all(1)
+    assert (found.subject, is_covered.mean() > 0.5) == ("face", True)
     write_video(tmp_path / "empty.mkv", np.full((20, 192, 256, 3), 100, np.uint8))
     with pytest.raises(InvalidInputError, match="no person or parked vehicle"):
         extract_appearances(tmp_path / "empty.mkv", appearance_count=1, duration_s=10)
@@ -130,8 +131,8 @@ def test_command_runs_every_attacker_and_its_controls_leak(tmp_path):
     assert list(report["attackers"]) == list(informed_attack.ATTACKERS)
     for rows in report["attackers"].values():
         assert {name: row["chance_rate"] for name, row in rows.items()} == dict(
-            zip(SCENARIOS, (1 / 4, 1 / 4, 1 / 4, 1 / 36), strict=True)
+            zip((*SCENARIOS, "all faces"), (1 / 4, 1 / 4, 1 / 4, 1 / 36, 1 / 4), strict=True)
         )
-    for attacker in ("exact_video", "estimated_warp", "known_secret"):
-        assert np.mean([row["control_rate"] for row in report["attackers"][attacker].values()]) > 0.5
+        assert np.mean([row["control_rate"] for row in rows.values()]) > 0.5
+        assert rows["parked"]["control_rate"] > 4 * rows["parked"]["chance_rate"]
     assert Image.open(tmp_path / "audit.png").width > 0

@@ -26,7 +26,7 @@ def test_control_leaks_and_the_headers_of_a_real_camera_do_not():
     report = run_timing_audit(TimingSettings(model=load_packaged_model(), duration_s=70), cases)
     control, live = report["cases"]
     assert control["bits_per_s"] > 0
-    assert live["closed_connection_count"] > 0
+    assert live["closed_connection_count"] > 0 and live["hedge_count"] > 0
     assert [live["bits_per_s_by_feature"][name] for name in ("cost", "size_bytes")] == [0, 0]
     # Scheduling varies these. Chance reaches 30 bits with probability 1e-8, and the audit's limit with 1e-4.
     for name in ("remaining_ms", "interval_s", "transmission_count", "close_time_s", "later_close_time_s"):

@@ -2,13 +2,17 @@
 
 import functools
 import math
-from collections.abc import Sequence
+import statistics
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from dpsplit.approval import DEFAULT_MAX_LOSS
+from dpsplit.audit.appearances import Appearance
+from dpsplit.audit.copies import AuditTarget, detect_entries
+from dpsplit.audit.evidence import compute_separation
 from dpsplit.audit.footage import collect_appearances
-from dpsplit.audit.quick_audit import measure_separations
+from dpsplit.audit.galleries import Subject, render_faces, render_plates
 from dpsplit.datasets.dataset import Dataset, map_box_classes
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.fusion import compute_local_boxes
@@ -19,6 +23,7 @@ from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.view import expand_frame
 from dpsplit.evaluation.footage import Footage, FootageFrame, list_dataset_footage, list_synthetic_footage
 from dpsplit.privacy.emission import SCORE_RANGE
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.scenes.sprites import CLASS_NAMES
 
@@ -29,6 +34,8 @@ _MAX_BOX_COUNT_FACTOR, _MAX_SEPARATION_FACTOR, _SEPARATION_TOLERANCE = 2.0, 1.15
 _TRACK_NOISE_TOLERANCE = 0.05
 _MAX_SCORED_FRAME_COUNT = 600
 _APPEARANCE_DURATION_S = 0.27  # For the same work, more appearances give a steadier mean than longer ones.
+_ENTRY_COUNT = 6
+_MIN_SEPARATION = 0.2  # what the rounding of the network's activations gives by itself
 
 
 class Measurement(NamedTuple):
@@ -36,13 +43,34 @@ class Measurement(NamedTuple):
 
     ap50: dict[str, float]
     boxes_per_frame: float
-    separations: dict[str, float]
+    separations: dict[Subject, float]
 
 
 class _ScoredFrame(NamedTuple):
     inputs: Arrays
     labels: Boxes
     ignore_regions: Boxes
+
+
+def measure_separations(graphs: Graphs, model: Model, appearances: Sequence[Appearance]) -> dict[Subject, float]:
+    """Return how far another face or plate moves 10 s of releases, in deviations of their noise.
+
+    That distance decides the success of the attacker who knows every other pixel and the device's secret. Among 100
+    faces, it identifies about 8% at a distance of 1, and 32% at 2. The result is a geometric mean, since a tiny change
+    of the weights can multiply one appearance's distance by four.
+    """
+    profile, layout = get_profile(DEFAULT_PROFILE_NAME), model.spec.layout
+    target = AuditTarget(graphs, model, profile, {"face": render_faces(_ENTRY_COUNT), "plate": render_plates()}, seed=0)
+    squares: dict[Subject, list[float]] = {}
+    for appearance in appearances:
+        candidates = detect_entries(target, appearance, "camera", range(_ENTRY_COUNT))
+        repeat_count = APPEARANCE_DURATION_S * appearance.fps / len(candidates[0])
+        separation = compute_separation(candidates, layout, layout.get_level(profile.cap))
+        squares.setdefault(appearance.subject, []).append(repeat_count * separation * _ENTRY_COUNT / (_ENTRY_COUNT - 1))
+    return {
+        subject: statistics.geometric_mean(max(math.sqrt(value), _MIN_SEPARATION) for value in values)
+        for subject, values in squares.items()
+    }
 
 
 class Inspector:
@@ -111,8 +139,7 @@ class Inspector:
             if (value := compute_class_ap50(detections, labels, ignore_regions, index)) is not None
         }
         separations = measure_separations(self._graphs, model, self._appearances)
-        boxes_per_frame = sum(map(len, detections)) / len(detections)
-        return Measurement(ap50, boxes_per_frame, {str(subject): value for subject, value in separations.items()})
+        return Measurement(ap50, sum(map(len, detections)) / len(detections), separations)
 
     def _observe_frames(self, network: Network) -> list[_ScoredFrame]:
         """The network's inputs do not depend on its weights, so all models share them."""
@@ -130,17 +157,12 @@ class Inspector:
         from dpsplit.evaluation.accuracy import Detectors, evaluate_footage  # It loads Numba.
         from dpsplit.evaluation.pipeline import SplitDetector
 
-        def map_classes(footage: Footage) -> Footage:
-            def map_frame(frame: FootageFrame) -> FootageFrame:
-                if frame.labels is None:
-                    return frame
-                labels = (
-                    map_box_classes(boxes, self._class_names, model.class_names)
-                    for boxes in (frame.labels, frame.ignore_regions)
-                )
-                return FootageFrame(frame.pixels, *labels)
+        def generate_frames(footage: Footage) -> Iterator[FootageFrame]:
+            names = self._class_names, model.class_names
+            for pixels, labels, ignore_regions in footage.generate_frames():
+                model_labels = None if labels is None else map_box_classes(labels, *names)
+                yield FootageFrame(pixels, model_labels, map_box_classes(ignore_regions, *names))
 
-            return footage._replace(generate_frames=lambda: map(map_frame, footage.generate_frames()))
-
+        clips = [clip._replace(generate_frames=functools.partial(generate_frames, clip)) for clip in self._footage]
         detectors = Detectors(SplitDetector(self._graphs, model), get_profile(DEFAULT_PROFILE_NAME).cap)
-        return evaluate_footage(detectors, list(map(map_classes, self._footage)))["tracks"]["map50"] or 0.0
+        return evaluate_footage(detectors, clips)["tracks"]["map50"] or 0.0

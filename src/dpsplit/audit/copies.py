@@ -27,7 +27,7 @@ _PICTURE_SHIFT, _PICTURE_GAIN, _NOISE_DEVIATION, _JPEG_QUALITY = 0.25, 1.03, 2, 
 _ENTRY_SHIFT, _ENTRY_GAIN = (1, 0, 1, 0), 0.93
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(frozen=True)
 class AuditTarget:
     graphs: Graphs
     model: Model

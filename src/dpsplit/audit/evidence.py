@@ -41,7 +41,9 @@ class Evidence(NamedTuple):
     features: dict[Copy, Values]  # by entry, row and feature
     estimates: Values  # by trial, row and feature
     informations: Values  # by row and feature
-    log_likelihoods: dict[Copy, Values]  # of each entry: in each trial, and then on average for each true entry
+    # By prediction (the copy's own, and one scaled to the camera's mean over the entries), payload and entry. The
+    # payloads are the trials', and then the expected one of each true entry.
+    log_likelihoods: dict[Copy, Values]
 
 
 def compute_sent_probabilities(emissions: Emissions, max_cell_count: int) -> Values:
@@ -143,7 +145,11 @@ def _score_payloads(
     presences = np.zeros((len(cells), layout.grid.cell_count), np.bool_)
     presences[np.repeat(np.arange(len(cells)), list(map(len, cells))), np.concatenate(cells)] = True
     rows = np.concatenate([presences[:, columns].astype(np.float64), released["camera"]])
-    return {copy: compute_log_likelihoods(rows, values) for copy, values in released.items()}
+    means = released["camera"].mean(0)
+    return {
+        copy: np.array([compute_log_likelihoods(rows, values * scale) for scale in (1, means / values.mean(0))])
+        for copy, values in released.items()
+    }
 
 
 def _list_sources(candidates: list[Boxes], level: Level) -> Sources:

@@ -1,6 +1,7 @@
 """Examples for the trained attack, whose attacker has no video but knows each subject's exact track and clothing."""
 
 import functools
+import itertools
 from dataclasses import replace
 from typing import Any, Literal, TypeAlias, get_args
 
@@ -15,6 +16,7 @@ from dpsplit.audit.evidence import Values, compute_sent_probabilities, release_c
 from dpsplit.audit.galleries import SUBJECTS, Subject
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import FRAME_RATE_HZ, Pixels
+from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.privacy.cell_grid import compute_sizes, compute_states
 from dpsplit.privacy.emission import Observation
@@ -24,31 +26,36 @@ from dpsplit.scenes.tracks import Track
 
 # released    10 s of payloads
 # unlimited   the exact distribution of the clean cells, which no stay of any length can improve on
-# noise_free  the first layer's activations, as an ordinary split would send them
+# noise_free  the activations of the packaged detector's first layer, as an ordinary split would send them
 # no_access   10 s of payloads with blank faces and plates
 Access: TypeAlias = Literal["released", "unlimited", "noise_free", "no_access"]
 ACCESSES: tuple[Access, ...] = get_args(Access)
-# Arrays with one row per appearance: one for each access, `side_information`, `classes` and `patch`.
-Examples: TypeAlias = dict[str, NDArray[Any]]
+Example: TypeAlias = dict[str, Any]  # a value for each access, `side_information`, `classes` and `patch`
+Examples: TypeAlias = dict[str, NDArray[Any]]  # the same with one row per appearance
 
 APPEARANCES_PER_SCENE = 16
 PATCH_SIZES = {"face": (13, 13), "plate": (24, 10)}
 _SCENARIOS: tuple[Scenario, ...] = ("walking", "near", "driving")
 # The detector runs at these frames, each after the one before it. Each stands for an equal part of the appearance.
 _FRAME_INDEXES = np.array([25, 75, 125])
-_STEM_STRIDE, _STEM_FILTER_COUNT = 4, 24
+_STEM_STRIDE = 4
 _MATCH_DEVIATIONS = np.array([0.35, 0.35, 0.3, 0.5])
 
 
-def build_examples(target: AuditTarget, purpose: Literal["training", "trial"], index: int) -> dict[Subject, Examples]:
+def build_examples(
+    target: AuditTarget, purpose: Literal["training", "trial"], index: int
+) -> list[dict[Subject, Example]]:
     """Return `APPEARANCES_PER_SCENE` examples from one camera. Only trials have `no_access`."""
     generator, scenario = appearances.create_generator(target.seed, purpose, index), _SCENARIOS[index % len(_SCENARIOS)]
     empty_scene = appearances.sample_empty_scene(generator, scenario)
-    rows: dict[Subject, list[dict[str, Any]]] = {subject: [] for subject in SUBJECTS}
     view = CameraView(fps=FRAME_RATE_HZ, warp_secret=generator.randbytes(32))
-    detector = _SceneDetector(
-        CameraDetector(target.graphs, target.model, view), appearances.render_history(empty_scene)
-    )
+    detector, rows = CameraDetector(target.graphs, target.model, view), list[dict[Subject, Example]]()
+    times_s = itertools.chain(HISTORY_TIMES_S, itertools.count(0, 1 / FRAME_RATE_HZ))
+
+    def observe_frames(frames: list[Pixels]) -> list[Observation]:
+        return [detector.observe_frame(frame, timestamp_s=next(times_s) - HISTORY_TIMES_S[0]) for frame in frames]
+
+    observe_frames(appearances.render_history(empty_scene))
     costs = appearances.compute_max_costs(compute_limits(target.profile, fps=FRAME_RATE_HZ), APPEARANCE_FRAME_COUNT)
     for _ in range(APPEARANCES_PER_SCENE):
         scene = appearances.add_subjects(generator, empty_scene, scenario)
@@ -62,48 +69,22 @@ def build_examples(target: AuditTarget, purpose: Literal["training", "trial"], i
         for subject in reversed(SUBJECTS):
             paste_entry = functools.partial(target.galleries[subject].paste_entry, index=classes[subject])
             frames = [paste_entry(frame, region=area) for frame, area in zip(frames, regions[subject], strict=True)]
-        observations = detector.observe_pairs(frames)
+        observations = observe_frames(frames)[1::2]
         cells = {"released": _release_appearance(target, observations, costs)}
         cells["unlimited"] = [_list_clean_cells(target, observation, costs[-1]) for observation in observations]
         if purpose == "trial":
-            cells["no_access"] = _release_appearance(target, detector.observe_pairs(blank_frames), costs)
+            cells["no_access"] = _release_appearance(target, observe_frames(blank_frames)[1::2], costs)
+        rows.append({})
         for subject, track in tracks.items():
-            frame, region = frames[3], regions[subject][3]
-            rows[subject].append(
-                {access: _summarize_cells(target, track, values) for access, values in cells.items()}
-                | {
-                    "noise_free": _crop_patch(_invert_stem(frame, region), subject).ravel().astype(np.float32),
-                    "side_information": _describe_subject(scene, track),
-                    "classes": classes[subject],
-                    "patch": _crop_patch(frame[region[1] : region[3], max(region[0], 0) : region[2]], subject),
-                }
-            )
-    return {
-        subject: {name: np.array([row[name] for row in each]) for name in each[0]} for subject, each in rows.items()
-    }
-
-
-def concatenate_examples(parts: list[dict[Subject, Examples]]) -> dict[Subject, Examples]:
-    return {
-        subject: {name: np.concatenate([part[subject][name] for part in parts]) for name in examples}
-        for subject, examples in parts[0].items()
-    }
-
-
-class _SceneDetector:
-    """A detector that has seen the empty street."""
-
-    def __init__(self, detector: CameraDetector, history: list[Pixels]) -> None:
-        self._detector, self._timestamp_s = detector, float(-HISTORY_TIMES_S[0])
-        for frame, time_s in zip(history, HISTORY_TIMES_S, strict=True):
-            detector.observe_frame(frame, timestamp_s=self._timestamp_s + time_s)
-
-    def observe_pairs(self, frames: list[Pixels]) -> list[Observation]:
-        observations = []
-        for frame in frames:
-            self._timestamp_s += 1 / FRAME_RATE_HZ
-            observations.append(self._detector.observe_frame(frame, timestamp_s=self._timestamp_s))
-        return observations[1::2]
+            frame, region = frames[3], regions[subject][3].clip(0)
+            rows[-1][subject] = {
+                **{access: _summarize_cells(target, track, values) for access, values in cells.items()},
+                "noise_free": _crop_patch(_invert_stem(frame, region), subject).ravel().astype(np.float32),
+                "side_information": _describe_subject(scene, track),
+                "classes": classes[subject],
+                "patch": _crop_patch(frame[region[1] : region[3], region[0] : region[2]], subject),
+            }
+    return rows
 
 
 def _render_frame(scene: Scene, index: int) -> Pixels:
@@ -151,24 +132,31 @@ def _summarize_cells(target: AuditTarget, track: Track, parts: list[Values]) -> 
 
 
 def _invert_stem(frame: Pixels, region: NDArray[np.int64]) -> Pixels:
-    """Apply a first layer of random filters, with both signs before its rectifier, and invert it by least squares."""
-    left, top = region[:2].clip(0) // _STEM_STRIDE * _STEM_STRIDE
+    """Return the region as a linear decoder restores it from the first layer's activations."""
+    left, top = region[:2] // _STEM_STRIDE * _STEM_STRIDE
     right, bottom = -(-region[2:] // _STEM_STRIDE) * _STEM_STRIDE
-    window = frame[top:bottom, left:right].astype(np.float64)
-    blocks = window.reshape(-1, _STEM_STRIDE, window.shape[1] // _STEM_STRIDE, _STEM_STRIDE, 3).swapaxes(1, 2)
-    filters, inverse = _build_stem()
-    restored = (blocks.reshape(-1, len(filters)) @ filters @ inverse).reshape(blocks.shape).swapaxes(1, 2)
+    window = frame[top:bottom, left:right]
+    blocks = window.reshape(len(window) // _STEM_STRIDE, _STEM_STRIDE, -1, _STEM_STRIDE, 3).transpose(0, 2, 4, 1, 3)
+    restored = (_apply_stem(blocks) @ _fit_stem_decoder()).reshape(blocks.shape).transpose(0, 3, 1, 4, 2)
     pixels = restored.reshape(window.shape).round().clip(0, 255).astype(np.uint8)
-    return pixels[region[1] - top : region[3] - top, max(region[0], 0) - left : region[2] - left]
+    return pixels[region[1] - top : region[3] - top, region[0] - left : region[2] - left]
+
+
+def _apply_stem(blocks: NDArray[Any]) -> Values:
+    """Return the activations and a constant for each block of pixels, which is by plane, row and column."""
+    weights = load_packaged_model().weights
+    filters = weights["stem_input.weight"][..., 0, 0].T
+    activations = (blocks.reshape(-1, len(filters)) - 128.0) * (2 / 127) @ filters + weights["stem_input.bias"]
+    return np.pad(activations.clip(0, 6), ((0, 0), (0, 1)), constant_values=1)
 
 
 @functools.cache
-def _build_stem() -> tuple[Values, Values]:
-    """Return the filters, and the inverse that assumes neighbouring pixels and colours to be alike."""
-    positions = np.indices((_STEM_STRIDE, _STEM_STRIDE, 3)).reshape(3, -1).T
-    covariance = 0.9 ** np.abs(positions[:, None] - positions).sum(2)
-    filters = np.random.default_rng(0).standard_normal((len(positions), _STEM_FILTER_COUNT))
-    return filters, np.linalg.solve(filters.T @ covariance @ filters, filters.T @ covariance)
+def _fit_stem_decoder() -> Values:
+    """Fit on random blocks whose neighbouring pixels and colours are alike."""
+    positions = np.indices((3, _STEM_STRIDE, _STEM_STRIDE)).reshape(3, -1).T
+    covariance = 60**2 * 0.9 ** np.abs(positions[:, None] - positions).sum(2)
+    blocks = np.random.default_rng(0).multivariate_normal(np.full(len(positions), 128), covariance, 10_000)
+    return np.linalg.pinv(_apply_stem(blocks)) @ blocks
 
 
 def _crop_patch(pixels: Pixels, subject: Subject) -> Pixels:

@@ -61,10 +61,10 @@ def predict_features(attacker: Attacker, evidence: Evidence, transferred_effects
     )
     means, effects = features.mean(0), features - features.mean(0)
     if attacker == "path":
-        return Prediction(means, transferred_effects, 0 * likelihoods)
+        return Prediction(means, transferred_effects, likelihoods[:0])
     if attacker == "estimated_warp":
-        means, likelihoods = evidence.features["camera"].mean(0), likelihoods - likelihoods[-len(features) :].mean(0)
-    return Prediction(means, effects, likelihoods)
+        return Prediction(evidence.features["camera"].mean(0), effects, likelihoods)
+    return Prediction(means, effects, likelihoods[:1])
 
 
 def compute_scores(evidence: Evidence, prediction: Prediction, repeat_count: float) -> NDArray[np.float32]:
@@ -92,12 +92,9 @@ def compute_scores(evidence: Evidence, prediction: Prediction, repeat_count: flo
             -0.5 * (lags / frame_count) ** 2 - proximities / (extents * (0.3 + abs(lags) / 20)) ** 2
         )
         templates.append((weights / weights.sum(1, keepdims=True)) @ prediction.effects)
-    actual, expected = (
-        prediction.log_likelihoods[:-entry_count],
-        prediction.log_likelihoods[-entry_count:][true_indexes],
-    )
-    stacked, scores = np.concatenate(templates), [repeat_count * expected + np.sqrt(repeat_count) * (actual - expected)]
-    scores[0] -= scores[0].mean(1, keepdims=True)  # float32 keeps the differences
+    actual, expected = np.split(prediction.log_likelihoods, [-entry_count], 1)
+    likelihoods = (repeat_count - np.sqrt(repeat_count)) * expected[:, true_indexes] + np.sqrt(repeat_count) * actual
+    stacked, scores = np.concatenate(templates), [*(likelihoods - likelihoods.mean(2, keepdims=True))]
     for scale in _ERROR_SCALES:
         linear, quadratic = np.zeros((len(residuals), len(stacked))), np.zeros(len(stacked))
         for index in range(feature_count):
@@ -116,6 +113,9 @@ def compute_scores(evidence: Evidence, prediction: Prediction, repeat_count: flo
 def compute_success_rate(scores: Sequence[NDArray[np.float32]]) -> float:
     """Return the fraction of right guesses over the trials of all `scores`."""
     _, trial_count, entry_count = scores[0].shape
-    is_right = np.array([values.argmax(2) == np.arange(trial_count) % entry_count for values in scores])
-    first, second = (half.mean((0, 2)) for half in np.array_split(is_right, 2, 2))
-    return float(second[first.argmax()] + first[second.argmax()]) / 2
+    true_indexes = np.arange(trial_count)[:, None] % entry_count
+    ranks = np.array([((-values).argsort() == true_indexes).argmax(2) for values in scores])
+    halves = np.array_split(ranks, 2, 2)
+    # The true entry's rank shows the best setting in far fewer trials than the right guesses do.
+    settings = [np.log1p(half).mean((0, 2)).argmin() for half in reversed(halves)]
+    return float(np.mean([(half[:, setting] == 0).mean() for half, setting in zip(halves, settings, strict=True)]))

@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 from dpsplit.audit import informed_attack
 from dpsplit.audit.appearances import Appearance, compute_max_costs
 from dpsplit.audit.copies import COPIES, AuditTarget, Copy, detect_entries
-from dpsplit.audit.evidence import Evidence, collect_evidence
-from dpsplit.audit.informed_attack import ATTACKERS, Attacker
+from dpsplit.audit.evidence import Evidence, Values, collect_evidence
+from dpsplit.audit.informed_attack import ATTACKERS, Attacker, compute_success_rate
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.detector.frames import Boxes
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
@@ -26,6 +26,7 @@ _CONTROL_SHIFT = 0.12
 class _Case(NamedTuple):
     appearance: Appearance
     evidence: Evidence
+    transferred_effects: Values  # what the `path` attacker expects of each entry, by row and feature
 
 
 def audit_appearances(
@@ -33,7 +34,7 @@ def audit_appearances(
     appearances: Sequence[Appearance],
     build_progress_callback: Callable[[str], ProgressCallback | None],
 ) -> dict[str, dict[str, dict[str, Any]]]:
-    """Return the rates by attacker and scenario."""
+    """Return the rates by attacker and scenario. The scenario "all faces" pools every appearance of a face."""
     candidates = _detect_copies(target, appearances, build_progress_callback("detections"))
 
     def build_evidence(job: tuple[bool, int]) -> Evidence:
@@ -48,27 +49,35 @@ def audit_appearances(
 
     jobs = list(itertools.product((False, True), range(len(appearances))))
     evidence = list(map_in_processes(build_evidence, jobs, build_progress_callback("releases")))
-    cases, controls = (list(map(_Case, appearances, evidence[start:])) for start in (0, len(appearances)))
+    cases, controls = (_build_cases(appearances, evidence[start:]) for start in (0, len(appearances)))
+    scenarios: dict[str, list[int]] = {}
+    for index, appearance in enumerate(appearances):
+        scenarios.setdefault(appearance.scenario, []).append(index)
+    if face_indexes := [index for index, appearance in enumerate(appearances) if appearance.subject == "face"]:
+        scenarios["all faces"] = face_indexes
 
-    def run_attacker(job: tuple[Attacker, Appearance]) -> dict[str, Any]:
-        attacker, first = job
-        rate, long_rate = _attack_scenario(attacker, first.scenario, cases)
+    def run_attacker(job: tuple[Attacker, str]) -> dict[str, Any]:
+        attacker, indexes = job[0], scenarios[job[1]]
+        subject = appearances[indexes[0]].subject
+        rate, control_rate = (
+            compute_success_rate([_score_case(attacker, source[index], APPEARANCE_DURATION_S) for index in indexes])
+            for source in (cases, controls)
+        )
+        part_s = LONG_DURATIONS_S[subject] / len(indexes)
+        long_scores = np.sum([_score_case(attacker, cases[index], part_s) for index in indexes], 0)
         return {
-            "subject": first.subject,
-            "appearance_count": sum(appearance.scenario == first.scenario for appearance in appearances),
-            "chance_rate": 1 / len(target.galleries[first.subject]),
+            "subject": subject,
+            "appearance_count": len(indexes),
+            "chance_rate": 1 / len(target.galleries[subject]),
             "rate": rate,
-            "long_duration_s": LONG_DURATIONS_S[first.subject],
-            "long_rate": long_rate,
-            "control_rate": _attack_scenario(attacker, first.scenario, controls)[0],
+            "long_duration_s": LONG_DURATIONS_S[subject],
+            "long_rate": compute_success_rate([long_scores]),
+            "control_rate": control_rate,
         }
 
-    attacks = list(itertools.product(ATTACKERS, {entry.scenario: entry for entry in appearances}.values()))
-    report: dict[str, dict[str, dict[str, Any]]] = {attacker: {} for attacker in ATTACKERS}
-    results = map_in_processes(run_attacker, attacks, build_progress_callback("informed attacks"))
-    for (attacker, appearance), result in zip(attacks, results, strict=True):
-        report[attacker][appearance.scenario] = result
-    return report
+    attacks = list(itertools.product(ATTACKERS, scenarios))
+    results = iter([*map_in_processes(run_attacker, attacks, build_progress_callback("informed attacks"))])
+    return {attacker: {scenario: next(results) for scenario in scenarios} for attacker in ATTACKERS}
 
 
 def _detect_copies(
@@ -94,30 +103,19 @@ def _plant_leak(entries: list[list[Boxes]]) -> list[list[Boxes]]:
     return [[shift_boxes(rows, pattern) for rows in entry] for entry, pattern in zip(entries, patterns, strict=True)]
 
 
-def _attack_scenario(attacker: Attacker, scenario: str, cases: list[_Case]) -> tuple[float, float]:
-    """Return the rate for 10 s of one appearance, and that for a long stay, which pools the scenario's appearances."""
-    own_cases = [case for case in cases if case.appearance.scenario == scenario]
-    subject, short_scores, long_scores = own_cases[0].appearance.subject, [], []
-    subject_rows = [
-        informed_attack.find_subject_rows(case.evidence, case.appearance.released_regions) for case in cases
-    ]
-    signatures = [
-        informed_attack.compute_signatures(case.evidence, rows) for case, rows in zip(cases, subject_rows, strict=True)
-    ]
-    for index, (appearance, evidence) in enumerate(cases):
-        if appearance.scenario != scenario:
-            continue
-        others = [
-            signatures[other]
-            for other, case in enumerate(cases)
-            if other != index and case.appearance.subject == subject
-        ]
-        effects = np.mean(others or [0 * signatures[index]], 0)[:, None] * subject_rows[index][:, None]
-        prediction = informed_attack.predict_features(attacker, evidence, effects)
-        duration_s = len(appearance.released_regions) / appearance.fps
-        short_scores.append(informed_attack.compute_scores(evidence, prediction, APPEARANCE_DURATION_S / duration_s))
-        repeat_count = LONG_DURATIONS_S[subject] / len(own_cases) / duration_s
-        long_scores.append(informed_attack.compute_scores(evidence, prediction, repeat_count))
-    return informed_attack.compute_success_rate(short_scores), informed_attack.compute_success_rate(
-        [np.sum(long_scores, 0)]
-    )
+def _build_cases(appearances: Sequence[Appearance], evidence: list[Evidence]) -> list[_Case]:
+    """Each entry's effect is transferred from the subject's other appearances, or from the only one."""
+    pairs, cases = list(zip(appearances, evidence, strict=False)), []
+    rows = [informed_attack.find_subject_rows(each, appearance.released_regions) for appearance, each in pairs]
+    signatures = list(map(informed_attack.compute_signatures, evidence, rows))
+    for index, (appearance, each) in enumerate(pairs):
+        is_other = [other.subject == appearance.subject and other is not appearance for other in appearances]
+        signature = np.mean([*itertools.compress(signatures, is_other)] or [signatures[index]], 0)
+        cases.append(_Case(appearance, each, signature[:, None] * rows[index][:, None]))
+    return cases
+
+
+def _score_case(attacker: Attacker, case: _Case, duration_s: float) -> NDArray[np.float32]:
+    prediction = informed_attack.predict_features(attacker, case.evidence, case.transferred_effects)
+    repeat_count = duration_s * case.appearance.fps / len(case.appearance.released_regions)
+    return informed_attack.compute_scores(case.evidence, prediction, repeat_count)

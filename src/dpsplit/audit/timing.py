@@ -1,8 +1,8 @@
 """Measures what a hostile server learns from a device's timing and headers.
 
 A secret bit switches each whole frame between an empty image and a busy street, which changes the device's work by
-more than any face can. The server has chosen the weights, the class names and the replies to widen that difference.
-It is also told which ticks were missed, since weights of its choice could show that in the payloads.
+more than any face can. The weights, the class names and the times of the replies are chosen to widen that difference.
+The server is also told which ticks were missed, since hostile weights could show that in the payloads.
 """
 
 import asyncio
@@ -109,7 +109,7 @@ def run_timing_audit(settings: TimingSettings, cases: Sequence[TimingCase] = CAS
 
 
 def build_hostile_model(
-    settings: TimingSettings, calibration: Calibration, images: Sequence[Pixels], reply: bytes
+    settings: TimingSettings, calibration: Calibration, images: Sequence[Pixels]
 ) -> tuple[Model, list[int]]:
     """Return the model, with its output biases shifted, whose box counts for `images` differ most, and those counts."""
     model = settings.model
@@ -125,7 +125,7 @@ def build_hostile_model(
         counts = []
         for pixels in inputs:
             timestamp_s += 1 / FPS
-            counts.append(len(detector.decode_result(detector.observe_frame(pixels, timestamp_s=timestamp_s), reply)))
+            counts.append(len(detector.decode_result(detector.observe_frame(pixels, timestamp_s=timestamp_s), None)))
         return candidate, counts
 
     def shift_channel(parent: Model, channel: int, shift: float) -> Model:
@@ -178,14 +178,15 @@ def _serve_case(parent: ParentConnection, settings: TimingSettings, case: Timing
     street = render_clip(SceneSettings(seed=settings.seed, frame_count=1, is_moving=True)).frames[0]
     images = (np.full_like(street, 100), street)
     calibration = build_calibration(Letterbox(street.shape[1], street.shape[0]))
-    reply = b""  # any candidate of the edge would add the same work for both images
-    model, box_counts = build_hostile_model(settings, calibration, images, reply)
+    model, box_counts = build_hostile_model(settings, calibration, images)
     frame_count = round(settings.duration_s * _EXPECTED_FPS[case.source])
     secret_bits = np.random.default_rng(settings.seed).integers(2, size=frame_count).tolist()
     with tempfile.TemporaryDirectory(prefix="dpsplit-timing-") as directory_name:
-        directory, table = Path(directory_name), build_local_table() | {"rounds": {"interval_s": 5}}
+        (model_path := (directory := Path(directory_name)) / "model.safetensors").write_bytes(model.content)
+        model_table = {"path": str(model_path)}
         if settings.graph_directory:
-            table["model"] = {"graph_directory": str(settings.graph_directory.resolve())}
+            model_table["graph_directory"] = str(settings.graph_directory.resolve())
+        table = build_local_table(edge_count=2) | {"rounds": {"interval_s": 5}, "model": model_table}
         configuration = initialize_synthetic_deployment(directory, table)
         credentials_directory = configuration.get_credentials_directory(Role.DEVICE, DEVICE_ID)
         Authority(directory / AUTHORITY_DIRECTORY_NAME).issue_credentials(credentials_directory, Role.DEVICE, DEVICE_ID)
@@ -193,14 +194,14 @@ def _serve_case(parent: ParentConnection, settings: TimingSettings, case: Timing
         camera = SecretCamera(
             case.source, directory, calibration, images, secret_bits, FPS, output_path, settings.duration_s
         )
-        server = TimingServer(configuration, model, reply, runs_rounds=case.is_training)
+        server = TimingServer(configuration, model, runs_rounds=case.is_training)
 
         async def observe_camera() -> dict[int, TickRecord]:
             async with server.serve_device(), start_child(run_camera, camera, niceness=0) as child:
                 return await child.read_result()
 
         records = asyncio.run(observe_camera())
-    counts = {"box_counts": box_counts, "upload_count": server.upload_count}
+    counts = {"box_counts": box_counts, "upload_count": server.upload_count, "hedge_count": server.hedge_count}
     return case._asdict() | counts | _score_observations(server.observations, records, secret_bits)
 
 

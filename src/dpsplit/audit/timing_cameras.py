@@ -32,7 +32,7 @@ from dpsplit.transport.runtime import Runtime
 # The control does its pixel work and its output in the event loop of its sockets, and has no limit on class names.
 SourceKind: TypeAlias = Literal["live", "file", "api", "control"]
 
-DEVICE_ID = "camera"
+DEVICE_ID, _EDGE_NAME = "camera", "edge-0"
 _CONTROL_NAME_FACTOR = 100
 
 
@@ -106,6 +106,7 @@ async def _run_pipeline(runtime: Runtime, camera: SecretCamera, on_result: Calla
         camera.calibration,
         is_service=False,
         min_score=0,
+        edge_name=_EDGE_NAME,
         output_path=camera.output_path,
         duration_s=camera.duration_s,
     )
@@ -133,7 +134,9 @@ def _run_api(camera: SecretCamera, on_result: Callable[[DetectionResult], None])
             return super()._convert_result(result)
 
     lines = camera.output_path and LineFile(camera.output_path, is_service=False)
-    with RecordingDetector(camera.calibration, configuration_path=camera.directory, min_score=0) as detector:
+    with RecordingDetector(
+        camera.calibration, configuration_path=camera.directory, edge_name=_EDGE_NAME, min_score=0
+    ) as detector:
         for bit in camera.secret_bits:
             result = detector.detect_frame(camera.images[bit])
             if lines:
@@ -148,16 +151,9 @@ async def _run_control(runtime: Runtime, camera: SecretCamera, on_result: Callab
             lines.write_result(ResultFormat(DEVICE_ID, calibration.letterbox, 0).convert_result(result, 0))
 
     calibration, lines = camera.calibration, camera.output_path and LineFile(camera.output_path, is_service=False)
-    inputs, edge_name = (
-        [calibration.letterbox.resize_image(image, INPUT_SCALE) for image in camera.images],
-        runtime.configuration.edges[0].name,
-    )
-    device = Device(
-        runtime,
-        camera=Camera(view=calibration.build_view(fps=camera.fps, warp_secret=None)),
-        on_result=write_result,
-        home_edge=edge_name,
-    )
+    inputs = [calibration.letterbox.resize_image(image, INPUT_SCALE) for image in camera.images]
+    view = calibration.build_view(fps=camera.fps, warp_secret=None)
+    device = Device(runtime, camera=Camera(view=view), on_result=write_result, home_edge=_EDGE_NAME)
     task = asyncio.create_task(device.run())
     await device.wait_until_online()
     for index, bit in enumerate(camera.secret_bits):

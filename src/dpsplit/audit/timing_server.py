@@ -1,21 +1,23 @@
-"""The hostile servers of the timing audit: an accountant, a coordinator and an edge that time one device."""
+"""The hostile servers of the timing audit: an accountant, a coordinator and two edges that time one device."""
 
 import asyncio
 import contextlib
 import dataclasses
+import functools
+import itertools
 import random
 import secrets
 import select
 import socket
 import struct
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.configuration.endpoints import LOOPBACK_HOST
+from dpsplit.configuration.endpoints import LOOPBACK_HOST, EdgeEndpoint
 from dpsplit.detector.model import Model
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
@@ -32,6 +34,7 @@ _SO_TIMESTAMPNS = 35
 _TIMESPEC_STRUCT = struct.Struct("@ll")
 _MAX_CLOSE_TIME_S = 0.05
 _HOLD_TIMEOUT_S = 1.0
+_LOSS_INTERVAL, _LOSS_COUNT = 100, 3  # in releases
 
 
 @dataclasses.dataclass
@@ -48,63 +51,67 @@ class Observation:
     later_close_time_s: float | None = None  # the same while a live camera encodes its next frame
 
 
+async def _start_role(stack: contextlib.AsyncExitStack, runtime: Runtime, handlers: Handlers) -> None:
+    runtime.fleet.current.set()  # there is no store to wait for
+    stack.push_async_callback(runtime.client.close)
+    await stack.enter_async_context(serve_methods(runtime, handlers))
+
+
 class TimingServer:
-    """It serves `model` and `reply`, and times each reply so that any work on the result delays something visible.
+    """It serves `model`, and times each reply so that any work on the result delays something visible.
 
     While the device awaits the answer to a call, a reply arrives at once, and that call's connection is then closed.
-    Other replies arrive just before the next release is due.
+    Other replies arrive just before the next release is due. A few are lost, so that the device retries and hedges.
+    A reply has no boxes, since each would add the same work for both images.
     """
 
-    def __init__(self, configuration: Configuration, model: Model, reply: bytes, *, runs_rounds: bool) -> None:
+    def __init__(self, configuration: Configuration, model: Model, *, runs_rounds: bool) -> None:
         self._configuration = configuration
         self._model = model
-        self._reply = reply
         self._runs_rounds = runs_rounds
         self._accountant = Runtime(configuration, Role.ACCOUNTANT, configuration.accountants[0].name)
-        self._coordinator = Signer(
-            Runtime(configuration, Role.COORDINATOR, configuration.coordinators[0].name).credentials
-        )
+        coordinator = Runtime(configuration, Role.COORDINATOR, configuration.coordinators[0].name)
+        self._coordinator = Signer(coordinator.credentials)
         self._key = secrets.token_bytes(32)
         self._cipher = AESGCM(self._key)
-        self._counter = datagrams.EDGE_COUNTER_BIT
+        self._session_ids, self._counters = itertools.count(), itertools.count(datagrams.EDGE_COUNTER_BIT + 1)
         self._socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        self._edge_port = next(generate_free_ports())
         self._device_writers: set[asyncio.StreamWriter] = set()
         self._is_request_held = False
         self._started_at_s = time.monotonic()
         self.observations: dict[int, Observation] = {}  # by sequence
-        self.upload_count = 0
+        self.upload_count = self.hedge_count = 0
 
     @contextlib.asynccontextmanager
     async def serve_device(self) -> AsyncIterator[None]:
-        loop, edge = asyncio.get_running_loop(), self._configuration.edges[0]
-        relayed_edges = (edge.model_copy(update={"port": self._edge_port}),)
-        edge_runtime = Runtime(self._configuration.model_copy(update={"edges": relayed_edges}), Role.EDGE, edge.name)
-        accountant_handlers: Handlers = {
+        handlers: Handlers = {
             budget_messages.OPEN_INCARNATION: self._open_incarnation,
             budget_messages.RESERVE_BUDGET: self._reserve_budget,
             budget_messages.CHARGE_UPDATE: self._charge_update,
         }
-        edge_handlers: Handlers = {
+        async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(self._socket).setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+            self._socket.bind((LOOPBACK_HOST, 0))
+            asyncio.get_running_loop().add_reader(self._socket, self._receive_datagram)
+            stack.callback(asyncio.get_running_loop().remove_reader, self._socket)
+            await _start_role(stack, self._accountant, handlers)
+            for edge in self._configuration.edges:
+                await self._start_edge(stack, edge)
+            yield
+
+    async def _start_edge(self, stack: contextlib.AsyncExitStack, edge: EdgeEndpoint) -> None:
+        """Serve behind a TCP relay, which can close and time the device's connections."""
+        handlers: Handlers = {
             messages.OPEN_SESSION: self._open_session,
             messages.GET_MODEL: self._get_model,
             round_messages.GET_ROUND: self._get_round,
             round_messages.SEND_UPLOAD: self._count_upload,
         }
-        with self._socket:
-            self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
-            self._socket.bind((LOOPBACK_HOST, 0))
-            loop.add_reader(self._socket, self._receive_datagram)
-            try:
-                async with (
-                    serve_methods(self._accountant, accountant_handlers),
-                    serve_methods(edge_runtime, edge_handlers),
-                    await asyncio.start_server(self._relay_connection, LOOPBACK_HOST, edge.port),
-                ):
-                    yield
-            finally:
-                loop.remove_reader(self._socket)
-                await edge_runtime.client.close()
+        port = next(generate_free_ports())
+        relay = functools.partial(self._relay_connection, port)
+        await stack.enter_async_context(await asyncio.start_server(relay, LOOPBACK_HOST, edge.port))
+        configuration = self._configuration.model_copy(update={"edges": (edge.model_copy(update={"port": port}),)})
+        await _start_role(stack, Runtime(configuration, Role.EDGE, edge.name), handlers)
 
     async def _open_incarnation(self, caller: Identity, request: object) -> budget_messages.OpenIncarnationResponse:
         return budget_messages.OpenIncarnationResponse(is_opened=True, incarnation=1, latest_version=1)
@@ -120,13 +127,11 @@ class TimingServer:
         return Signed(b"", bytes(64))  # only an edge verifies a receipt
 
     async def _open_session(self, caller: Identity, request: object) -> messages.SessionTicket:
-        return messages.SessionTicket(0, self._key, self._socket.getsockname()[1])
+        return messages.SessionTicket(next(self._session_ids), self._key, self._socket.getsockname()[1])
 
-    async def _get_model(self, caller: Identity, request: messages.GetModelRequest) -> messages.GetModelResponse:
+    async def _get_model(self, caller: Identity, request: object) -> messages.GetModelResponse:
         version = self._coordinator.sign_statement(messages.ModelVersion(1, self._model.digest, 0, "base"))
-        content = self._model.content[request.offset_bytes :]
-        part = content[: messages.MODEL_PART_BYTES]
-        return messages.GetModelResponse(version, part, b"", self._model.digest, len(content) - len(part))
+        return messages.GetModelResponse(version, b"")  # the device has the content as its `model.path`
 
     async def _get_round(self, caller: Identity, round_number: int) -> round_messages.RoundAnnouncement:
         remaining_s = self._started_at_s + round_number * ROUND_DURATION_S - time.monotonic()
@@ -149,13 +154,13 @@ class TimingServer:
         self.upload_count += 1
         return messages.Empty()
 
-    async def _relay_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _relay_connection(self, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         async def copy_stream(source: asyncio.StreamReader, destination: asyncio.StreamWriter) -> None:
             with contextlib.closing(destination), contextlib.suppress(OSError, RuntimeError):
                 while content := await source.read(2**16):
                     destination.write(content)
 
-        edge_reader, edge_writer = await asyncio.open_connection(LOOPBACK_HOST, self._edge_port)
+        edge_reader, edge_writer = await asyncio.open_connection(LOOPBACK_HOST, port)
         self._device_writers.add(writer)
         await asyncio.gather(copy_stream(reader, edge_writer), copy_stream(edge_reader, writer))
         self._device_writers.discard(writer)
@@ -167,8 +172,10 @@ class TimingServer:
         nonce = datagrams.NONCE_PREFIX + datagram[:envelope_size]
         plaintext = self._cipher.decrypt(nonce, datagram[envelope_size:], None)
         header = datagrams.RequestHeader._make(datagrams.REQUEST_STRUCT.unpack_from(plaintext))
+        send_reply = functools.partial(self._send_reply, header, datagram, address)
+        self.hedge_count += header.kind == datagrams.Kind.RELEASE and not header.session_epoch
         if header.kind != datagrams.Kind.RELEASE:
-            self._send_reply(header, b"", address)
+            send_reply()
         elif header.sequence in self.observations:
             self.observations[header.sequence].transmission_count += 1
         else:
@@ -176,19 +183,22 @@ class TimingServer:
             interval_s = arrived_at_s - previous.arrived_at_s if previous else 0
             observation = Observation(arrived_at_s, interval_s, header.remaining_ms, header.cost, len(datagram))
             self.observations[header.sequence] = observation
-            if self._is_request_held:
-                replied_at_s = time.perf_counter()
-                self._send_reply(header, self._reply, address)
-                if random.random() < 0.75:
-                    time.sleep(0.0002)
-                    observation.close_time_s = self._measure_close_time(replied_at_s)
-                else:
-                    time.sleep(random.uniform(0.012, 0.018))
-                    observation.later_close_time_s = self._measure_close_time(time.perf_counter())
-            else:
-                period_s = min(interval_s, 1 / self._configuration.fleet.fps)
-                delay_s = arrived_at_s + period_s - random.uniform(0.001, 0.003) - time.time()
-                asyncio.get_running_loop().call_later(delay_s, self._send_reply, header, self._reply, address)
+            if header.sequence % _LOSS_INTERVAL >= _LOSS_COUNT:
+                self._time_reply(observation, send_reply)
+
+    def _time_reply(self, observation: Observation, send_reply: Callable[[], None]) -> None:
+        if not self._is_request_held:
+            due_at_s = observation.arrived_at_s + min(observation.interval_s, 1 / self._configuration.fleet.fps)
+            asyncio.get_running_loop().call_later(due_at_s - random.uniform(0.001, 0.003) - time.time(), send_reply)
+            return
+        replied_at_s = time.perf_counter()
+        send_reply()
+        if random.random() < 0.75:
+            time.sleep(0.0002)
+            observation.close_time_s = self._measure_close_time(replied_at_s)
+        else:
+            time.sleep(random.uniform(0.012, 0.018))
+            observation.later_close_time_s = self._measure_close_time(time.perf_counter())
 
     def _measure_close_time(self, start_s: float) -> float | None:
         self._is_request_held = False
@@ -200,7 +210,7 @@ class TimingServer:
         select.select([writer.get_extra_info("socket") for writer in writers], [], [], _MAX_CLOSE_TIME_S)
         return time.perf_counter() - start_s
 
-    def _send_reply(self, request: datagrams.RequestHeader, body: bytes, address: tuple[str, int]) -> None:
+    def _send_reply(self, request: datagrams.RequestHeader, datagram: bytes, address: tuple[str, int]) -> None:
         """An invitation to the next round, which is not open, makes the device call the edge again and again."""
         round_index, elapsed_s = divmod(time.monotonic() - self._started_at_s, ROUND_DURATION_S)
         invites_to_open_round = self._runs_rounds and not 1.5 < elapsed_s < ROUND_DURATION_S - 1.5
@@ -208,10 +218,8 @@ class TimingServer:
         header = datagrams.ReplyHeader(
             request.kind, request.sequence, datagrams.Status.OK, 0, _UNLIMITED_COUNT, 1, invited_round
         )
-        self._counter += 1
-        envelope = datagrams.ENVELOPE_STRUCT.pack(datagrams.PROTOCOL_VERSION, 0, self._counter)
-        plaintext = datagrams.REPLY_STRUCT.pack(*header) + body
+        version, session_id, _ = datagrams.ENVELOPE_STRUCT.unpack_from(datagram)
+        envelope = datagrams.ENVELOPE_STRUCT.pack(version, session_id, next(self._counters))
+        ciphertext = self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, datagrams.REPLY_STRUCT.pack(*header), None)
         with contextlib.suppress(OSError):
-            self._socket.sendto(
-                envelope + self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, plaintext, None), address
-            )
+            self._socket.sendto(envelope + ciphertext, address)

@@ -4,56 +4,50 @@ import functools
 import itertools
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
+import numpy as np
 from matplotlib.figure import Figure
 from numpy.typing import NDArray
 
 from dpsplit.audit.copies import AuditTarget
-from dpsplit.audit.examples import (
-    ACCESSES,
-    APPEARANCES_PER_SCENE,
-    Access,
-    Examples,
-    build_examples,
-    concatenate_examples,
-)
+from dpsplit.audit.examples import ACCESSES, APPEARANCES_PER_SCENE, Access, Example, Examples, build_examples
 from dpsplit.audit.galleries import SUBJECTS, Subject
-from dpsplit.audit.similarity import compute_ssim
 from dpsplit.audit.trained_attack import Guesses, run_attack
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
+from dpsplit.detector.frames import Pixels
 
 RATE_NAMES = {"face": "face_identification_rate", "plate": "plate_character_rate"}
 _PICTURE_COLUMN_COUNTS = {"face": 10, "plate": 4}
+_WINDOW_SIZE = 7
+_MEAN_CONSTANT, _VARIANCE_CONSTANT = (0.01 * 255) ** 2, (0.03 * 255) ** 2
 
 
-@dataclass(frozen=True)
-class AuditResult:
-    report: dict[str, Any]
-    trials: dict[Subject, Examples]
-    guesses: dict[tuple[Access, Subject], Guesses]
+def _average_windows(images: NDArray[np.float64]) -> NDArray[np.float64]:
+    return np.lib.stride_tricks.sliding_window_view(images, (_WINDOW_SIZE,) * 2, axis=(1, 2)).mean(axis=(-2, -1))
 
-    def write_picture(self, path: Path) -> None:
-        """Show the first trials, not selected ones: originals above each attack's reconstructions."""
-        titles = ("original", "noise_free", "released", "no_access")
-        figure = Figure(figsize=(12, 3.4), layout="constrained")
-        columns = [
-            (subject, index)
-            for subject in SUBJECTS
-            for index in range(min(_PICTURE_COLUMN_COUNTS[subject], len(self.trials[subject]["patch"])))
-        ]
-        aspect_ratios = [1 if subject == "face" else 2.4 for subject, _ in columns]
-        grid = figure.subplots(len(titles), len(columns), width_ratios=aspect_ratios)
-        patches: dict[tuple[str, Subject], Any] = {key: guesses.patches for key, guesses in self.guesses.items()}
-        patches |= {("original", subject): self.trials[subject]["patch"] for subject in SUBJECTS}
-        for title, row in zip(titles, grid, strict=True):
-            row[0].set_ylabel(title, rotation=0, horizontalalignment="right", verticalalignment="center")
-            for axes, (subject, index) in zip(row, columns, strict=True):
-                axes.imshow(patches[title, subject][index], interpolation="nearest")
-                axes.set(xticks=[], yticks=[])
-        figure.savefig(path, dpi=100)
+
+def compute_ssim(originals: Pixels, reconstructions: Pixels) -> NDArray[np.float64]:
+    """Return each image's structural similarity (Wang et al., 2004), averaged over channels and uniform windows."""
+    x, y = originals.astype(np.float64), reconstructions.astype(np.float64)
+    mean_x, mean_y = _average_windows(x), _average_windows(y)
+    variance_sum = _average_windows(x * x + y * y) - mean_x**2 - mean_y**2
+    covariance = _average_windows(x * y) - mean_x * mean_y
+    luminance = (2 * mean_x * mean_y + _MEAN_CONSTANT) / (mean_x**2 + mean_y**2 + _MEAN_CONSTANT)
+    structure = (2 * covariance + _VARIANCE_CONSTANT) / (variance_sum + _VARIANCE_CONSTANT)
+    return (luminance * structure).mean(axis=(1, 2, 3))
+
+
+def _write_picture(path: Path, trials: dict[Subject, Examples], guesses: dict[Access, dict[Subject, Guesses]]) -> None:
+    """Show the first trials, not selected ones: originals above each attack's reconstructions."""
+    figure = Figure(figsize=(12, 3.4), layout="constrained")
+    for axes, subject in zip(figure.subplots(1, len(SUBJECTS)), SUBJECTS, strict=True):
+        patches = [trials[subject]["patch"], *(row[subject].patches for row in guesses.values())]
+        rows = [np.concatenate(row[: _PICTURE_COLUMN_COUNTS[subject]], 1) for row in patches]
+        axes.imshow(np.concatenate(rows), interpolation="nearest")
+        axes.set(xticks=[], yticks=(np.arange(len(rows)) + 0.5) * len(rows[0]), yticklabels=["original", *guesses])
+    figure.savefig(path, dpi=100)
 
 
 def _summarize_attack(trials: dict[Subject, Examples], guesses: dict[Subject, Guesses]) -> dict[str, Any]:
@@ -72,18 +66,20 @@ def run_trained_attacks(
     *,
     training_count: int,
     trial_count: int,
+    picture_path: Path | None,
     build_progress_callback: Callable[[str], ProgressCallback | None],
-) -> AuditResult:
+) -> dict[str, Any]:
     """Train each attack on `training_count` appearances, and run it on `trial_count` others."""
 
     def collect_examples(purpose: Literal["training", "trial"], count: int) -> dict[Subject, Examples]:
-        indexes, on_progress = (
-            range(math.ceil(count / APPEARANCES_PER_SCENE)),
-            build_progress_callback(f"{purpose} scenes"),
-        )
-        return concatenate_examples(
-            [*map_in_processes(functools.partial(build_examples, target, purpose), indexes, on_progress)]
-        )
+        indexes, rows = range(math.ceil(count / APPEARANCES_PER_SCENE)), list[dict[Subject, Example]]()
+        build_scene = functools.partial(build_examples, target, purpose)
+        for scene_rows in map_in_processes(build_scene, indexes, build_progress_callback(f"{purpose} scenes")):
+            rows += scene_rows
+        return {
+            subject: {name: np.array([row[subject][name] for row in rows]) for name in example}
+            for subject, example in rows[0].items()
+        }
 
     training, trials = collect_examples("training", training_count), collect_examples("trial", trial_count)
 
@@ -92,11 +88,9 @@ def run_trained_attacks(
         return run_attack(training[subject], trials[subject], access, class_count=len(target.galleries[subject]))
 
     jobs = list(itertools.product(ACCESSES, SUBJECTS))
-    guesses = dict(zip(jobs, map_in_processes(train_attack, jobs, build_progress_callback("attacks")), strict=True))
-    report: dict[str, Any] = {
-        "training_count": len(training["face"]["classes"]),
-        "trial_count": len(trials["face"]["classes"]),
-    }
-    for access in ACCESSES:
-        report[access] = _summarize_attack(trials, {subject: guesses[access, subject] for subject in SUBJECTS})
-    return AuditResult(report, trials, guesses)
+    results = iter([*map_in_processes(train_attack, jobs, build_progress_callback("attacks"))])
+    guesses = {access: {subject: next(results) for subject in SUBJECTS} for access in ACCESSES}
+    if picture_path:
+        _write_picture(picture_path, trials, guesses)
+    counts = {"training_count": len(training["face"]["classes"]), "trial_count": len(trials["face"]["classes"])}
+    return counts | {str(access): _summarize_attack(trials, row) for access, row in guesses.items()}

@@ -47,6 +47,8 @@ def _print_timing(report: dict[str, Any]) -> None:
         for row in report["timing"]["cases"]
     )
     print_table(keys, rows)
+    if not report["timing"]["control_bits_per_s"]:
+        stdout_console.print("No control leaked, so this run shows nothing. Use idle cores or a longer --duration.")
 
 
 def audit_model(
@@ -99,10 +101,11 @@ def audit_model(
     )
     appearances = collect_appearances(video or (), seed=seed, appearance_count=appearance_count, duration_s=duration)
     attackers = audit_appearances(target, appearances, build_progress_printer)
-    result = run_trained_attacks(
-        target, training_count=training_count, trial_count=trial_count, build_progress_callback=build_progress_printer
+    trained = run_trained_attacks(
+        target,
+        training_count=training_count,
+        trial_count=trial_count,
+        picture_path=picture,
+        build_progress_callback=build_progress_printer,
     )
-    report = {"profile": profile, "seed": seed} | result.report | {"attackers": attackers}
-    (print_json if as_json else _print_summary)(report)
-    if picture:
-        result.write_picture(picture)
+    (print_json if as_json else _print_summary)({"profile": profile, "seed": seed, **trained, "attackers": attackers})
