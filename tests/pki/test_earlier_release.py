@@ -6,12 +6,15 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from tests.support.command import run_command, start_command, wait_for_text
 
 SECOND_RELEASE_COMMIT = "8aa761b"
 
 
-def test_revocations_and_a_half_finished_rotation_survive_the_upgrade(tmp_path):
+@pytest.mark.parametrize("store_kind", ["sqlite", "etcd"])
+def test_revocations_and_a_half_finished_rotation_survive_the_upgrade(tmp_path, store_kind):
     archive = subprocess.check_output(["git", "archive", SECOND_RELEASE_COMMIT, "src"], cwd=Path(__file__).parents[2])
     subprocess.run(["tar", "--extract", "--directory", tmp_path], input=archive, check=True)
     directory, earlier = tmp_path / "fleet", {"env": os.environ | {"PYTHONPATH": str(tmp_path / "src")}}
@@ -30,7 +33,7 @@ def test_revocations_and_a_half_finished_rotation_survive_the_upgrade(tmp_path):
         names = ("revoked_device_count", "revoked_credential_count", "is_offloading_stopped")
         return {server["number"] for server in statement["servers"]}, [statement[name] for name in names]
 
-    run_command("init", directory, "--detection-only", **earlier)
+    run_command("init", directory, "--detection-only", "--store", store_kind, **earlier)
     with run_servers(**earlier):
         for line in (
             "enroll local stolen",

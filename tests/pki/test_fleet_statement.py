@@ -102,6 +102,25 @@ async def test_revoked_operator_cannot_sign_a_later_statement(fleet):
             await stolen.client.call_method(endpoint, PUSH_STATEMENT, signed)
 
 
+async def test_operator_key_that_signs_its_highest_number_can_be_revoked(fleet):
+    stolen = fleet.deployment.build_runtime(Role.OPERATOR, "stolen")
+    max_number = fleet_statement.compute_max_number(stolen.credentials.certificate_der)
+    highest, excessive = (
+        sign_as(stolen, fleet_statement.FleetStatement(number=number)) for number in (max_number, max_number + 1)
+    )
+    for endpoint in fleet.endpoints:
+        with pytest.raises(PermissionDeniedError, match="may not sign the number"):
+            await stolen.client.call_method(endpoint, PUSH_STATEMENT, excessive)
+        assert await stolen.client.call_method(endpoint, PUSH_STATEMENT, highest) == max_number
+    arguments = ("revoke", "stolen", "--role", "operator")
+    assert "dpsplit enroll renew" in await fleet.run_command(*arguments, expected_status=1)
+    await asyncio.sleep(1)  # an expiry is a whole second
+    await fleet.run_command("enroll", "renew")
+    await fleet.run_command(*arguments)
+    for endpoint in fleet.endpoints:
+        assert (await read_statement(fleet, endpoint.name)).is_revoked(stolen.credentials.identity)
+
+
 @pytest.mark.parametrize("deployment_options", [{"edge_count": 2, "accountant_count": 2}])
 async def test_edge_learns_from_a_peer_what_its_accountant_withholds(deployment):
     accountant, *edges = (

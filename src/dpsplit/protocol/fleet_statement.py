@@ -27,6 +27,7 @@ MAX_REVOKED_DEVICE_COUNT = 200_000  # the whole statement must fit into one stor
 MAX_BODY_BYTES = 2**19
 _DIGEST_BYTES = 32
 MAX_STATEMENT_BYTES = MAX_BODY_BYTES + MAX_REVOKED_DEVICE_COUNT * _DIGEST_BYTES + 2**13
+_NUMBERS_PER_CERTIFIED_S = 2**28
 _SIGNATURE_PREFIX = b"dpsplit/1/FleetStatement/"
 _ECDSA = ec.ECDSA(hashes.SHA256())
 CERTIFICATE_ERRORS = (ValueError, KeyError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion)
@@ -91,6 +92,16 @@ def sign_fleet_statement(
     if len(body) > MAX_BODY_BYTES:
         raise InvalidInputError(f"the fleet statement has {len(body)} bytes; the limit is {MAX_BODY_BYTES}")
     return SignedFleetStatement(body, certificate, key.sign(_SIGNATURE_PREFIX + body, _ECDSA), revoked_devices)
+
+
+def compute_max_number(certificate_der: bytes) -> int:
+    """Return the highest number that a certificate may sign.
+
+    It grows with the certificate's expiry, which only the authority sets. A stolen key therefore cannot use up the
+    numbers: an operator whose certificate is renewed afterwards can always sign a higher one.
+    """
+    expiry = x509.load_der_x509_certificate(certificate_der).not_valid_after_utc
+    return int(expiry.timestamp()) * _NUMBERS_PER_CERTIFIED_S
 
 
 def verify_signer(signed: SignedFleetStatement, roots_pem: bytes) -> Identity:

@@ -16,6 +16,7 @@ from dpsplit.protocol.fleet_statement import (
     FleetStatement,
     ServerAddress,
     SignedFleetStatement,
+    compute_max_number,
     encode_device_keys,
     sign_fleet_statement,
 )
@@ -26,7 +27,7 @@ from dpsplit.transport.runtime import Runtime
 
 # A restore raises the store's `restore_version`. Numbers then jump past any statement that the restore has lost.
 _NUMBERS_PER_RESTORE_VERSION = 1_000_000
-_MAX_RESTORE_VERSION = 2**40  # so that no server can make an operator use up the numbers
+_MAX_RESTORE_VERSION = 2**36  # so that no server can make an operator use up the numbers
 
 _logger = logging.getLogger(__name__)
 
@@ -114,6 +115,12 @@ def sign_successor(
     if statement == previous and is_stored and not change.is_forced:
         return None
     number = max(previous.number, min_number) + 1
+    if number > compute_max_number(credentials.certificate_der):
+        raise ConflictError(
+            f"the fleet statement has the number {previous.number}, above which the certificate of {runtime.name} may "
+            "not sign. Only the misuse of an operator's key causes that: run `dpsplit enroll renew`, then revoke that "
+            "key if it is still trusted"
+        )
     # After a restore, a device may hold a lost statement that differs from `previous`.
     concerns_devices = device_view != previous or not is_stored
     statement = replace(statement, number=number, device_number=number if concerns_devices else previous.device_number)

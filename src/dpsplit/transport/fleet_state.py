@@ -13,7 +13,13 @@ from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.fleet_statement import MAX_STATEMENT_BYTES, FleetStatement, SignedFleetStatement, verify_signer
+from dpsplit.protocol.fleet_statement import (
+    MAX_STATEMENT_BYTES,
+    FleetStatement,
+    SignedFleetStatement,
+    compute_max_number,
+    verify_signer,
+)
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.credentials import Credentials
 
@@ -97,6 +103,8 @@ class FleetState:
             signer = verify_signer(signed, self._credentials.authority_pem)
             if self.is_revoked(signer) if self.statement.number else signer.key_digest in self._trusted_revocations:
                 raise PermissionDeniedError(f"the revoked operator {signer.name} has signed the fleet statement")
+            if statement.number > compute_max_number(signed.certificate):
+                raise PermissionDeniedError(f"operator {signer.name} may not sign the number {statement.number}")
         self._apply_statement(signed, statement)
         if statement.number:
             await asyncio.to_thread(self._save_statement)
