@@ -30,7 +30,7 @@ import threading
 import time
 from pathlib import Path
 
-from dpsplit.accountant.client import Enrollment, open_operator_client
+from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import write_files_atomically
 from dpsplit.configuration.deployment import load_configuration

@@ -19,7 +19,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from dpsplit.accountant.client import Enrollment, open_operator_client
+from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.edge.reporting.exchange import Crossing, FeedCommand, FeedOutput, Occupancy, StreamSummary

@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from dpsplit.accountant.client import open_operator_client
+from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role

@@ -15,9 +15,9 @@ from pathlib import Path
 
 import uvloop
 
-from dpsplit.accountant.client import retry_unavailable
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import Transaction
+from dpsplit.transport.rpc_client import retry_unavailable
 from experiments.power_loss import run_command, shut_down_file_system
 from tests.support.deployment import Deployment
 from tests.support.store import open_store

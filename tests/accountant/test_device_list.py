@@ -3,7 +3,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.accountant.client import Enrollment
+from dpsplit.administration.operator_client import Enrollment
 from dpsplit.clients.device_list import fetch_device_records, fetch_fleet_summary
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.account_messages import CameraSettings

@@ -5,8 +5,8 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.accountant.client import Enrollment
 from dpsplit.accountant.server import ChargeCommitted, run_accountant
+from dpsplit.administration.operator_client import Enrollment
 from dpsplit.clients.device_list import fetch_fleet_summary
 from dpsplit.common.errors import (
     BudgetExhaustedError,

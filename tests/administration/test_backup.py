@@ -11,15 +11,15 @@ import pytest
 import tomli_w
 from msgspec.structs import replace
 
-from dpsplit.accountant.change_log import append_change
-from dpsplit.accountant.client import Enrollment, open_operator_client
 from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, Usage, create_account
 from dpsplit.accountant.records import ACTION_PREFIX
-from dpsplit.accountant.restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.accountant.server import run_accountant
+from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.administration.backup_file import read_header, read_verified_pages, write_backup
+from dpsplit.administration.change_log import append_change
 from dpsplit.administration.fenced_writer import FENCE_KEY
 from dpsplit.administration.model_changes import log_model_change
+from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.administration.restore import restore_backup
 from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
 from dpsplit.administration.round_restoration import compute_max_planned_cost

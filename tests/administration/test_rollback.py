@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from dpsplit.accountant.client import open_operator_client
+from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.administration.restore import reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
 from dpsplit.clients.registry_client import RegistryClient

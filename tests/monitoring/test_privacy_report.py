@@ -8,7 +8,7 @@ import pytest
 from playwright.async_api import expect
 
 from dpsplit.accountant import records
-from dpsplit.accountant.client import open_operator_client
+from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.monitoring.camera_guarantees import weaken_guarantees
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.privacy_report import describe_change

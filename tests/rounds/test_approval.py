@@ -29,7 +29,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, GetModelResponse, ModelVersion, RoundParameters, ServingVersion
 from dpsplit.protocol.signatures import Signer
 from dpsplit.store.interface import Transaction
-from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
+from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from tests.support.approval import build_trained_model, serve_model, sign_model
 from tests.support.command import run_command, run_command_async
 from tests.support.deployment import wait_until

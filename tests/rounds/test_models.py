@@ -30,7 +30,7 @@ from dpsplit.protocol.messages import GET_MODEL, MODEL_PART_BYTES, Empty, GetMod
 from dpsplit.protocol.round_messages import COMMIT_MODEL, CommitModelRequest
 from dpsplit.scenes.training_samples import select_training_sample
 from dpsplit.store.interface import Transaction
-from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
+from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from tests.support.accountant import open_operator
 from tests.support.approval import build_trained_model, serve_model
 from tests.support.command import run_command_async

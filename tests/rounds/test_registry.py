@@ -12,7 +12,7 @@ from dpsplit.protocol.messages import ServingVersion
 from dpsplit.protocol.round_messages import Contribution, Manifest
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.interface import Transaction
-from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
+from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from tests.support.store import open_store, serve_store
 
 

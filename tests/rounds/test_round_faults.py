@@ -16,7 +16,7 @@ from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import GET_MASK_SUM, GET_ROUND, GET_VERIFIER_SHARES, SUM_UPLOADS, HeaderList
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.interface import Transaction
-from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker
+from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from dpsplit.transport.network import Network
 from tests.support.deployment import wait_until
 from tests.support.round_cluster import Crash, run_round_cluster

@@ -10,7 +10,6 @@ import grpc
 import pytest
 from aetcd import rpc
 
-from dpsplit.accountant.client import retry_unavailable
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.identity import Role
@@ -20,6 +19,7 @@ from dpsplit.store.etcd.member import LocalMember
 from dpsplit.store.etcd.messages import StartRequest
 from dpsplit.store.interface import Transaction
 from dpsplit.store.server import run_store
+from dpsplit.transport.rpc_client import retry_unavailable
 from tests.support.command import COMMAND
 from tests.support.deployment import wait_until
 from tests.support.store import open_store

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 import tomli_w
 
-from dpsplit.accountant.client import retry_unavailable
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.coordinator.server import run_coordinator
@@ -19,6 +18,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.etcd.directory import MemberDirectory, MemberState
 from dpsplit.store.interface import MAX_VALUE_BYTES, Transaction
 from dpsplit.store.server import initialize_store, run_store
+from dpsplit.transport.rpc_client import retry_unavailable
 from tests.support.command import run_command_async
 from tests.support.deployment import run_role
 from tests.support.edge_cluster import poll_until

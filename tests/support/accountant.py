@@ -3,8 +3,8 @@
 import asyncio
 import secrets
 
-from dpsplit.accountant.client import open_operator_client
 from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol import budget_messages
 from dpsplit.protocol.identity import Role

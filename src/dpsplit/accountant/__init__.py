@@ -1,1 +1,1 @@
-"""Per-device budgets: the ledger, the server that charges it, and the operator's client."""
+"""Per-device budgets: the ledger, its plans, and the server that charges it."""

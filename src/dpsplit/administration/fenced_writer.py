@@ -5,9 +5,9 @@ import functools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from dpsplit.accountant.client import retry_unavailable
 from dpsplit.common.errors import ConflictError
 from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, Store, Transaction
+from dpsplit.transport.rpc_client import retry_unavailable
 
 FENCE_KEY = "store/fence"
 _TRANSACTION_KEY_COUNT = 16

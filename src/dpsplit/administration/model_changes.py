@@ -3,16 +3,16 @@
 from collections.abc import Iterable
 
 from dpsplit.accountant import records
-from dpsplit.accountant.change_log import Change, append_change
-from dpsplit.accountant.client import OperatorClient, retry_unavailable
+from dpsplit.administration.change_log import Change, append_change
+from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.coordinator.registry import BLOB_PREFIX, VERSION_PREFIX, VersionRecord
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.store.blobs import get_blob_prefix
 from dpsplit.store.interface import LATEST_VERSION_KEY, SERVING_VERSION_KEY, Store
-from dpsplit.store.numbered_records import build_key
-from dpsplit.store.records import decode_record, read_latest_entry, read_serving_entry
+from dpsplit.store.records import build_key, decode_record, read_latest_entry, read_serving_entry
+from dpsplit.transport.rpc_client import retry_unavailable
 
 
 async def log_model_change(client: OperatorClient, version: int) -> None:

@@ -1,17 +1,14 @@
 """Loads a backup into a store that was reset for it. Until the last write, that store serves operators only."""
 
 import asyncio
-import contextlib
 import itertools
 import secrets
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from dpsplit.accountant import records
-from dpsplit.accountant.change_log import append_change
-from dpsplit.accountant.client import OperatorClient, build_log_put, open_operator_client, retry_unavailable
-from dpsplit.accountant.restoration import (
+from dpsplit.administration.account_restoration import (
     LostPeriod,
     decode_accounts,
     decode_snapshots,
@@ -19,8 +16,10 @@ from dpsplit.accountant.restoration import (
     restore_accounts,
 )
 from dpsplit.administration.backup_file import read_pages, write_backup
+from dpsplit.administration.change_log import append_change
 from dpsplit.administration.fenced_writer import start_fenced_writer
 from dpsplit.administration.model_changes import merge_model_changes
+from dpsplit.administration.operator_client import OperatorClient, build_log_put, open_operator_client
 from dpsplit.administration.restore_plan import (
     CLOCK_MARGIN_S,
     RESTORE_ACTION,
@@ -33,19 +32,14 @@ from dpsplit.administration.round_restoration import build_restore_marker, compu
 from dpsplit.common.errors import ConflictError
 from dpsplit.common.events import Event
 from dpsplit.common.files import create_private_directory
-from dpsplit.configuration.deployment import Configuration, get_deployment_directory
-from dpsplit.configuration.endpoints import LOOPBACK_HOST
+from dpsplit.configuration.deployment import Configuration
 from dpsplit.coordinator.round_log import RoundLog
-from dpsplit.launcher.processes import LOG_DIRECTORY_NAME, Launcher, wait_until_all_ready
-from dpsplit.launcher.roles import ServerProgram
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
-from dpsplit.store.server import is_member_running, reset_store
 from dpsplit.store.statement_records import decode_statement, list_statements
-from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
 
@@ -68,24 +62,6 @@ class RestoreResult:
     lost_model_count: int  # those of them whose weights an earlier release did not log
     first_version: int
     first_round_number: int
-
-
-@contextlib.asynccontextmanager
-async def provide_store(
-    configuration: Configuration, configuration_path: Path, *, resets_data: bool
-) -> AsyncIterator[list[Path]]:
-    """If the store is on this machine and stopped, run it in the block. Yield the paths of the data that was reset."""
-    members = configuration.store.members
-    if any(member.host != LOOPBACK_HOST or is_member_running(member) for member in members):
-        yield []
-        return
-    for member in members:
-        Credentials(configuration.get_credentials_directory(Role.STORE, member.name))  # fails before any reset
-    kept_paths = [path for member in members if resets_data and (path := reset_store(configuration, member.name))]
-    log_directory = get_deployment_directory(configuration_path) / LOG_DIRECTORY_NAME
-    async with Launcher(ServerProgram, [str(configuration_path.resolve())], log_directory) as launcher:
-        await wait_until_all_ready([await launcher.start_process(Role.STORE, member.name) for member in members])
-        yield kept_paths
 
 
 async def restore_backup(runtime: Runtime, plan: RestorePlan) -> RestoreResult:

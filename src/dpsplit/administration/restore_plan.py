@@ -7,15 +7,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from dpsplit.accountant import records
-from dpsplit.accountant.change_log import Change, list_change_logs, read_changes
-from dpsplit.accountant.client import check_reason
 from dpsplit.administration.backup_file import BackupHeader, read_header, read_verified_pages
+from dpsplit.administration.change_log import Change, list_change_logs, read_changes
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.privacy import MAX_FPS
-from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.store.interface import ROLLBACK_KEY
-from dpsplit.store.numbered_records import RESTORE_KEY
-from dpsplit.store.records import decode_record
+from dpsplit.store.records import RESTORE_KEY, decode_record
 from dpsplit.store.rollback import UPTIME_KEY, Uptime, record_heartbeat
 from dpsplit.transport.runtime import Runtime
 

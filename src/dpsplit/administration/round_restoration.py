@@ -9,8 +9,7 @@ from dpsplit.coordinator.planning import MIN_UPDATE_COST, estimate_remaining_upl
 from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.interface import MIN_VERSION_KEY, Store
-from dpsplit.store.numbered_records import RESTORE_KEY, RestoreMarker, read_restore_marker
-from dpsplit.store.records import read_latest_entry
+from dpsplit.store.records import RESTORE_KEY, RestoreMarker, read_latest_entry, read_restore_marker
 
 # Rounds are at least 5 s apart. A jump grows faster than that, so a second restore, of any backup, passes the first.
 _NUMBERS_PER_S = 1

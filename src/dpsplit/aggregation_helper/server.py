@@ -33,8 +33,7 @@ from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.embedded_backend import connect_helper_store
 from dpsplit.store.interface import Store, Transaction
-from dpsplit.store.numbered_records import build_key, delete_earlier_blobs
-from dpsplit.store.records import read_record
+from dpsplit.store.records import build_key, delete_earlier_blobs, read_record
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 

@@ -42,8 +42,8 @@ def create_backup(
     as_json: JsonOption = False,
 ) -> None:
     """Write a consistent backup of the accounts, models, lines and counts to a file."""
-    from dpsplit.accountant.client import retry_unavailable
     from dpsplit.administration.backup_file import write_backup
+    from dpsplit.transport.rpc_client import retry_unavailable
 
     header = run_with_client(
         runtime,
@@ -164,13 +164,26 @@ def _run_restore(
     *,
     resets_data: bool,
 ) -> "RestoreResult":
-    from dpsplit.administration.restore import provide_store
-    from dpsplit.launcher.roles import run_until_terminated
+    """Run `restore`. A stopped store on this machine is started for it, after a reset if `resets_data`."""
+    from dpsplit.configuration.deployment import get_deployment_directory
+    from dpsplit.configuration.endpoints import LOOPBACK_HOST
+    from dpsplit.launcher.processes import LOG_DIRECTORY_NAME, Launcher, wait_until_all_ready
+    from dpsplit.launcher.roles import ServerProgram, run_until_terminated
+    from dpsplit.store.server import is_member_running, reset_store
+    from dpsplit.transport.credentials import Credentials
 
     async def restore_with_store() -> "RestoreResult":
-        async with provide_store(runtime.configuration, configuration_path, resets_data=resets_data) as kept_paths:
-            for kept_path in kept_paths:
+        configuration, members = runtime.configuration, runtime.configuration.store.members
+        if any(member.host != LOOPBACK_HOST or is_member_running(member) for member in members):
+            return await restore()
+        for member in members:
+            Credentials(configuration.get_credentials_directory(member.role, member.name))  # fails before any reset
+        for member in members:
+            if resets_data and (kept_path := reset_store(configuration, member.name)):
                 stderr_console.print(f"The previous data is kept in {kept_path}", soft_wrap=True)
+        log_directory = get_deployment_directory(configuration_path) / LOG_DIRECTORY_NAME
+        async with Launcher(ServerProgram, [str(configuration_path.resolve())], log_directory) as launcher:
+            await wait_until_all_ready([await launcher.start_process(member.role, member.name) for member in members])
             return await restore()
 
     if (result := run_until_terminated(restore_with_store())) is None:

@@ -28,8 +28,8 @@ from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.accountant.budget_options import BudgetOptions
-    from dpsplit.accountant.client import Enrollment
     from dpsplit.accountant.ledger import BudgetPlan
+    from dpsplit.administration.operator_client import Enrollment
     from dpsplit.pki.authority import Authority
     from dpsplit.transport.runtime import Runtime
 
@@ -94,7 +94,7 @@ def sign_requests(
 ) -> None:
     """As the operator: open an account for each request, and write NAME.bundle. With --csv, only for its rows."""
     from dpsplit.accountant.budget_options import BudgetOptions, build_plans
-    from dpsplit.accountant.client import Enrollment
+    from dpsplit.administration.operator_client import Enrollment
     from dpsplit.pki import certificate_requests, enrollment
     from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS
     from dpsplit.protocol.identity import Role

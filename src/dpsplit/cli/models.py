@@ -22,7 +22,7 @@ from dpsplit.cli.output import ConfigurationOption, JsonOption, format_time, pri
 from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
-    from dpsplit.accountant.client import OperatorClient
+    from dpsplit.administration.operator_client import OperatorClient
     from dpsplit.approval.approver import Verdict
     from dpsplit.approval.inspection import Inspector
     from dpsplit.clients.registry_client import RegistryClient
@@ -85,8 +85,8 @@ def build_approval_options(
 def _run_with_registry(
     runtime: "Runtime", operation: Callable[["RegistryClient"], Awaitable[ResultT]], reason: str = ""
 ) -> ResultT:
-    from dpsplit.accountant.client import check_reason
     from dpsplit.clients.registry_client import RegistryClient
+    from dpsplit.protocol.account_messages import check_reason
 
     check_reason(reason)
     try:

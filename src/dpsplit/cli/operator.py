@@ -12,7 +12,7 @@ from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.accountant.budget_options import BudgetOptions
-    from dpsplit.accountant.client import OperatorClient
+    from dpsplit.administration.operator_client import OperatorClient
     from dpsplit.transport.runtime import Runtime
 
 ResultT = TypeVar("ResultT")
@@ -67,7 +67,7 @@ def run_with_client(
 ) -> ResultT:
     import uvloop
 
-    from dpsplit.accountant.client import open_operator_client
+    from dpsplit.administration.operator_client import open_operator_client
 
     async def run_operation() -> ResultT:
         async with open_operator_client(runtime, allows_rollback=allows_rollback) as client:

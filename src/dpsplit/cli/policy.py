@@ -10,7 +10,7 @@ from dpsplit.cli.option_groups import add_option_groups
 from dpsplit.cli.output import JsonOption, print_json, print_table
 
 if TYPE_CHECKING:
-    from dpsplit.accountant.client import OperatorClient
+    from dpsplit.administration.operator_client import OperatorClient
     from dpsplit.protocol.fleet_statement import ServerAddress
     from dpsplit.transport.runtime import Runtime
 
@@ -55,7 +55,7 @@ def print_statement(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
     """Print the highest statement of this machine and of the servers that answer, and the number that each holds."""
     import uvloop
 
-    from dpsplit.store.statement_publisher import list_servers
+    from dpsplit.administration.statement_publisher import list_servers
     from dpsplit.transport.statement_relay import poll_servers
 
     async def read_numbers() -> list[tuple[str, str, str, int | None]]:
@@ -96,7 +96,7 @@ def publish_servers(
     as_json: JsonOption = False,
 ) -> None:
     """Tell every server and camera to use the servers of this machine's configuration."""
-    from dpsplit.store.statement_publisher import list_configured_addresses
+    from dpsplit.administration.statement_publisher import list_configured_addresses
 
     fleet, servers = runtime.fleet, list_configured_addresses(runtime.configuration)
 

@@ -49,7 +49,7 @@ from dpsplit.protocol.round_messages import (
 )
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
 from dpsplit.store.interface import Store
-from dpsplit.store.numbered_records import read_restore_marker
+from dpsplit.store.records import read_restore_marker
 from dpsplit.transport.runtime import Runtime
 
 _RETRY_DELAY_S = 0.2

@@ -22,8 +22,14 @@ from dpsplit.protocol.round_messages import Manifest, VersionSummary
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
 from dpsplit.store.blobs import delete_blob, delete_keys, get_blob, get_blob_prefix, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Store, Transaction
-from dpsplit.store.numbered_records import build_key, read_restore_marker
-from dpsplit.store.records import decode_record, read_latest_entry, read_record, read_serving_entry
+from dpsplit.store.records import (
+    build_key,
+    decode_record,
+    read_latest_entry,
+    read_record,
+    read_restore_marker,
+    read_serving_entry,
+)
 from dpsplit.transport.credentials import Credentials
 
 RECENT_VERSION_COUNT = 16

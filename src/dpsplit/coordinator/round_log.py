@@ -12,8 +12,7 @@ from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import MAX_LISTED_REJECTION_COUNT, MAX_PAGE_SIZE, RoundOutcome
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, ROUND_KEY, Store, Transaction
-from dpsplit.store.numbered_records import build_key, delete_earlier_blobs
-from dpsplit.store.records import read_record
+from dpsplit.store.records import build_key, delete_earlier_blobs, read_record
 
 RETAINED_OUTCOME_COUNT = 1024
 _OUTCOME_PREFIX = "rounds/outcomes/"

@@ -10,7 +10,7 @@ from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.detector.model import Model, load_initial_model
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.store.interface import Store
-from dpsplit.store.numbered_records import read_restore_marker
+from dpsplit.store.records import read_restore_marker
 from dpsplit.transport.runtime import Runtime
 
 _EARLIER_PACKAGED_DIGESTS = (

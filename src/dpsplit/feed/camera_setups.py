@@ -8,10 +8,9 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from dpsplit.accountant.client import check_reason
 from dpsplit.common.errors import ConflictError
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import AlertKind, ChangeRequest

@@ -7,15 +7,16 @@ from typing import Any
 
 import msgspec
 
-from dpsplit.accountant.client import OperatorClient, retry_unavailable
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.summary import build_device_record, summarize_fleet
+from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.detector.model import Model, load_packaged_model, parse_model
 from dpsplit.feed.camera_setups import list_actions
 from dpsplit.monitoring import camera_guarantees
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_epsilon, convert_cost_to_rho
 from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
+from dpsplit.transport.rpc_client import retry_unavailable
 
 CLAIMS = {
     "proved": (

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from dpsplit.accountant.budget_options import BudgetOptions
-from dpsplit.accountant.client import Enrollment, OperatorClient, open_operator_client
 from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.administration.operator_client import Enrollment, OperatorClient, open_operator_client
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_files_atomically
 from dpsplit.configuration.deployment import Configuration

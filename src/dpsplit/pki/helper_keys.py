@@ -6,7 +6,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric import ec, x25519
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from dpsplit.accountant.client import OperatorClient
+from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import create_private_directory, write_files_atomically
 from dpsplit.configuration.deployment import Configuration

@@ -6,13 +6,14 @@ from collections.abc import Collection
 from cryptography import x509
 
 from dpsplit.accountant import records
-from dpsplit.accountant.client import OperatorClient, retry_unavailable
+from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file
 from dpsplit.pki.authority import Authority
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.transport.credentials import CERTIFICATE_FILE_NAME
+from dpsplit.transport.rpc_client import retry_unavailable
 
 
 async def revoke_credentials(

@@ -8,13 +8,13 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from dpsplit.accountant.client import OperatorClient
+from dpsplit.administration.operator_client import OperatorClient
+from dpsplit.administration.statement_publisher import list_servers
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation, Step
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.messages import Empty
-from dpsplit.store.statement_publisher import list_servers
 
 _PREVIOUS_STEPS: dict[Step, Step] = {"start": "finish", "switch": "start", "finish": "switch"}
 _MAX_NAMED_HOST_COUNT = 10

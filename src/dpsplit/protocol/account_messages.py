@@ -4,10 +4,12 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method
 
+MAX_REASON_LENGTH = 500
 MAX_NAMED_DEVICE_COUNT = 256
 
 _Size = Annotated[float, Meta(ge=1e-6, le=1e6)]
@@ -28,6 +30,13 @@ class OperatorAction(Struct, frozen=True, kw_only=True):
     reason: str = ""
     # By device, or by another subject: the fields that changed, with their new values.
     changes: dict[str, dict[str, bool | int | str]] = {}
+
+
+def check_reason(reason: str) -> None:
+    if len(reason) > MAX_REASON_LENGTH or not reason.isprintable():
+        raise InvalidInputError(
+            f"reason must be one printable line of at most {MAX_REASON_LENGTH} characters, got {reason[:60]!r}"
+        )
 
 
 class CameraSettings(Struct, frozen=True, array_like=True):

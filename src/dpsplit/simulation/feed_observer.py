@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct
 
-from dpsplit.accountant.client import retry_unavailable
 from dpsplit.clients.feed_client import call_any_service, call_feed_service
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import write_file_atomically
@@ -21,7 +20,7 @@ from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountSeries, Co
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest, TrackedFrame
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.fleet import DevicePlan
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
 FILE_NAME = "feed.msgpack"

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import msgspec
 
-from dpsplit.accountant.client import open_operator_client
 from dpsplit.accountant.ledger import Account
+from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.files import write_file_atomically

@@ -1,14 +1,27 @@
 """Typed records in a store. An unknown format is an error, never a default value."""
 
-from typing import TypeVar
+from typing import Literal, TypeVar
+
+from msgspec import Struct
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.protocol.signatures import Signed
+from dpsplit.store.blobs import delete_keys
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Store
 
+RESTORE_KEY = "rounds/restore"
+
 RecordT = TypeVar("RecordT")
+
+
+class RestoreMarker(Struct, frozen=True):
+    """Written by a restore from a backup: lower numbers may have been used by records that the backup lacks."""
+
+    min_version: int = 1
+    min_round_number: int = 1
+    format_version: Literal[1] = 1
 
 
 def decode_record(key: str, value: bytes, record_type: type[RecordT]) -> RecordT:
@@ -34,3 +47,18 @@ async def read_serving_entry(store: Store) -> tuple[ServingVersion, int]:
     """Return the serving version, whose number is 0 if there is none, and the revision of its key."""
     serving, revision = await read_record(store, SERVING_VERSION_KEY, ServingVersion)
     return serving or ServingVersion(0), revision
+
+
+def build_key(prefix: str, number: int) -> str:
+    """Return the key of a round or version. No number is reused, so a stale server deletes no later one's blobs."""
+    return f"{prefix}{number:012d}/"
+
+
+async def read_restore_marker(store: Store) -> RestoreMarker:
+    marker, _ = await read_record(store, RESTORE_KEY, RestoreMarker)
+    return marker or RestoreMarker()
+
+
+async def delete_earlier_blobs(store: Store, prefix: str, number: int) -> None:
+    """Delete everything under `prefix` whose number is below `number`."""
+    await delete_keys(store, prefix, lambda key: key < build_key(prefix, number))

@@ -5,7 +5,8 @@ import contextvars
 import functools
 import logging
 import random
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -38,6 +39,7 @@ DEFAULT_TIMEOUT_S = 3.0
 MAX_ERROR_BYTES = 4096
 KEEPALIVE_TIMEOUT_S = 15
 
+_RETRY_TIMEOUT_S = 10
 _CLIENT_ROLES = (Role.DEVICE, Role.OPERATOR, Role.MONITOR)
 _UNKNOWN_PROCEDURE_TEXT = b"this server has no procedure at"  # how releases 0.1 and 0.2 refuse a later version
 
@@ -228,3 +230,15 @@ def generate_backoff_delays(*, first_delay_s: float = 0.2, max_delay_s: float = 
     while True:
         yield random.uniform(delay_s / 2, delay_s)
         delay_s = min(2 * delay_s, max_delay_s)
+
+
+async def retry_unavailable(operation: Callable[[], Awaitable[ResponseT]]) -> ResponseT:
+    """Repeat an idempotent `operation` for long enough to outlast a store failover."""
+    deadline_s, delays_s = time.monotonic() + _RETRY_TIMEOUT_S, generate_backoff_delays()
+    while True:
+        try:
+            return await operation()
+        except UnavailableError:
+            if time.monotonic() > deadline_s:
+                raise
+            await asyncio.sleep(next(delays_s))

@@ -9,37 +9,35 @@ import contextlib
 import logging
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from dpsplit.accountant import ledger, records
-from dpsplit.accountant.change_log import Confirmation, append_change, list_change_logs, read_last_confirmation
 from dpsplit.accountant.ledger import Account, BudgetPlan
-from dpsplit.common.errors import ConflictError, InvalidInputError, UnavailableError
-from dpsplit.common.tasks import run_concurrently, wait_with_timeout
-from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.privacy.accounting import COST_PER_EPSILON
-from dpsplit.protocol.account_messages import OperatorAction
-from dpsplit.protocol.codec import encode_message
-from dpsplit.store.client import connect_store
-from dpsplit.store.interface import COMPLETE_KEY, MAX_TRANSACTION_KEY_COUNT, ROLLBACK_KEY, Entry, Store, Transaction
-from dpsplit.store.rollback import describe_rollback
-from dpsplit.store.statement_publisher import (
+from dpsplit.administration.change_log import Confirmation, append_change, list_change_logs, read_last_confirmation
+from dpsplit.administration.statement_publisher import (
     StatementChange,
     StoredStatement,
     list_servers,
     read_stored_statement,
     sign_successor,
 )
+from dpsplit.common.errors import ConflictError, InvalidInputError
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.privacy.accounting import COST_PER_EPSILON
+from dpsplit.protocol.account_messages import OperatorAction, check_reason
+from dpsplit.protocol.codec import encode_message
+from dpsplit.store.client import connect_store
+from dpsplit.store.interface import COMPLETE_KEY, MAX_TRANSACTION_KEY_COUNT, ROLLBACK_KEY, Entry, Store, Transaction
+from dpsplit.store.rollback import describe_rollback
 from dpsplit.store.statement_records import HEADER_KEY, encode_statement
-from dpsplit.transport.rpc_client import generate_backoff_delays
+from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers, push_statement
 
-MAX_REASON_LENGTH = 500
-_RETRY_TIMEOUT_S = 10
 _CONFLICT_TIMEOUT_S = 60
 _STATEMENT_POLL_TIMEOUT_S = 2.0  # for which a compromised server can delay its own revocation
 _CONCURRENT_BATCH_COUNT = 32
@@ -48,7 +46,6 @@ _MAX_SHOWN_ERROR_COUNT = 5
 _BATCH_DEVICE_COUNT = MAX_TRANSACTION_KEY_COUNT - 1  # the log entry takes one key
 _LOGGED_FIELDS = ("key_digest", "is_revoked", "training_budget", "planned_frame_count")
 
-ResultT = TypeVar("ResultT")
 _Transition = Callable[[str, Account | None], Account]
 
 _logger = logging.getLogger(__name__)
@@ -70,18 +67,6 @@ async def open_operator_client(runtime: Runtime, *, allows_rollback: bool = Fals
             yield client
     finally:
         await runtime.client.close()
-
-
-async def retry_unavailable(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
-    """Repeat an idempotent `operation` for long enough to outlast a store failover."""
-    deadline_s, delays_s = time.monotonic() + _RETRY_TIMEOUT_S, generate_backoff_delays()
-    while True:
-        try:
-            return await operation()
-        except UnavailableError:
-            if time.monotonic() > deadline_s:
-                raise
-            await asyncio.sleep(next(delays_s))
 
 
 class OperatorClient:
@@ -296,13 +281,6 @@ class OperatorClient:
                 return
             entries = await self._read_entries(entries)
             await self._revoke_replaced_keys(entries, transition, action)
-
-
-def check_reason(reason: str) -> None:
-    if len(reason) > MAX_REASON_LENGTH or not reason.isprintable():
-        raise InvalidInputError(
-            f"reason must be one printable line of at most {MAX_REASON_LENGTH} characters, got {reason[:60]!r}"
-        )
 
 
 def build_log_put(action: OperatorAction) -> dict[str, bytes]:

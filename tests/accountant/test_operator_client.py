@@ -4,7 +4,7 @@ import hashlib
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.accountant.client import Enrollment
+from dpsplit.administration.operator_client import Enrollment
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import Transaction
