@@ -49,3 +49,20 @@ then. Run 1 has three unexplained bursts of 2,000 to 3,700 `edge_unreachable` fr
 the two were apart. Timeouts per 10 s were 468 to 1,483 during the outage, and up to 9,097 during the download. In run 1 they were
 77,000 to 100,000 per 20 s during the outage, as before it, and 184,000 during the download. Downloads still cost about 1% of the
 frames for a minute, through handshakes on the edges' hosts and file writes in shared device processes.
+
+## With the decoy release
+
+The aim was `full_fleet.toml` twice on at most 96 edge cores, and the control plane's faults with 40,000 devices. Neither has a result.
+
+| Step, at 3fa369a | Result |
+| --- | --- |
+| 4,000 devices on eight hosts, four edges with 14 cores | No violation. Worst district 88.6%, 2.3% late, failover of 941 devices in 0.3 s, F1 100%. An edge frame took 82 microseconds and a simulated one 0.84 ms. Reply 0.77, tracks 0.88, cyclist recall 0.84. |
+| Power losses on seven machines with 440 devices: a host of store, accountant and feed service; an edge; half of the devices; all three store hosts | No violation, 14 versions, F1 100%. D5 was 68% and L5 12.5 s, on saturated device hosts. |
+| The full fleet on 172 hosts, at 0b954ed | No report |
+
+We had guessed that a host of 8 cores would carry 500 devices. It saturated, so the full fleet needs about 100 device hosts, or 300
+core-hours for a run. Those hosts were then started about 20 minutes before their command, which wasted about 440 core-hours. The
+machine time ran out ten minutes into the run. Start the hosts and the run together.
+
+A frame costs an edge 82 microseconds in the fleet and about 31 in `edge_capacity.py`. The fleet's figure includes counting, live views,
+uploads and the simulator's recorder, and its workers ran far below capacity, where batches are small. We did not separate these.
