@@ -13,12 +13,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.clients.feed_client import call_any_service, call_feed_service
+from dpsplit.common.errors import UnavailableError
 from dpsplit.feed import database
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport.runtime import Runtime
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
@@ -182,6 +184,35 @@ async def test_a_service_that_a_hung_edge_does_not_answer_never_answers_below_it
             worker.add_frames(WALK)
             await poll_until(lambda: count_crossings_at(room, second), lambda count: count == 2)
             assert await count_crossings_at(room, first) == 2
+
+
+async def test_a_client_leaves_a_service_that_reaches_neither_an_edge_nor_its_peer(tmp_path):
+    is_cut = False
+
+    def wrap_handler(handler):
+        async def handle_call(caller, request):
+            if is_cut and caller.name == "feed":
+                raise UnavailableError("the link is cut")
+            return await handler(caller, request)
+
+        return handle_call
+
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await room.enroll_devices("camera")
+        first, second = room.configuration.feed_services
+        async with room.run_scripted_edge(wrap_handler=wrap_handler) as worker:
+            await room.kill_server()
+            is_cut = True
+            worker.add_frames(WALK)
+            await poll_until(lambda: count_crossings_at(room, second))
+            path = tmp_path / "dpsplit.toml"
+            path.write_text(path.read_text().replace(f"port = {second.port}", f"port = {second.page_port}"))
+            await room.start_server()
+            assert not await count_crossings_at(room, first)
+            runtime = Runtime(room.configuration, Role.MONITOR, "monitor")
+            service, _ = await call_any_service(runtime, messages.QUERY_COUNTS, messages.CountsRequest([0, 2**30]))
+            await runtime.client.close()
+            assert service == second
 
 
 async def test_clients_leave_a_hung_service_with_their_sign_in_and_its_hang_is_listed(tmp_path):

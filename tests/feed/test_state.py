@@ -6,12 +6,13 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.feed import count_copies, database
+from dpsplit.feed import count_copies, count_records, database
 from dpsplit.feed.cameras import FLAG_HOLD_S, list_alert_kinds
 from dpsplit.feed.count_queries import query_counts
 from dpsplit.feed.state import FeedState
@@ -295,6 +296,14 @@ def test_a_peer_copies_a_dead_edge_s_tail_only_if_its_own_tail_differs(service):
         assert find_lacking_coverage() and peer.query_gate().observed_s == [7]
         peer.copy_counts(service)
         assert not find_lacking_coverage() and peer.query_gate().observed_s == [8]
+
+
+def test_a_merge_keeps_the_most_observed_seconds_although_the_other_record_has_more_frames():
+    copied, own = (
+        np.array([(1, 0, 0, 0, frame_count, seconds), (1, 0, 0, 3, frame_count, peak)], count_records.RECORD_DTYPE)
+        for frame_count, seconds, peak in ((20, 0b1111, 4), (21, 0b110001, 3))
+    )
+    assert count_records.select_largest_records(own, copied)[["total", "peak"]].tolist() == [(21, 0b1111), (21, 4)]
 
 
 @pytest.mark.parametrize("flag", FLAGS)

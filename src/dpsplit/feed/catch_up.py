@@ -107,7 +107,8 @@ class CatchUp:
         """Return once every report that any service may have answered from is stored, so that no count decreases.
 
         The time of an edge with a backlog appears as missing. A peer may hold reports that an edge no longer supplies,
-        so the wait then lasts until a poll of a hung edge has failed, and until a new copy is stored.
+        so the wait then lasts until a poll of a hung edge has failed, and until a new copy is stored. A service that
+        reaches neither an edge nor a peer may itself be cut off, so it waits until its client has asked another.
         """
         start_s, edges, peers = time.monotonic(), self._edges.values(), self._peers.values()
         await self.wait_for_start()
@@ -115,7 +116,14 @@ class CatchUp:
         if await wait_with_timeout(self._wait_for_servers(edges, start_s), timeout_s) and (
             any(peer.remaining_count for peer in peers) or not all(edge.is_reachable for edge in edges)
         ):
-            await wait_with_timeout(self._wait_for_servers(peers, start_s), _MAX_COPY_DELAY_S)
+            await wait_with_timeout(self._wait_for_copies(start_s), _MAX_COPY_DELAY_S)
+
+    async def _wait_for_copies(self, time_s: float) -> None:
+        def are_read(servers: dict[str, _ReadProgress]) -> bool:
+            return all(item.is_reachable and item.settled_at_s >= time_s for item in servers.values())
+
+        await self._wait_for_servers(self._peers.values(), time_s)
+        await self._wait_until(lambda: are_read(self._edges) or are_read(self._peers))
 
     async def _follow_edge(self, endpoint: Endpoint) -> NoReturn:
         progress, tail = self._edges.setdefault(endpoint.name, _ReadProgress()), b""

@@ -56,11 +56,18 @@ def sum_records(records: Records) -> Records:
 
 
 def select_largest_records(first: Records, second: Records) -> Records:
-    """Merge two services' sums. Each holds some of the same reports, so the larger of two records is the completer."""
+    """Merge two services' sums. Each holds some of the same reports, so the larger of two values is the completer.
+
+    The total and the peak are selected apart, so that neither decreases when one of the sums grows.
+    """
     records = join_records([first.tobytes(), second.tobytes()])
-    order = np.lexsort([-records["peak"], -records["total"], *(records[name] for name in reversed(_KEY_FIELDS))])
-    records = records.take(order)
-    return records.take(find_starts(records, _KEY_FIELDS))
+    is_seconds = records["series"] & KIND_MASK == SECONDS_KIND
+    peak_sizes = np.where(is_seconds, np.bitwise_count(records["peak"]), records["peak"])
+    keys = [-records["peak"], -records["total"], -peak_sizes, *(records[name] for name in reversed(_KEY_FIELDS))]
+    records = records.take(np.lexsort(keys))
+    largest = records.take(starts := find_starts(records, _KEY_FIELDS))
+    largest["total"] = np.maximum.reduceat(records["total"], starts)
+    return largest
 
 
 def find_starts(records: Records, field_names: Sequence[str]) -> NDArray[np.intp]:
