@@ -106,7 +106,8 @@ class ModelUpdater:
         self._on_change = on_change
         self._problems = ProblemLog(_logger)
         self._newest_model = held.model  # the latest download of either kind, which is the base of the next delta
-        self._minimum_version = self._announced_version = 0
+        self._minimum_version = self._announced_version = self._highest_version = 0
+        self._has_new_version = asyncio.Event()
         self._is_outdated, self._is_withdrawn = asyncio.Event(), asyncio.Event()
         self.is_current = False
         self.held = held
@@ -115,6 +116,9 @@ class ModelUpdater:
     def observe_version(self, version: int) -> None:
         """Take the latest version that an edge has announced."""
         self._announced_version = version
+        if version > self._highest_version:
+            self._highest_version = version
+            self._has_new_version.set()
         if version > self.held.version:
             self._is_outdated.set()
 
@@ -158,6 +162,7 @@ class ModelUpdater:
                 return self.held.model
             base = self._newest_model
             response = await self._download_model(base, lambda: parameters.parent_version, is_parent=True)
+            assert response is not None
             try:
                 build_content = functools.partial(_build_content, base, response)
                 self._newest_model = _verify_content(parameters.parent_digest, build_content)
@@ -168,21 +173,26 @@ class ModelUpdater:
 
     async def _download_version(self, get_minimum_version: Callable[[], int]) -> None:
         delays_s = generate_backoff_delays(first_delay_s=0.05, max_delay_s=_MAX_REFUSAL_DELAY_S)
-        while self.held.version < get_minimum_version() or self._has_withdrawn_approval():
+        while self._needs_download(get_minimum_version()):
             base = self._newest_model
-            response = await self._download_model(base, get_minimum_version, is_parent=False)
+            self._has_new_version.clear()
             try:
-                await self._install_model(base, response)
+                if response := await self._download_model(base, get_minimum_version, is_parent=False):
+                    await self._install_model(base, response)
             except DpsplitError as error:
                 self._handle_failure(self._link.edge, f"its model is refused: {error}")
-                await asyncio.sleep(next(delays_s))
+                await wait_with_timeout(self._has_new_version.wait(), next(delays_s))
+
+    def _needs_download(self, minimum_version: int) -> bool:
+        return self.held.version < minimum_version or self._has_withdrawn_approval()
 
     async def _download_model(
         self, base: Model, get_minimum_version: Callable[[], int], *, is_parent: bool
-    ) -> messages.GetModelResponse:
+    ) -> messages.GetModelResponse | None:
+        """Return None if the held version suffices again, as after a move to an edge that lacks the announced one."""
         delays_s, timeout_s = generate_backoff_delays(first_delay_s=0.05, max_delay_s=2), _MIN_PART_TIMEOUT_S
         download = ModelDownload(base.digest, is_parent=is_parent)
-        while True:
+        while is_parent or self._needs_download(get_minimum_version()):
             if edge := self._link.edge:
                 try:
                     part = await self._runtime.client.call_method(
@@ -195,6 +205,7 @@ class ModelUpdater:
                     timeout_s = min(2 * timeout_s, _MAX_PART_TIMEOUT_S)
                     self._handle_failure(edge, str(error))
             await asyncio.sleep(next(delays_s) if edge else _SESSION_POLL_INTERVAL_S)
+        return None
 
     def _handle_failure(self, edge: Endpoint | None, reason: str) -> None:
         self._problems.log_problem(f"no model from {edge.name if edge else 'the edge'}: {reason}")
