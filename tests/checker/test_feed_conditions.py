@@ -86,6 +86,15 @@ EDGE_WIPE = FaultRecord("wipe_disk", "edge", ["edge-0"], 11, 12)
         ([WIPE, EDGE_KILL], build_answer(31, 1), True),
         ([WIPE, EDGE_KILL], build_answer(26, 1, is_final=True), True),
         ([WIPE, EDGE_WIPE], build_answer(60, 1, is_final=True), False),  # two disks are lost
+        ([EDGE_KILL], build_answer(15, 1, "feed-1"), True),
+        ([EDGE_KILL, FaultRecord("kill", "feed", ["feed-0"], 12, 20)], build_answer(15, 1, "feed-1"), False),
+        ([FaultRecord("partition", "feed", ["feed-1"], 5, 20)], build_answer(15, 1, "feed-1"), True),
+        ([WIPE, FaultRecord("drop_datagrams", "edge", ["edge-0"], 11, 25)], build_answer(15, 1), True),
+        (
+            [EDGE_WIPE, FaultRecord("wipe_disk", "feed", ["feed-1"], 12, 14)],
+            build_answer(60, 1, "feed-1", is_final=True),
+            True,
+        ),
     ],
 )
 def test_a_returned_count_must_outlive_any_one_disk(tmp_path, faults, later, is_violation):

@@ -24,6 +24,7 @@ _MAX_BRIDGED_GAP_S = 3.0
 _MAX_FEED_DELAY_S = 4.0  # beside the lag
 _MAX_LAG_FRAME_COUNT = 15
 _FAULT_MARGIN_S = 5.0
+_HARMLESS_ACTIONS = ("clock_skew", "drop_datagrams", "pause_worker")  # they keep no report from a feed service
 _DISK_ACTIONS = ("wipe_disk", "rollback_disk")
 
 
@@ -96,26 +97,21 @@ def check_counts(
 def _may_lack_counts(earlier: Answer, later: Answer, record: RunRecord) -> bool:
     """Return whether `later` may report as missing what `earlier` returned.
 
-    That takes two faults: a change of service or of its disk, and a source that is lost too or cannot be reached yet.
+    That takes two faults: one that cuts off the copy of the service that returned it, and one that cuts off the edge's.
     """
     start_s, end_s = (answer.time_s - record.start_monotonic_s for answer in (earlier, later))
-    faults = [fault for fault in record.faults if fault.role in ("edge", "feed") and fault.start_s <= end_s]
-    own_losses = [fault for fault in faults if fault.action in _DISK_ACTIONS and later.service_name in fault.names]
-    if later.service_name == earlier.service_name and not any(
-        fault.start_s > start_s - _FAULT_MARGIN_S for fault in own_losses
-    ):
-        return False
-    if {fault.role for fault in faults if fault.action in _DISK_ACTIONS} == {"edge", "feed"}:
-        return True
+    faults = [fault for fault in record.faults if fault.start_s <= end_s and fault.action not in _HARMLESS_ACTIONS]
+    losses = [fault for fault in faults if fault.action in _DISK_ACTIONS]
+    active = [fault for fault in faults if not later.is_final and (fault.end_s or end_s) + _FAULT_MARGIN_S > end_s]
+    recent_losses = [fault for fault in losses if fault.start_s > start_s - _FAULT_MARGIN_S]
+    lacks_service_copy = any(earlier.service_name in fault.names for fault in active + recent_losses)
+    if later.service_name == earlier.service_name:
+        lacks_service_copy = any(earlier.service_name in fault.names for fault in recent_losses)
     # A feed service's own kill or lost disk keeps no edge from it once it answers.
-    blocking = [fault for fault in faults if fault.role == "edge" or fault.action not in ("kill", *_DISK_ACTIONS)]
-    if any(fault.role == "edge" and fault.action in _DISK_ACTIONS for fault in faults):
-        blocking = faults  # a peer may hold the only copy
-    else:
-        blocking = [fault for fault in blocking if fault.role == "edge" or later.service_name in fault.names]
-    return not later.is_final and any(
-        fault.end_s is None or fault.end_s + _FAULT_MARGIN_S > end_s for fault in blocking
+    lacks_edge_copy = any(fault.role == "edge" for fault in active + losses) or any(
+        later.service_name in fault.names and fault.action not in ("kill", *_DISK_ACTIONS) for fault in active
     )
+    return lacks_service_copy and lacks_edge_copy
 
 
 def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, summary: Summary) -> None:
