@@ -25,7 +25,6 @@ TIME_LIMIT_MS = round((REPLY_TIMEOUT_S - RELEASE_OFFSET_S) * 1000)
 WARMUP_S = 2.0
 _DRAIN_S = 0.5
 _CHECKED_DEVICE_COUNT = 4
-_MAX_CHECKED_GAP_S = 1.5
 _TICK_S = 0.001
 _UNANSWERED, _WITHHELD = -1, -2
 
@@ -167,23 +166,16 @@ async def _generate_load(connect, workload, fps, duration_s, has_backoff, barrie
     is_measured = times_s >= WARMUP_S
     # A lost reply hides whether the server ran the release, so only devices with every reply are checked.
     unanswered_indexes = {schedule[row][1] for row, status in enumerate(statuses) if status == _UNANSWERED}
-    checked = {
-        index: _cut_at_silence(sorted(answer), fps * get_relative_rate(index))
-        for index, answer in answers.items()
-        if index not in unanswered_indexes
-    }
+    checked = {index: sorted(answer) for index, answer in answers.items() if index not in unanswered_indexes}
     return (
         ((np.array(reply_times_s) - start_s - times_s) * 1000)[is_measured],
         np.array(statuses)[is_measured],
         sum(map(len, checked.values())),
-        sum(count_wrong_replies(workload, index, answer) for index, answer in checked.items()),
+        sum(
+            count_wrong_replies(workload, index, answer, fps * get_relative_rate(index))
+            for index, answer in checked.items()
+        ),
     )
-
-
-def _cut_at_silence(answers: list[tuple[int, bytes]], fps: float) -> list[tuple[int, bytes]]:
-    """An edge flushes the head's waiting frames after 2 s without a served release, which changes later replies."""
-    gaps_s = np.diff([frame_index for frame_index, _ in answers]) / fps
-    return answers[: 1 + min(np.flatnonzero(gaps_s > _MAX_CHECKED_GAP_S), default=len(answers))]
 
 
 async def _send_heartbeats(senders: dict[int, Send]) -> None:

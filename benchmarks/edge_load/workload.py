@@ -1,5 +1,6 @@
 """Real releases of synthetic clips, at the costs that the noise controller chose, and the head's own answers."""
 
+import itertools
 import random
 import time
 from dataclasses import dataclass
@@ -26,6 +27,7 @@ from dpsplit.tracking.head import Head, compile_head
 
 import numpy as np
 
+_MIN_FLUSH_GAP_S = 1.5
 CLIP_COUNT = 32
 CLIP_FRAME_COUNT = 300
 # Clip i of the fixed and of the moving cameras has objects in view for the fraction (i + 1) ** -skew of the time.
@@ -114,14 +116,29 @@ def run_head(
     return [reply[:size].tobytes() for reply, size in zip(replies, sizes.tolist(), strict=True)]
 
 
-def count_wrong_replies(workload: Workload, device_index: int, answers: list[tuple[int, bytes]]) -> int:
-    """Run one device's answered releases, as (frame index, reply), through the head alone, and compare."""
+def count_wrong_replies(workload: Workload, device_index: int, answers: list[tuple[int, bytes]], fps: float) -> int:
+    """Run one device's answered releases, as (frame index, reply), through the head alone, and compare.
+
+    An edge flushes the head's waiting frames about 2 s after the last served release, which changes later replies.
+    Its timer is not visible here, so each gap that is long enough may hold a flush or not.
+    """
     if not answers:
         return 0
     headers, releases = zip(*(workload.get_release(device_index, index) for index, _ in answers), strict=True)
-    head, payloads = create_head(1, headers[0].sequence), [release.payload for release in releases]
-    expected = run_head(head, workload.spec, [0] * len(answers), list(headers), payloads)
-    return sum(reply != answer for reply, (_, answer) in zip(expected, answers, strict=True))
+
+    def list_mismatches(flush_indexes: set[int]) -> list[bool]:
+        head, expected = create_head(1, headers[0].sequence), []
+        for start, end in itertools.pairwise([0, *sorted(flush_indexes), len(answers)]):
+            payloads = [release.payload for release in releases[start:end]]
+            expected += run_head(head, workload.spec, [0] * len(payloads), list(headers[start:end]), payloads)
+            head.flush_sessions([0])
+        return [reply != answer for reply, (_, answer) in zip(expected, answers, strict=True)]
+
+    gaps_s = np.diff([frame_index for frame_index, _ in answers]) / fps
+    flush_indexes = set((1 + np.flatnonzero(gaps_s > _MIN_FLUSH_GAP_S)).tolist())
+    for index in sorted(flush_indexes):
+        flush_indexes = min(flush_indexes, flush_indexes - {index}, key=list_mismatches)
+    return sum(list_mismatches(flush_indexes))
 
 
 def measure_inference_rate(workload: Workload, session_count: int = 1024) -> float:

@@ -14,7 +14,7 @@ def test_noise_reaches_the_edge_result_and_no_baseline():
     assert (report["epsilon_per_frame"], noisy_report["epsilon_per_frame"]) == (32, 8)
     assert report["box_count"] >= report["image_count"] == 48
     assert all(0 <= report[name]["map50"] <= 1 for name in RESULT_NAMES)
-    assert noisy_report["edge"]["map50"] < report["edge"]["map50"] - 0.1
+    assert noisy_report["edge"]["map50"] < report["edge"]["map50"] * 2 / 3
     for name in ("local", "best_local_only"):
         assert noisy_report[name] == report[name]
     assert noisy_report["noise_free"]["map50"] > 0.5

@@ -9,17 +9,21 @@ from hypothesis import strategies as st
 
 from dpsplit.detector.frames import PADDING_VALUE
 from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
+from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.camera_state import CameraStateMachine, SourceKind
 from dpsplit.device.frames import Frame, Reason
 from dpsplit.device.link_messages import TicksPaused
 from dpsplit.device.pacing import Pacing
+from dpsplit.device.training_data import UpdateSource
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, draw_objects
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile
+from dpsplit.privacy.update_mechanism import UpdateMechanism
+from dpsplit.scenes.clips import SceneSettings, render_clip
 
 PROFILE = get_profile("balanced")
 LIMITS = compute_limits(PROFILE, fps=15)
@@ -140,6 +144,28 @@ def test_training_frame_is_masked_and_comes_with_its_predecessor():
         camera.submit_frame()
     [frame] = camera.machine.training_frames
     assert [set(np.unique(pixels)) for pixels in frame[:2]] == [{2, PADDING_VALUE}, {3, PADDING_VALUE}]
+
+
+def test_update_depends_only_on_the_unmasked_pixels_of_its_own_frames():
+    def compute_update(images):
+        camera = Camera()
+        detector = camera.machine.detector
+        detector.view = CameraView(fps=15, warp_secret=None, masks=((33, 81, 90, 150),))
+        for index, pixels in enumerate(images):
+            camera.issue_request(is_training_frame=index == 3)
+            camera.machine.submit_frame(Frame(index, index / 15, camera.now_s, pixels))
+        value_count = len(detector.model.get_trainable_vector())
+        mechanism = UpdateMechanism(clip_norm=1, noise_multiplier=2, planned_count=200, value_count=value_count)
+        source = UpdateSource(load_graphs(), None, detector.view.letterbox)
+        return source.compute_update(detector.model, camera.machine.training_frames, mechanism).tolist()
+
+    images = render_clip(SceneSettings(3, 4, "day", True)).frames
+    expected_update, other_images = compute_update(images), images.copy()
+    other_images[:, 81:150, 33:90] ^= 255
+    other_images[:2] = 0
+    assert compute_update(other_images) == expected_update
+    other_images[:, 81:150, 90] ^= 255
+    assert compute_update(other_images) != expected_update
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 0, 1e30])

@@ -9,6 +9,7 @@ from dpsplit.detector.gradients import GradientFunction, build_examples
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
+from dpsplit.detector.teacher import label_frames
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.scenes.training_samples import render_training_sample
 
@@ -46,6 +47,19 @@ def test_noise_alone_does_not_accumulate_while_the_budgets_run_low(device_count)
     assert deviations[-1] < 1.15 * deviations[499]
 
 
+@pytest.mark.parametrize("noise_multiplier", [8**0.5, 8, 64])
+def test_noise_in_a_step_does_not_grow_with_the_noise_multiplier(noise_multiplier):
+    noise = {"noise_sigma": 2**0.5 * noise_multiplier / 200, "noise_multiplier": noise_multiplier}
+    rate = optimizer.compute_rate(**noise, round_index=0, planned_round_count=None)
+    assert 0 < rate * noise["noise_sigma"] < 2 * optimizer.REFERENCE_NOISE_SIGMA
+
+
+def test_direction_that_changes_the_public_loss_is_damped():
+    zero, one = np.zeros(1), np.ones(1)
+    step, damped_step = (optimizer.propose_step(zero, one, anchor, step_size=2, rate=1) for anchor in (zero, -one))
+    assert step < damped_step == pytest.approx(0.8 * step)
+
+
 def test_public_data_alone_does_not_move_the_base_model(deployment):
     trained = apply_sum(ModelBuilder(deployment.configuration), np.zeros(MECHANISM.value_count, np.int64))
     assert (trained.step_fraction, trained.model.get_trainable_vector().any()) == (1, False)
@@ -57,17 +71,31 @@ def test_step_that_raises_the_validation_loss_is_dropped(deployment):
     assert (trained.step_fraction, trained.model.get_trainable_vector().any()) == (0, False)
 
 
-def test_rounds_lower_the_loss_on_other_foggy_clips_and_keep_the_history(deployment):
+def measure_loss_ratio_in_fog(deployment, *, is_self_labelled):
+    """Run five rounds, and return the loss on the true labels of other clips, relative to the base model's."""
     builder, network, model = ModelBuilder(deployment.configuration), Network(GRAPHS, MODEL), MODEL
-    clips = [
-        build_examples(network, render_training_sample(seed, is_moving=True, condition="fog")) for seed in range(40)
-    ]
+    samples = [render_training_sample(seed, is_moving=True, condition="fog") for seed in range(40)]
+    if is_self_labelled:
+        samples[:30] = [sample._replace(labels=label_frames(network, sample.pairs)) for sample in samples[:30]]
+    clips = [build_examples(network, sample) for sample in samples]
     for round_index in range(5):
         function = GradientFunction(GRAPHS, model)
-        updates = [MECHANISM.clip_update(function.compute_gradient(clip)[1]) for clip in clips[6 * round_index :][:6]]
+        updates = [
+            MECHANISM.clip_update(function.compute_gradient(clip, protects_priority_class=is_self_labelled)[1])
+            for clip in clips[6 * round_index :][:6]
+        ]
         steps = 100 * sum(updates) + MECHANISM.sample_full_noise() + MECHANISM.sample_full_noise()
         model = apply_sum(builder, steps, model, round_index).model
+    assert model.get_trainable_vector().any() and model.get_history_digest() == MODEL.get_history_digest()
     examples = [example for clip in clips[30:] for example in clip]
     loss, base_loss = (GradientFunction(GRAPHS, entry).compute_gradient(examples)[0] for entry in (model, MODEL))
-    assert loss < 0.98 * base_loss
-    assert model.get_history_digest() == MODEL.get_history_digest()
+    return loss / base_loss
+
+
+def test_rounds_lower_the_loss_on_other_foggy_clips_and_keep_the_history(deployment):
+    assert measure_loss_ratio_in_fog(deployment, is_self_labelled=False) < 0.98
+
+
+def test_rounds_without_labels_keep_the_loss_in_fog_within_two_percent(deployment):
+    """These rounds gain only on real footage, which benchmarks/federated_gain.py measures."""
+    assert measure_loss_ratio_in_fog(deployment, is_self_labelled=True) < 1.02
