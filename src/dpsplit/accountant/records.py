@@ -58,17 +58,8 @@ def decode_entries(entries: Mapping[str, Entry]) -> list[Account]:
 
 
 async def iterate_accounts(store: Store) -> AsyncIterator[list[Account]]:
-    async for entries in iterate_account_entries(store):
+    async for entries in store_records.iterate_current_pages(store, ACCOUNT_PREFIX):
         yield decode_entries(entries)
-
-
-async def iterate_account_entries(store: Store) -> AsyncIterator[dict[str, Entry]]:
-    """Yield every account in name order, in pages. They share no snapshot, so the scan has no time limit."""
-    after_key, is_last = "", False
-    while not is_last:
-        entries, is_last = await store.read_page(ACCOUNT_PREFIX, after_key)
-        after_key = next(reversed(entries), "")
-        yield entries
 
 
 async def read_accounts(store: Store) -> dict[str, Account]:

@@ -30,7 +30,6 @@ from dpsplit.store.batching import Batcher
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
 from dpsplit.store.rollback import describe_rollback
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
@@ -52,7 +51,6 @@ class ChargeCommitted(Event):
 
 class _AccountState(NamedTuple):
     account: Account
-    is_offloading_stopped: bool
     is_lease_expired: bool
 
 
@@ -82,7 +80,7 @@ def _build_shared_reader(read_value: Callable[[], Awaitable[_ValueT]]) -> Batche
     async def read_values(items: list[None]) -> list[_ValueT]:
         return [await read_value()] * len(items)
 
-    return Batcher(read_values, lambda items: len(list(items)), max_running_count=2, max_wait_s=DEFAULT_TIMEOUT_S)
+    return Batcher(read_values, max_running_count=2)
 
 
 class _Accountant:
@@ -109,13 +107,13 @@ class _Accountant:
         self, caller: Identity, request: budget_messages.OpenIncarnationRequest
     ) -> budget_messages.OpenIncarnationResponse:
         required_version, restore_version, serving_version = await self._version_batcher.submit_item(None)
-        if held := self._find_evidence(
-            request.held_version, messages.ModelVersion, lambda held: held.version > required_version
+        if model := self._find_evidence(
+            request.held_version, messages.ModelVersion, lambda model: model.version > required_version
         ):
             await self._report_rollback(
-                f"device {caller.name} holds model version {held.version}, and the store's latest is {required_version}"
+                f"device {caller.name} holds model version {model.version}; the store's latest is {required_version}"
             )
-        account, _, is_lease_expired = await self._update_account(
+        account, is_lease_expired = await self._update_account(
             caller,
             lambda state: ledger.open_incarnation(
                 state.account, request, is_lease_expired=state.is_lease_expired, restore_version=restore_version
@@ -139,10 +137,10 @@ class _Accountant:
     async def reserve_budget(
         self, caller: Identity, request: budget_messages.ReserveBudgetRequest
     ) -> budget_messages.ReserveBudgetResponse:
-        account, _, _ = await self._update_account(
+        account, _ = await self._update_account(
             caller,
             lambda state: ledger.reserve_budget(
-                state.account, request, is_offloading_stopped=state.is_offloading_stopped
+                state.account, request, is_offloading_stopped=self._runtime.fleet.statement.is_offloading_stopped
             ),
             held_grant=request.held_grant,
             renews_lease=True,
@@ -231,8 +229,7 @@ class _Accountant:
             if fleet.is_revoked(caller):  # the operator's write of the account is still to come
                 raise PermissionDeniedError(f"device {caller.name} is revoked")
             lease_s = max(account.lease_s, budget_messages.MIN_LEASE_S)
-            is_stopped = fleet.statement.is_offloading_stopped
-            state = _AccountState(account, is_stopped, self._lease_clock.is_expired(entry.revision, lease_s=lease_s))
+            state = _AccountState(account, self._lease_clock.is_expired(entry.revision, lease_s=lease_s))
             new_account = transition(state)
             if new_account == account and not renews_lease:
                 return state

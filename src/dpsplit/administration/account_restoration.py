@@ -79,12 +79,12 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
         for change in changes
         if not any(key.startswith(records.LOG_PREFIXES) and key in values for key in change.puts)
     ]
-    revoked_key_digests = set().union(*(signed.decode_device_keys() for signed in statements))
+    revoked_device_keys = set().union(*(signed.decode_device_keys() for signed in statements))
     for change in changes:
         for key, value in change.puts.items():
             if key.startswith(records.ACCOUNT_PREFIX) and key in merged:
                 earlier, later = (records.decode_record(key, item, Account) for item in (merged[key], value))
-                value = encode_message(_merge_accounts(earlier, later, revoked_key_digests))
+                value = encode_message(_merge_accounts(earlier, later, revoked_device_keys))
             if key.startswith(records.MODEL_ACTION_PREFIX) or not key.startswith("models/"):
                 merged[key] = value
     return merged | select_highest_statement(statements)
@@ -156,17 +156,17 @@ def _restore_account(
     )
 
 
-def _merge_accounts(earlier: Account, later: Account, revoked_key_digests: Container[bytes]) -> Account:
+def _merge_accounts(earlier: Account, later: Account, revoked_device_keys: Container[bytes]) -> Account:
     """The operator may have read `later` before the backup's snapshot, so each counter takes the larger value."""
     counters = {name: max(getattr(earlier, name), getattr(later, name)) for name in _COUNTER_NAMES}
-    key_digest = earlier.key_digest if later.key_digest in revoked_key_digests else later.key_digest
+    key_digest = earlier.key_digest if later.key_digest in revoked_device_keys else later.key_digest
     frozen_ledgers = filter(None, (later.frozen, earlier.frozen))
     return replace(
         later,
         usage=later.usage or earlier.usage,
         frozen=max(frozen_ledgers, key=lambda item: (item.feature_budget, item.feature_spend), default=None),
         key_digest=key_digest,
-        is_revoked=key_digest in revoked_key_digests,
+        is_revoked=key_digest in revoked_device_keys,
         frame_limits={**earlier.frame_limits, **later.frame_limits},
         weakest_settings=ledger.merge_weakest_settings(earlier.weakest_settings, later.weakest_settings),
         has_unreported_runs=earlier.has_unreported_runs or later.has_unreported_runs,

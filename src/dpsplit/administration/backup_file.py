@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from dpsplit.accountant.records import ACCOUNT_PREFIX, iterate_account_entries
+from dpsplit.accountant.records import ACCOUNT_PREFIX
 from dpsplit.administration.counts import merge_count_pages, read_count_pages
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.files import open_file_atomically
@@ -16,10 +16,12 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX
 from dpsplit.protocol.count_messages import HourPage
 from dpsplit.store.interface import COMPLETE_KEY, LATEST_VERSION_KEY, ROLLBACK_KEY, Entry, Store
+from dpsplit.store.records import iterate_current_pages
 from dpsplit.transport.runtime import Runtime
 
 FORMAT_VERSION = 2  # version 1 has no counts
 _HEADER_NAME = "header.json"
+_STORE_DIRECTORY = "pages"
 _COUNTS_DIRECTORY = "counts"
 _MAX_MEMBER_BYTES = 2**23
 
@@ -55,7 +57,7 @@ async def write_backup(runtime: Runtime, store: Store, path: Path, *, includes_c
             page = encode_message(
                 {key: entry.value for key, entry in entries.items() if not key.startswith(TOKEN_PREFIX)}
             )
-            archive.writestr(_get_page_name(page_count), page)
+            archive.writestr(_get_page_name(_STORE_DIRECTORY, page_count), page)
             digest.update(page)
             key_count, page_count = key_count + len(entries), page_count + 1
         deployment_id = runtime.credentials.trust.deployment_id
@@ -71,7 +73,7 @@ async def _write_counts(runtime: Runtime, archive: zipfile.ZipFile, header: Back
     digest, page_count, problem = hashlib.sha256(), 0, None
     try:
         async for page in read_count_pages(runtime):
-            archive.writestr(_get_page_name(page_count, _COUNTS_DIRECTORY), content := encode_message(page))
+            archive.writestr(_get_page_name(_COUNTS_DIRECTORY, page_count), content := encode_message(page))
             digest.update(content)
             page_count += 1
     except DpsplitError as error:
@@ -88,7 +90,7 @@ async def _iterate_pages(store: Store) -> AsyncIterator[dict[str, Entry]]:
     """
     async for entries in store.iterate_pages("", excluded_prefix=ACCOUNT_PREFIX):
         yield entries
-    async for entries in iterate_account_entries(store):
+    async for entries in iterate_current_pages(store, ACCOUNT_PREFIX):
         yield entries
 
 
@@ -102,38 +104,40 @@ def read_header(path: Path) -> BackupHeader:
 
 
 def read_verified_pages(path: Path, header: BackupHeader) -> Iterator[dict[str, bytes]]:
-    """Yield every page. After the last, raise unless their digest is the header's."""
-    digest = hashlib.sha256()
-    with _open_archive(path) as archive:
-        for index in range(header.page_count):
-            digest.update(content := _read_member(archive, _get_page_name(index)))
-            yield decode_message(content, dict[str, bytes])
-    if digest.hexdigest() != header.sha256:
-        raise InvalidInputError(f"{path}: the pages have the digest {digest.hexdigest()}, not {header.sha256}")
+    _verify_pages(path, _STORE_DIRECTORY, header.page_count, header.sha256)
+    return read_pages(path, range(header.page_count))
+
+
+def read_pages(path: Path, indexes: Iterable[int]) -> Iterator[dict[str, bytes]]:
+    return (decode_message(content, dict[str, bytes]) for content in _read_contents(path, _STORE_DIRECTORY, indexes))
 
 
 async def restore_counts(runtime: Runtime, path: Path) -> str:
     """Merge the backup's counts into a feed service, and return its name. No count is lowered or doubled."""
-    header, digest = read_header(path), hashlib.sha256()
+    header = read_header(path)
     if header.deployment_id != runtime.credentials.trust.deployment_id:
         raise InvalidInputError(f"{path} is a backup of another deployment")
+    _verify_pages(path, _COUNTS_DIRECTORY, header.count_page_count, header.counts_sha256)
 
-    def read_contents() -> Iterator[bytes]:
-        with _open_archive(path) as archive:
-            for index in range(header.count_page_count):
-                yield _read_member(archive, _get_page_name(index, _COUNTS_DIRECTORY))
+    def read_hour_pages() -> Iterator[HourPage]:
+        for content in _read_contents(path, _COUNTS_DIRECTORY, range(header.count_page_count)):
+            yield decode_message(content, HourPage)
 
-    for content in read_contents():
+    return await merge_count_pages(runtime, read_hour_pages)
+
+
+def _verify_pages(path: Path, directory: str, page_count: int, expected_sha256: str) -> None:
+    digest = hashlib.sha256()
+    for content in _read_contents(path, directory, range(page_count)):
         digest.update(content)
-    if digest.hexdigest() != header.counts_sha256:
-        raise InvalidInputError(f"{path}: the counts have the digest {digest.hexdigest()}, not {header.counts_sha256}")
-    return await merge_count_pages(runtime, lambda: (decode_message(item, HourPage) for item in read_contents()))
+    if digest.hexdigest() != expected_sha256:
+        raise InvalidInputError(f"{path}: the {directory} have the digest {digest.hexdigest()}, not {expected_sha256}")
 
 
-def read_pages(path: Path, indexes: Iterable[int]) -> Iterator[dict[str, bytes]]:
+def _read_contents(path: Path, directory: str, indexes: Iterable[int]) -> Iterator[bytes]:
     with _open_archive(path) as archive:
         for index in indexes:
-            yield decode_message(_read_member(archive, _get_page_name(index)), dict[str, bytes])
+            yield _read_member(archive, _get_page_name(directory, index))
 
 
 def _read_member(archive: zipfile.ZipFile, name: str) -> bytes:
@@ -144,7 +148,7 @@ def _read_member(archive: zipfile.ZipFile, name: str) -> bytes:
     return content
 
 
-def _get_page_name(index: int, directory: str = "pages") -> str:
+def _get_page_name(directory: str, index: int) -> str:
     return f"{directory}/{index:06d}.msgpack"
 
 

@@ -38,6 +38,7 @@ from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
+from dpsplit.store.records import iterate_current_pages
 from dpsplit.store.statement_records import decode_statement, list_statements
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
@@ -94,10 +95,7 @@ async def reconcile_store(
 async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResult:
     runtime, store, configuration = client.runtime, client.store, client.runtime.configuration
     writer = await start_fenced_writer(store)
-    after_key, is_last = "", False
-    while not is_last:
-        entries, is_last = await store.read_page("", after_key)
-        after_key = next(reversed(entries), "")
+    async for entries in iterate_current_pages(store, ""):
         await writer.write_values(dict.fromkeys(entries))
     writer = await start_fenced_writer(store)
     for page in read_pages(plan.path, plan.copied_page_indexes):

@@ -107,7 +107,6 @@ def restore_store(
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into a new store, and charge every device the most that it can have spent since."""
-    from dpsplit.administration.backup_file import read_header
     from dpsplit.administration.restore import restore_backup
     from dpsplit.administration.restore_plan import plan_restore
 
@@ -117,7 +116,7 @@ def restore_store(
         stderr_console.print(f"Repeating the operator's changes since the backup from {log_path}", soft_wrap=True)
     result = _run_restore(runtime, configuration_path, lambda: restore_backup(runtime, plan), resets_data=True)
     _print_result(result, as_json)
-    if read_header(path).count_page_count:
+    if plan.header.count_page_count:
         try:
             stderr_console.print(f"The counts are merged into those of {merge_counts(runtime, path)}.")
         except DpsplitError as error:
@@ -198,17 +197,10 @@ def _print_result(result: "RestoreResult", as_json: bool) -> None:
         print_json(dataclasses.asdict(result))
         return
     print(f"Restored {result.device_count:,} accounts, and repeated {result.repeated_action_count:,} later actions.")
+    epsilon, rho = result.max_feature_charge / COST_PER_EPSILON, convert_cost_to_rho(result.max_training_charge)
     for name, charge, exhausted_count in (
-        (
-            "Feature",
-            f"epsilon {format_number(result.max_feature_charge / COST_PER_EPSILON)}",
-            result.feature_exhausted_count,
-        ),
-        (
-            "Training",
-            f"rho {format_number(convert_cost_to_rho(result.max_training_charge))}",
-            result.training_exhausted_count,
-        ),
+        ("Feature", f"epsilon {format_number(epsilon)}", result.feature_exhausted_count),
+        ("Training", f"rho {format_number(rho)}", result.training_exhausted_count),
     ):
         print(
             f"{name} budgets were charged up to {charge} for "

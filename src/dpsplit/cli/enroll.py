@@ -279,6 +279,8 @@ def revoke_devices(
     print_changes("revoked", changed_names, len(subjects), as_json=as_json)
     if role in (Role.ACCOUNTANT, Role.COORDINATOR, Role.STORE):
         stderr_console.print(f"A leaked {role}'s keys stay useful until `dpsplit rotate` has finished.")
+    if role is Role.STORE:
+        stderr_console.print("etcd accepts this key until then, so admit only trusted members to each peer_port.")
 
 
 def open_authority(configuration_path: Path, directory: Path | None) -> "Authority":

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from dpsplit.cli.confirmation import YesOption, confirm_changes
+from dpsplit.cli.control_room import run_calls
 from dpsplit.cli.operator import ReasonOption, build_operator_runtime, run_with_client
 from dpsplit.cli.option_groups import add_option_groups
 from dpsplit.cli.output import JsonOption, print_json, print_table
@@ -53,20 +54,15 @@ _add_switch_command(rounds_app, "resume", "End a pause.", "rounds are not paused
 @add_option_groups(runtime=build_operator_runtime)
 def print_statement(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
     """Print the highest statement of this machine and of the servers that answer, and the number that each holds."""
-    import uvloop
-
     from dpsplit.administration.statement_publisher import list_servers
     from dpsplit.transport.statement_relay import poll_servers
 
     async def read_numbers() -> list[tuple[str, str, str, int | None]]:
-        try:
-            await poll_servers(runtime, list_servers(runtime))  # this can add servers
-            numbers = await poll_servers(runtime, servers := list_servers(runtime))
-        finally:
-            await runtime.client.close()
+        await poll_servers(runtime, list_servers(runtime))  # this can add servers
+        numbers = await poll_servers(runtime, servers := list_servers(runtime))
         return [(item.role, item.name, f"{item.host}:{item.port}", numbers.get(item)) for item in servers]
 
-    rows, fleet = uvloop.run(read_numbers()), runtime.fleet
+    rows, fleet = run_calls(runtime, read_numbers()), runtime.fleet
     summary = {
         "number": fleet.statement.number,
         "revoked_device_count": len(fleet.revoked_device_keys),

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from dpsplit.cli.confirmation import YesOption, confirm_changes
+from dpsplit.cli.control_room import run_calls
 from dpsplit.cli.operator import build_operator_runtime
 from dpsplit.cli.option_groups import add_option_groups
 from dpsplit.cli.output import ConfigurationOption
@@ -22,25 +23,20 @@ app = typer.Typer(help="Maintain an etcd store.", no_args_is_help=True)
 @add_option_groups(runtime=build_operator_runtime)
 def compact_members(*, runtime: "Runtime") -> None:
     """Drop superseded values and shrink each member's file, one member at a time. A running backup starts over."""
-    import uvloop
-
     from dpsplit.protocol.identity import Role
     from dpsplit.protocol.messages import Empty
     from dpsplit.store.etcd.messages import COMPACT_MEMBER
     from dpsplit.store.etcd.space import COMPACTION_TIMEOUT_S
 
     async def compact_each_member() -> None:
-        try:
-            for member in runtime.fleet.get_endpoints(Role.STORE):
-                used_bytes = await runtime.client.call_method(
-                    member, COMPACT_MEMBER, Empty(), timeout_s=2 * COMPACTION_TIMEOUT_S
-                )
-                print(f"{member.name} uses {used_bytes / 2**20:,.0f} MiB", flush=True)
-        finally:
-            await runtime.client.close()
+        for member in runtime.fleet.get_endpoints(Role.STORE):
+            used_bytes = await runtime.client.call_method(
+                member, COMPACT_MEMBER, Empty(), timeout_s=2 * COMPACTION_TIMEOUT_S
+            )
+            print(f"{member.name} uses {used_bytes / 2**20:,.0f} MiB", flush=True)
 
     _require_etcd(runtime.configuration)
-    uvloop.run(compact_each_member())
+    run_calls(runtime, compact_each_member())
 
 
 @app.command("rejoin")

@@ -54,20 +54,16 @@ async def enroll_helper(client: OperatorClient, authority: Authority, reason: st
     if not (helper := configuration.aggregation_helper) or not helper.public_keys:
         raise InvalidInputError("aggregation_helper.public_keys is not set; `dpsplit init-helper` prints its value")
     directory = configuration.get_credentials_directory(Role.AGGREGATION_HELPER, helper.name)
-    _reject_private_keys(directory)
-    action = client.build_action("enroll_helper", reason)
-    action.changes[helper.name] = {"public_keys": helper.public_keys}
-    await client.log_action(action)
-    write_helper_certificate(authority, configuration)
-    return directory
-
-
-def _reject_private_keys(directory: Path) -> None:
     if file_names := [name for name in (KEY_FILE_NAME, ROLE_KEY_FILE_NAME) if (directory / name).exists()]:
         raise InvalidInputError(
             f"{directory}: holds a helper's private keys ({', '.join(file_names)}), which the fleet's operator must "
             "not have; delete the directory, and use the keys from `dpsplit init-helper` on another party's machine"
         )
+    action = client.build_action("enroll_helper", reason)
+    action.changes[helper.name] = {"public_keys": helper.public_keys}
+    await client.log_action(action)
+    write_helper_certificate(authority, configuration)
+    return directory
 
 
 def write_helper_certificate(authority: Authority, configuration: Configuration) -> None:

@@ -12,11 +12,10 @@ from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.administration.statement_publisher import list_servers
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation, Step
+from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation, Step, get_step
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.messages import Empty
 
-_PREVIOUS_STEPS: dict[Step, Step] = {"start": "finish", "switch": "start", "finish": "switch"}
 _MAX_NAMED_HOST_COUNT = 10
 
 
@@ -42,8 +41,7 @@ async def advance_rotation(
     rotation = authority.rotation
     current_step = rotation.step if rotation else "finish"
     if rotation is None or current_step != step:
-        if current_step != _PREVIOUS_STEPS[step]:
-            next_step = next(name for name, previous in _PREVIOUS_STEPS.items() if previous == current_step)
+        if step != (next_step := get_step(authority.number + 1)):
             raise ConflictError(f"the next step is `dpsplit rotate {next_step}`, not {step}")
         if rotation and step != "start" and (names := await list_lagging_hosts(client, rotation)):
             if confirm_lagging_hosts is None:

@@ -8,7 +8,6 @@ from dpsplit.store.interface import (
     MAX_VALUE_BYTES,
     ROUND_KEY,
     SERVING_VERSION_KEY,
-    WRITABLE_PREFIXES,
     Transaction,
 )
 
@@ -16,17 +15,18 @@ MAX_KEY_BYTES = 512
 # Keys are ASCII, so every key with a given prefix sorts below that prefix followed by this character.
 PREFIX_END = "\x7f"
 
-WRITE_PREFIXES = {**WRITABLE_PREFIXES, Role.OPERATOR: ("",)}
+# The only key prefixes that a role can write.
+WRITE_PREFIXES = {
+    Role.ACCOUNTANT: ("accounts/",),
+    Role.COORDINATOR: ("rounds/", "models/"),
+    Role.AGGREGATION_HELPER: ("answers/",),
+    Role.FEED: ("feed/",),
+    Role.OPERATOR: ("",),
+}
 READ_PREFIXES = {
     **WRITE_PREFIXES,
-    Role.ACCOUNTANT: (
-        *WRITABLE_PREFIXES[Role.ACCOUNTANT],
-        "policy/",
-        LATEST_VERSION_KEY,
-        SERVING_VERSION_KEY,
-        ROUND_KEY,
-    ),
-    Role.COORDINATOR: (*WRITABLE_PREFIXES[Role.COORDINATOR], *WRITABLE_PREFIXES[Role.ACCOUNTANT]),
+    Role.ACCOUNTANT: ("accounts/", "policy/", LATEST_VERSION_KEY, SERVING_VERSION_KEY, ROUND_KEY),
+    Role.COORDINATOR: ("rounds/", "models/", "accounts/"),
 }
 
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import collections
+import itertools
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
 from dpsplit.common.errors import UnavailableError
 
+_DEFAULT_MAX_WAIT_S = 3.0
 _MAX_BURST_BATCH_COUNT = 32
 
 ItemT = TypeVar("ItemT")
@@ -17,21 +19,23 @@ ResultT = TypeVar("ResultT")
 class Batcher(Generic[ItemT, ResultT]):
     """An item joins only a batch that starts after its submission, so batching preserves linearizability.
 
-    `count_batch_items` returns how many of the oldest waiting items form the next batch, at least one. After a
+    `count_batch_items` returns how many of the oldest `max_item_count` items form the next batch, at least one. After a
     burst, batches start `min_interval_s` apart, so that a steady stream of items does not cost one call each.
     """
 
     def __init__(
         self,
         run_batch: Callable[[list[ItemT]], Awaitable[Sequence[ResultT]]],
-        count_batch_items: Callable[[Iterable[ItemT]], int],
+        count_batch_items: Callable[[Iterable[ItemT]], int] = lambda items: len(list(items)),
         *,
+        max_item_count: int | None = None,
         max_running_count: int,
-        max_wait_s: float,
+        max_wait_s: float = _DEFAULT_MAX_WAIT_S,
         min_interval_s: float = 0.0,
     ) -> None:
         self._run_batch = run_batch
         self._count_batch_items = count_batch_items
+        self._max_item_count = max_item_count
         self._max_running_count = max_running_count
         self._max_wait_s = max_wait_s
         self._min_interval_s = min_interval_s
@@ -72,7 +76,8 @@ class Batcher(Generic[ItemT, ResultT]):
             _fail_future(self._queue.popleft()[1], UnavailableError(message))
         if not self._queue:
             return
-        batch = [self._queue.popleft() for _ in range(self._count_batch_items(item for item, _, _ in self._queue))]
+        oldest_items = (item for item, _, _ in itertools.islice(self._queue, self._max_item_count))
+        batch = [self._queue.popleft() for _ in range(self._count_batch_items(oldest_items))]
         if not self._queue:  # a full batch delays no other
             earliest_start_s = now_s - _MAX_BURST_BATCH_COUNT * self._min_interval_s
             self._next_start_s = max(self._next_start_s, earliest_start_s) + self._min_interval_s

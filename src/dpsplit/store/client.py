@@ -1,8 +1,8 @@
 """The store client of a role."""
 
-import itertools
-from collections.abc import AsyncIterator, Iterable
-from typing import Self
+import functools
+from collections.abc import AsyncIterator, Callable, Iterable
+from typing import Any, Self
 
 from dpsplit.protocol.identity import Role
 from dpsplit.store import access
@@ -21,7 +21,6 @@ from dpsplit.store.remote_backend import RemoteBackend
 from dpsplit.transport.runtime import Runtime
 
 _MAX_RUNNING_BATCH_COUNT = 4
-_MAX_QUEUE_WAIT_S = 3.0
 
 
 class StoreClient:
@@ -30,19 +29,15 @@ class StoreClient:
     def __init__(self, backend: Backend, role: Role, *, min_batch_interval_s: float = 0.0) -> None:
         self.backend = backend
         self._role = role
-        self._get_batcher = Batcher(
-            backend.get_entries,
-            _count_keys,
+        build_batcher: Callable[..., Batcher[Any, Any]] = functools.partial(
+            Batcher,
+            max_item_count=MAX_BATCH_ITEM_COUNT,
             max_running_count=_MAX_RUNNING_BATCH_COUNT,
-            max_wait_s=_MAX_QUEUE_WAIT_S,
             min_interval_s=min_batch_interval_s,
         )
-        self._commit_batcher = Batcher(
-            backend.commit_transactions,
-            _count_independent_transactions,
-            max_running_count=_MAX_RUNNING_BATCH_COUNT,
-            max_wait_s=_MAX_QUEUE_WAIT_S,
-            min_interval_s=min_batch_interval_s,
+        self._get_batcher: Batcher[str, Entry | None] = build_batcher(backend.get_entries)
+        self._commit_batcher: Batcher[Transaction, int | None] = build_batcher(
+            backend.commit_transactions, _count_independent_transactions
         )
 
     async def __aenter__(self) -> Self:
@@ -104,15 +99,11 @@ async def find_leader_name(runtime: Runtime) -> str | None:
     return next((member.name for member, status in statuses.items() if status.is_leader), None)
 
 
-def _count_keys(keys: Iterable[str]) -> int:
-    return len(list(itertools.islice(keys, MAX_BATCH_ITEM_COUNT)))
-
-
 def _count_independent_transactions(transactions: Iterable[Transaction]) -> int:
     """etcd evaluates a batch's comparisons before its first write, so a batch ends before a key that it wrote."""
     written_keys: set[str] = set()
     count = size_bytes = 0
-    for transaction in itertools.islice(transactions, MAX_BATCH_ITEM_COUNT):
+    for transaction in transactions:
         keys = [*transaction.expected_revisions, *transaction.puts, *transaction.deletes]
         if size_bytes >= TARGET_BATCH_BYTES or not written_keys.isdisjoint(keys):
             break

@@ -4,19 +4,10 @@ from collections.abc import AsyncIterator, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
-from dpsplit.protocol.identity import Role
-
 ABSENT_REVISION = 0
 MAX_VALUE_BYTES = 256 * 2**10
 MAX_TRANSACTION_KEY_COUNT = 32
 
-# The only key prefixes that a role can write. An operator can write every key.
-WRITABLE_PREFIXES = {
-    Role.ACCOUNTANT: ("accounts/",),
-    Role.COORDINATOR: ("rounds/", "models/"),
-    Role.AGGREGATION_HELPER: ("answers/",),
-    Role.FEED: ("feed/",),
-}
 # Holds the encoded `Signed` statement of the latest committed `ModelVersion`.
 LATEST_VERSION_KEY = "models/latest"
 # Holds the `ServingVersion`: the newest version that is approved or installed.

@@ -1,5 +1,6 @@
 """Typed records in a store. An unknown format is an error, never a default value."""
 
+from collections.abc import AsyncIterator
 from typing import Literal, TypeVar
 
 from msgspec import Struct
@@ -9,7 +10,7 @@ from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import delete_keys
-from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Store
+from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Entry, Store
 
 RESTORE_KEY = "rounds/restore"
 
@@ -35,6 +36,15 @@ async def read_record(store: Store, key: str, record_type: type[RecordT]) -> tup
     """Return the record, or None if the key is absent, and the revision that a transaction must expect."""
     entry = await store.get_entry(key)
     return (decode_record(key, entry.value, record_type), entry.revision) if entry else (None, ABSENT_REVISION)
+
+
+async def iterate_current_pages(store: Store, prefix: str) -> AsyncIterator[dict[str, Entry]]:
+    """Yield the entries of `prefix` in key order. The pages share no snapshot, so the scan has no time limit."""
+    after_key, is_last = "", False
+    while not is_last:
+        entries, is_last = await store.read_page(prefix, after_key)
+        after_key = next(reversed(entries), "")
+        yield entries
 
 
 async def read_latest_entry(store: Store) -> tuple[int, int]:

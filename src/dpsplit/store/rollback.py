@@ -10,7 +10,6 @@ from msgspec import Struct
 
 from dpsplit.common.files import inherit_directory_owner
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.store.interface import ABSENT_REVISION, ROLLBACK_KEY, Transaction
 
 UPTIME_KEY = "store/uptime"
 _MAX_GAP_COUNT = 256
@@ -66,11 +65,6 @@ class Witness:
 
     def close(self) -> None:
         os.close(self._descriptor)
-
-
-def build_rollback_transaction(evidence: str) -> Transaction:
-    """The first evidence stays."""
-    return Transaction({ROLLBACK_KEY: ABSENT_REVISION}, {ROLLBACK_KEY: evidence.encode()})
 
 
 def describe_rollback(evidence: str) -> str:

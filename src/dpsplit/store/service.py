@@ -12,7 +12,8 @@ from dpsplit.protocol.fleet_statement import GET_STATEMENT, StatementRequest, St
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.store import access, remote_backend
-from dpsplit.store.backend import NEW_SNAPSHOT, Backend, Page
+from dpsplit.store.backend import Backend, Page
+from dpsplit.store.client import StoreClient
 from dpsplit.store.interface import (
     ABSENT_REVISION,
     COMPLETE_KEY,
@@ -22,14 +23,7 @@ from dpsplit.store.interface import (
     Transaction,
 )
 from dpsplit.store.records import decode_record
-from dpsplit.store.rollback import (
-    UPTIME_KEY,
-    Uptime,
-    Witness,
-    build_rollback_transaction,
-    describe_rollback,
-    record_heartbeat,
-)
+from dpsplit.store.rollback import UPTIME_KEY, Uptime, Witness, describe_rollback, record_heartbeat
 from dpsplit.store.statement_records import HEADER_KEY, POLICY_PREFIX, decode_statement
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
@@ -114,11 +108,7 @@ class StoreService:
     async def _load_statement(self, revision: int, *, is_current: bool) -> None:
         fleet = self._runtime.fleet
         if revision != self._statement_revision:
-            page = await self._backend.scan_page(POLICY_PREFIX, "", NEW_SNAPSHOT)
-            entries = dict(page.entries)
-            while not page.is_last:
-                page = await self._backend.scan_page(POLICY_PREFIX, next(reversed(entries)), page.snapshot_id)
-                entries |= page.entries
+            entries = await StoreClient(self._backend, Role.OPERATOR).scan_prefix(POLICY_PREFIX)
             try:
                 if signed := decode_statement({key: entry.value for key, entry in entries.items()}):
                     await fleet.adopt_statement(signed, admits_unsigned=True)
@@ -177,7 +167,9 @@ class StoreService:
         return Empty()
 
     async def _mark_rollback(self, evidence: str) -> None:
-        if await self._backend.commit_transactions([build_rollback_transaction(evidence)]) != [None]:
+        """The first evidence stays."""
+        transaction = Transaction({ROLLBACK_KEY: ABSENT_REVISION}, {ROLLBACK_KEY: evidence.encode()})
+        if await self._backend.commit_transactions([transaction]) != [None]:
             _logger.error("%s", describe_rollback(evidence))
         self._invalidate_state()
 

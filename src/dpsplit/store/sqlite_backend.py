@@ -2,10 +2,8 @@
 
 import asyncio
 import concurrent.futures
-import itertools
 import logging
 import secrets
-from collections.abc import Iterable
 from pathlib import Path
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
@@ -16,7 +14,6 @@ from dpsplit.store.interface import Entry, Transaction
 from dpsplit.store.sqlite_database import Database
 
 _MAX_GROUP_REQUEST_COUNT = 32
-_MAX_QUEUE_WAIT_S = 3.0
 _CLOSE_TIMEOUT_S = 10.0
 _HEALTH_TIMEOUT_S = 1.5
 # An open snapshot keeps the write-ahead log from being reset.
@@ -37,7 +34,7 @@ class SqliteBackend:
         self._writer.prepare_writes()
         self._reader = Database(path)
         self._executor = concurrent.futures.ThreadPoolExecutor(1)
-        self._batcher = Batcher(self._commit_group, _count_requests, max_running_count=1, max_wait_s=_MAX_QUEUE_WAIT_S)
+        self._batcher = Batcher(self._commit_group, max_item_count=_MAX_GROUP_REQUEST_COUNT, max_running_count=1)
         self._snapshots: dict[int, tuple[Database, asyncio.TimerHandle]] = {}
         self._write_error = ""
 
@@ -100,7 +97,3 @@ class SqliteBackend:
         database, timer = self._snapshots.pop(snapshot_id)
         timer.cancel()
         database.close()
-
-
-def _count_requests(requests: Iterable[list[Transaction]]) -> int:
-    return len(list(itertools.islice(requests, _MAX_GROUP_REQUEST_COUNT)))

@@ -6,6 +6,7 @@ import logging
 import secrets
 import shutil
 import time
+from collections.abc import AsyncIterator
 
 from aetcd import rpc
 from msgspec.structs import replace
@@ -55,6 +56,10 @@ class LocalMember:
         self.etcd_version = await asyncio.to_thread(read_etcd_version)
         check_upgrade(self.etcd_version, self._directory.read_state().etcd_version, "this member last served with")
 
+    def check_caller(self, caller: Identity) -> None:
+        if caller.role is Role.STORE and caller.name not in self._peer_urls:
+            raise PermissionDeniedError(f"{caller.name} is not one of the members {list(self._peer_urls)}")
+
     def get_serving_process(self) -> EtcdProcess:
         if self._process is None or not self._is_serving:
             raise UnavailableError(
@@ -94,16 +99,13 @@ class LocalMember:
             return True
 
     async def stop_member(self, caller: Identity, _: Empty) -> messages.StopResponse:
-        self._check_caller(caller)
         async with self._transition_lock:
             await self.stop_process()
             self._runtime.emit_event(events.MemberStopped())
             return messages.StopResponse(self.run_id, self._directory.read_state().epoch)
 
     async def inspect_member(self, caller: Identity, request: messages.InspectRequest) -> messages.DiskReport:
-        self._check_caller(caller)
-        async with self._transition_lock:
-            self._check_stopped(request.run_id)
+        async with self._lock_stopped_member(request.run_id):
             await self.check_etcd_version()
             state = replace(self._directory.read_state(), epoch=request.epoch)
             await asyncio.to_thread(self._directory.write_state, state)
@@ -116,15 +118,12 @@ class LocalMember:
             return messages.DiskReport(state.phase, position, self.etcd_version)
 
     async def read_disk(self, caller: Identity, request: messages.DiskPartRequest) -> messages.DiskPart | None:
-        self._check_caller(caller)
-        async with self._transition_lock:
-            self._check_stopped(request.run_id)
+        async with self._lock_stopped_member(request.run_id):
             path = self._directory.etcd_path
             return await asyncio.to_thread(read_disk_part, path, request.file_index, request.offset_bytes)
 
     async def copy_disk(self, caller: Identity, request: messages.CopyRequest) -> Empty:
         """Replace this member's data by the source's, if this member's etcd can read that and finds it more recent."""
-        self._check_caller(caller)
         source = self._runtime.configuration.get_endpoint(Role.STORE, request.source_name)
 
         async def fetch_part(file_index: int, offset_bytes: int) -> messages.DiskPart | None:
@@ -133,8 +132,7 @@ class LocalMember:
                 source, messages.READ_DISK, part_request, timeout_s=_DISK_PART_TIMEOUT_S
             )
 
-        async with self._transition_lock:
-            self._check_stopped(request.run_id)
+        async with self._lock_stopped_member(request.run_id):
             try:
                 await download_disk(fetch_part, self._directory.kept_path)
                 await inspect_disk(self._directory, self._lock_descriptor)
@@ -150,9 +148,7 @@ class LocalMember:
 
     async def start_voter(self, caller: Identity, request: messages.StartRequest) -> Empty:
         """Start a cluster of this member alone. It serves once another member has become a voter."""
-        self._check_caller(caller)
-        async with self._transition_lock:
-            self._check_stopped(request.run_id)
+        async with self._lock_stopped_member(request.run_id):
             options = await asyncio.to_thread(build_peer_options, self._runtime, [self._runtime.name])
             if request.position:
                 options["force-new-cluster"] = "true"
@@ -177,8 +173,7 @@ class LocalMember:
 
     async def start_learner(self, run_id: int, members: tuple[Member, ...]) -> None:
         """Start with an empty disk. Every voter has committed this learner, so each holds every acknowledged write."""
-        async with self._transition_lock:
-            self._check_stopped(run_id)
+        async with self._lock_stopped_member(run_id):
             urls = {member.peer_url for member in members}
             names = [name for name, url in self._peer_urls.items() if url in urls]
             options = await asyncio.to_thread(build_peer_options, self._runtime, names)
@@ -189,7 +184,6 @@ class LocalMember:
 
     async def admit_learner(self, caller: Identity, request: messages.AdmitRequest) -> messages.AdmitResponse:
         """Remove the caller's earlier member and any learner, and add the caller as a learner."""
-        self._check_caller(caller)
         async with self._membership_lock:
             process, peer_url = self._get_process(request.run_id), self._peer_urls[caller.name]
             await read_through_log(process, [])
@@ -211,7 +205,6 @@ class LocalMember:
             return messages.AdmitResponse(response.member.ID, await process.list_members())
 
     async def promote_learner(self, caller: Identity, request: messages.PromoteRequest) -> Empty:
-        self._check_caller(caller)
         async with self._membership_lock:
             process = self._get_process(request.run_id)
             async with announce_promotion(process, request.member_id):
@@ -262,13 +255,12 @@ class LocalMember:
             raise ConflictError(f"the etcd member {self._runtime.name} was stopped since the request was made")
         return self._process
 
-    def _check_stopped(self, run_id: int) -> None:
-        if self._process is not None or run_id != self.run_id:
-            raise ConflictError(f"the etcd member {self._runtime.name} changed state since the request was made")
-
-    def _check_caller(self, caller: Identity) -> None:
-        if caller.name not in self._peer_urls:
-            raise PermissionDeniedError(f"{caller.name} is not one of the members {list(self._peer_urls)}")
+    @contextlib.asynccontextmanager
+    async def _lock_stopped_member(self, run_id: int) -> AsyncIterator[None]:
+        async with self._transition_lock:
+            if self._process is not None or run_id != self.run_id:
+                raise ConflictError(f"the etcd member {self._runtime.name} changed state since the request was made")
+            yield
 
 
 async def _confirm_quorum(process: EtcdProcess) -> None:

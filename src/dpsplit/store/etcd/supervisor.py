@@ -63,7 +63,9 @@ async def run_supervisor(runtime: Runtime) -> None:
             messages.PROMOTE_LEARNER: member.promote_learner,
         }
         try:
-            async with serve_methods(runtime, handlers, check_health=service.check_health):
+            async with serve_methods(
+                runtime, handlers, check_health=service.check_health, check_caller=member.check_caller
+            ):
                 supervisor = _Supervisor(runtime, directory, member, service)
                 await run_concurrently(supervisor.supervise_member(), service.write_heartbeats())
         finally:
