@@ -109,7 +109,7 @@ class Device:
 
         link = account_link.AccountLink(self.runtime, CAMERA, budget, handle_input=handle_input)
         if self.link:
-            link._held_grant, link._held_incarnation = self.link._held_grant, self.budget.incarnation
+            link._stored_grant, link._stored_incarnation = self.link._stored_grant, self.budget.incarnation
         self.next_run = budget, link
 
     def start_run(self):

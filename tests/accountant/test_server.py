@@ -97,14 +97,14 @@ async def test_largest_request_fits_into_one_datagram(deployment, device_run):
         budget_messages.Grant(name, *[count] * 4),
         messages.ModelVersion(count, digest, count, "rollback", count, digest, count),
     )
-    held_grant, held_version = (Signed(encode_message(statement), bytes(64)) for statement in statements)
+    stored_grant, stored_version = (Signed(encode_message(statement), bytes(64)) for statement in statements)
     response = await DeviceRun(deployment.build_runtime(Role.DEVICE, name)).open_incarnation(
         digest,
         **dict.fromkeys(["file_id", "board_id", "hardware_id"], digest),
         settings=CameraSettings("accurate", count, count, 29.97, "v" * 64),
         certificate_expires_at_s=2**35,
-        held_grant=held_grant,
-        held_version=held_version,
+        stored_grant=stored_grant,
+        stored_version=stored_version,
     )
     assert response.is_opened
 

@@ -58,9 +58,9 @@ async def test_copy_is_detected_and_reconciled(deployment, tmp_path, evidence):
                 case "changes.jsonl":
                     await enroll_devices(deployment, ["tram"])
                 case "grant":
-                    await run.reserve_budget(HOUR_TOTAL + 1, held_grant=response.grant)
+                    await run.reserve_budget(HOUR_TOTAL + 1, stored_grant=response.grant)
                 case "model version":
-                    await DeviceRun(run.runtime).open_incarnation(held_version=version)
+                    await DeviceRun(run.runtime).open_incarnation(stored_version=version)
     async with serve_account_roles(deployment, [Role.ACCOUNTANT], **build_clock(1)):
         with pytest.raises(UnavailableError, match="rolled back"):
             await DeviceRun(run.runtime).open_incarnation()
@@ -72,8 +72,8 @@ async def test_copy_is_detected_and_reconciled(deployment, tmp_path, evidence):
         with pytest.raises(PermissionDeniedError, match="revoked"):
             await other_run.open_incarnation()
         with pytest.raises(FencedError):
-            await run.reserve_budget(1, held_grant=response.grant)
-        opening = await DeviceRun(run.runtime).open_incarnation(held_grant=response.grant, held_version=version)
+            await run.reserve_budget(1, stored_grant=response.grant)
+        opening = await DeviceRun(run.runtime).open_incarnation(stored_grant=response.grant, stored_version=version)
         assert opening.latest_version == result.first_version > 2
         assert evidence in (await operator.read_actions())[-1].changes["store"]["rollback"]
 
@@ -110,7 +110,7 @@ async def test_forged_evidence_closes_nothing(deployment):
         await tram.open_incarnation()
         grant = (await tram.reserve_budget(100))[1].grant
         for held in grant, Signed(grant.body.replace(b"\xa4tram", b"\xa3bus"), grant.signature), Signed(b"\xc1", b""):
-            assert (await DeviceRun(bus.runtime).open_incarnation(held_grant=held, held_version=held)).is_opened
+            assert (await DeviceRun(bus.runtime).open_incarnation(stored_grant=held, stored_version=held)).is_opened
 
 
 async def test_commands_name_the_rollback_and_reconcile_it(tmp_path):

@@ -19,7 +19,7 @@ async def get_part(download, *numbers):
     edge, request = ModelTransfers(), download.build_request(1)
     for number in numbers:
         edge.add_model(build_offer(number).model)
-    return edge.get_part(await edge.start_transfer(build_offer(numbers[-1]), request.held_digest), request)
+    return edge.get_part(await edge.start_transfer(build_offer(numbers[-1]), request.cached_digest), request)
 
 
 async def complete_download(download, *numbers):

@@ -108,7 +108,7 @@ class _Accountant:
     ) -> budget_messages.OpenIncarnationResponse:
         required_version, restore_version, serving_version = await self._version_batcher.submit_item(None)
         if model := self._find_evidence(
-            request.held_version, messages.ModelVersion, lambda model: model.version > required_version
+            request.stored_version, messages.ModelVersion, lambda model: model.version > required_version
         ):
             await self._report_rollback(
                 f"device {caller.name} holds model version {model.version}; the store's latest is {required_version}"
@@ -118,7 +118,7 @@ class _Accountant:
             lambda state: ledger.open_incarnation(
                 state.account, request, is_lease_expired=state.is_lease_expired, restore_version=restore_version
             ),
-            held_grant=request.held_grant,
+            stored_grant=request.stored_grant,
         )
         return budget_messages.OpenIncarnationResponse(
             is_opened=account.nonce == request.nonce,
@@ -142,7 +142,7 @@ class _Accountant:
             lambda state: ledger.reserve_budget(
                 state.account, request, is_offloading_stopped=self._runtime.fleet.statement.is_offloading_stopped
             ),
-            held_grant=request.held_grant,
+            stored_grant=request.stored_grant,
             renews_lease=True,
         )
         grant = budget_messages.Grant(
@@ -194,10 +194,10 @@ class _Accountant:
                 return verify_statement(signed, statement_type, self._runtime.credentials.trust)
         return None
 
-    async def _check_held_grant(self, device_id: str, account: Account | None, held_grant: Signed | None) -> None:
+    async def _check_stored_grant(self, device_id: str, account: Account | None, stored_grant: Signed | None) -> None:
         """A grant from before the latest restore is no evidence, because the restore has charged for it."""
         grant = self._find_evidence(
-            held_grant,
+            stored_grant,
             budget_messages.Grant,
             lambda grant: grant.device_id == device_id and not ledger.is_grant_recorded(account, grant),
         )
@@ -212,7 +212,7 @@ class _Accountant:
         caller: Identity,
         transition: Callable[[_AccountState], Account],
         *,
-        held_grant: Signed | None = None,
+        stored_grant: Signed | None = None,
         renews_lease: bool = False,
     ) -> _AccountState:
         """Return the state with the caller's account after `transition`, once that is durable."""
@@ -222,7 +222,7 @@ class _Accountant:
         for _ in range(_MAX_COMMIT_ATTEMPT_COUNT):
             entry = await self._store.get_entry(key)
             account = records.decode_record(key, entry.value, Account) if entry else None
-            await self._check_held_grant(caller.name, account, held_grant)
+            await self._check_stored_grant(caller.name, account, stored_grant)
             if entry is None or account is None:
                 raise PermissionDeniedError(f"device {caller.name} is not enrolled")
             ledger.check_device_key(account, caller.key_digest)

@@ -75,12 +75,12 @@ class AccountLink:
             for digest in (camera.source_digest, camera.file_digest)
         )
         self._grant_path = runtime.data_directory / GRANT_FILE_NAME
-        self._held_grant: Signed | None = None  # shows an accountant that its store was rolled back
-        self._held_incarnation = 0  # probably the account's, which saves a call
+        self._stored_grant: Signed | None = None  # shows an accountant that its store was rolled back
+        self._stored_incarnation = 0  # probably the account's, which saves a call
         with contextlib.suppress(OSError, ValueError, DpsplitError):
             signed = decode_message(read_small_file(self._grant_path), Signed)
-            self._held_incarnation = decode_message(signed.body, budget_messages.Grant).incarnation
-            self._held_grant = signed
+            self._stored_incarnation = decode_message(signed.body, budget_messages.Grant).incarnation
+            self._stored_grant = signed
         # With this record, an accountant's false frame limit cannot make a file's frames leave twice.
         self._frame_limit_path = runtime.data_directory / _FRAME_LIMIT_FILE_NAME.format((self._source_id or b"").hex())
         self._frame_limit = 0
@@ -93,7 +93,7 @@ class AccountLink:
     def request_reservation(self) -> None:
         self._is_low.set()
 
-    async def open_incarnation(self, held_version: Signed | None) -> int:
+    async def open_incarnation(self, stored_version: Signed | None) -> int:
         """Fence every earlier run, and return the latest committed version.
 
         A second call raises FencedError if another process has opened a run since the first.
@@ -101,7 +101,7 @@ class AccountLink:
         credentials = self._runtime.credentials
         self.has_grant.clear()
         request = budget_messages.OpenIncarnationRequest(
-            self._incarnation or self._held_incarnation,
+            self._incarnation or self._stored_incarnation,
             secrets.token_bytes(32),
             source_id=self._source_id,
             is_reopening=self._incarnation > 0,
@@ -110,8 +110,8 @@ class AccountLink:
             certificate_expires_at_s=credentials.expires_at_s,
             board_id=credentials.compute_board_id(),
             hardware_id=self._hardware_lock.hardware_id,
-            held_grant=self._held_grant,
-            held_version=held_version,
+            stored_grant=self._stored_grant,
+            stored_version=stored_version,
         )
         while True:
             response, _ = await self._call_accountants(budget_messages.OPEN_INCARNATION, request)
@@ -138,7 +138,7 @@ class AccountLink:
         budget, delays_s = self._budget, generate_backoff_delays(max_delay_s=_MAX_RETRY_DELAY_S)
         while True:
             lease_s = self._compute_lease_s()
-            request = replace(budget.build_request(self._source_id), held_grant=self._held_grant, lease_s=lease_s)
+            request = replace(budget.build_request(self._source_id), stored_grant=self._stored_grant, lease_s=lease_s)
             await self._reserve_budget(request)
             interval_s = min(_MAX_RENEWAL_INTERVAL_S, _RENEWAL_LEASE_FRACTION * lease_s) * random.uniform(0.75, 1)
             if budget.granted_total >= request.cumulative_total:
@@ -183,8 +183,8 @@ class AccountLink:
                 f"results are local until an operator runs `dpsplit budget open {self._runtime.name}`"
             )
         self._runtime.fleet.report_number(grant.statement_number)
-        if response.grant != self._held_grant:
-            self._held_grant = response.grant
+        if response.grant != self._stored_grant:
+            self._stored_grant = response.grant
             try:
                 await asyncio.to_thread(write_file_atomically, self._grant_path, encode_message(response.grant))
             except OSError as error:

@@ -64,7 +64,7 @@ class ModelCache:
         """Continue the request's transfer if it is still held, and otherwise start one."""
         if not self._transfers.has_transfer(digest := request.transfer_digest):
             offer = self._get_offer(self._parent if request.is_parent else self._serving, request.minimum_version)
-            digest = await self._transfers.start_transfer(offer, request.held_digest)
+            digest = await self._transfers.start_transfer(offer, request.cached_digest)
         return self._transfers.get_part(digest, request)
 
     def check_version(self, minimum_version: int) -> None:

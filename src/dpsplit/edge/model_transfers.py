@@ -45,9 +45,9 @@ class ModelTransfers:
     def has_transfer(self, digest: bytes) -> bool:
         return digest in self._transfers
 
-    async def start_transfer(self, offer: OfferedModel, held_digest: bytes | None) -> bytes:
-        """Return the digest of the transfer of `offer` to a device that holds `held_digest`. Edges agree on it."""
-        if base := self._models.get(held_digest):
+    async def start_transfer(self, offer: OfferedModel, cached_digest: bytes | None) -> bytes:
+        """Return the digest of the transfer of `offer` to a device that holds `cached_digest`. Edges agree on it."""
+        if base := self._models.get(cached_digest):
             self.add_model(base)
         async with self._lock:
             approval_digest = offer.approval.digest if offer.approval else b""

@@ -55,8 +55,8 @@ class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
     hardware_id: Digest | None = None  # the same for a lock and a serial number, which also outlasts a reboot
     certificate_expires_at_s: Annotated[int, Meta(ge=0, le=2**35)] = 0
     # The latest signed statements that the device has. One that the store lacks proves that it was rolled back.
-    held_grant: Signed | None = None
-    held_version: Signed | None = None
+    stored_grant: Signed | None = None
+    stored_version: Signed | None = None
 
 
 class OpenIncarnationResponse(Struct, frozen=True):
@@ -83,7 +83,7 @@ class ReserveBudgetRequest(Struct, frozen=True):
     frame_count: Count  # frames captured so far, which the planned lifetime is counted in
     source_id: Digest | None = None
     frame_limit: Count = 0  # this run releases only frames of the source below this index
-    held_grant: Signed | None = None
+    stored_grant: Signed | None = None
     spent_total: Count = 0  # the part of the earlier grants that the run has used, for forecasts only
     lease_s: Annotated[int, Meta(ge=1, le=MAX_GRANT_S)] = MIN_LEASE_S
 

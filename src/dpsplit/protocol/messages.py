@@ -97,7 +97,7 @@ class GetModelRequest(Struct, frozen=True):
     """
 
     minimum_version: Count
-    held_digest: Digest | None = None
+    cached_digest: Digest | None = None
     transfer_digest: bytes = b""
     offset_bytes: Count = 0
     is_parent: bool = False
@@ -106,7 +106,7 @@ class GetModelRequest(Struct, frozen=True):
 class GetModelResponse(Struct, frozen=True):
     """A committed version of at least `minimum_version`, or a part of one.
 
-    It comes as `content`, as a `delta` from the model of `held_digest`, or as neither if it has that digest.
+    It comes as `content`, as a `delta` from the model of `cached_digest`, or as neither if it has that digest.
     """
 
     version: Signed

@@ -5,15 +5,15 @@ from dpsplit.protocol.messages import MAX_MODEL_BYTES, MODEL_PART_BYTES, GetMode
 
 
 class ModelDownload:
-    def __init__(self, held_digest: bytes | None, *, is_parent: bool = False) -> None:
+    def __init__(self, cached_digest: bytes | None, *, is_parent: bool = False) -> None:
         self._is_parent = is_parent
-        self._held_digest = held_digest
+        self._cached_digest = cached_digest
         self._transfer_digest = b""
         self._received = bytearray()
 
     def build_request(self, minimum_version: int) -> GetModelRequest:
         return GetModelRequest(
-            minimum_version, self._held_digest, self._transfer_digest, len(self._received), self._is_parent
+            minimum_version, self._cached_digest, self._transfer_digest, len(self._received), self._is_parent
         )
 
     def add_part(self, part: GetModelResponse) -> GetModelResponse | None:
