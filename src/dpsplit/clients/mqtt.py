@@ -17,7 +17,7 @@ from paho.mqtt.properties import Properties
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.tasks import wait_with_timeout
-from dpsplit.configuration.feed import FeedSettings
+from dpsplit.configuration.endpoints import FeedSettings
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack
 from dpsplit.transport.credentials import Credentials
 

@@ -7,12 +7,18 @@ from typing import Any, Literal, Self
 from pydantic import Field, model_validator
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.configuration.endpoints import AccountantEndpoint, CoordinatorEndpoint, EdgeEndpoint, Endpoint
-from dpsplit.configuration.feed import FeedServiceEndpoint, FeedSettings
+from dpsplit.configuration.endpoints import (
+    AccountantEndpoint,
+    CoordinatorEndpoint,
+    EdgeEndpoint,
+    Endpoint,
+    FeedServiceEndpoint,
+    FeedSettings,
+    StoreSettings,
+)
 from dpsplit.configuration.privacy import FleetSettings, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint, ApprovalSettings, RoundSettings, parse_public_keys
 from dpsplit.configuration.settings import RelativePath, Settings, load_settings
-from dpsplit.configuration.store import StoreSettings
 from dpsplit.protocol.identity import Role
 
 CONFIGURATION_FILE_NAME = "dpsplit.toml"

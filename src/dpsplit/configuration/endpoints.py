@@ -1,13 +1,14 @@
-"""The addresses of servers."""
+"""The tables that give the address of a server, of the store's members or of the MQTT broker."""
 
-from typing import ClassVar, Self
+from typing import Annotated, ClassVar, Literal, Self
 
 from pydantic import Field, model_validator
 
-from dpsplit.configuration.settings import Port, Settings
+from dpsplit.configuration.settings import Keyword, Port, RelativePath, Settings
 from dpsplit.protocol.identity import NAME_PATTERN, Role
 
 LOOPBACK_HOST = "127.0.0.1"
+DEFAULT_PAGE_PORT = 8470
 
 
 class Endpoint(Settings):
@@ -48,3 +49,43 @@ class AccountantEndpoint(Endpoint):
 
 class CoordinatorEndpoint(Endpoint):
     role: ClassVar[Role] = Role.COORDINATOR
+
+
+class StoreEndpoint(Endpoint):
+    role: ClassVar[Role] = Role.STORE
+    peer_port: Port | None = None  # etcd only
+    peer_listen_port: Port | None = None  # etcd only: the port to bind, if `peer_port` is forwarded to it
+
+
+class StoreSettings(Settings):
+    kind: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
+    members: tuple[StoreEndpoint, ...]
+    quota_mib: int = Field(default=8192, ge=1)  # etcd only: above this size, only operators can write
+
+    @model_validator(mode="after")
+    def check_members(self) -> Self:
+        expected_count = 3 if self.kind == "etcd" else 1
+        if len(self.members) != expected_count:
+            raise ValueError(f"kind = {self.kind!r} needs {expected_count} members, got {len(self.members)}")
+        if self.kind == "etcd" and not all(member.peer_port for member in self.members):
+            raise ValueError("each etcd member needs peer_port")
+        return self
+
+
+class FeedServiceEndpoint(Endpoint):
+    """A server that stores counts, alerts and the state of every camera."""
+
+    role: ClassVar[Role] = Role.FEED
+    retention_days: int = Field(default=90, ge=1, le=3660)
+    page_port: Port = DEFAULT_PAGE_PORT  # on which `dpsplit up` serves the page, to loopback only
+
+
+class FeedSettings(Settings):
+    """The MQTT broker to which edges publish detections and the feed service publishes crossings, over mutual TLS."""
+
+    host: str = Field(default=LOOPBACK_HOST, min_length=1)
+    port: Port = 8883
+    authority_path: RelativePath | None = None  # signs the broker's certificate; default: the deployment's authority
+    topic_prefix: str = Field(default="dpsplit", pattern=r"^[\w.-]+(/[\w.-]+)*$", max_length=200)
+    interval_s: float = Field(default=1, ge=0.1, le=60)
+    min_score: float = Field(default=0.3, ge=0, le=1)

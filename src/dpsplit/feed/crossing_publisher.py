@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from dpsplit.clients.mqtt import CrossingMessage, FeedClient, FeedCrossing, connect_broker, encode_items
 from dpsplit.common.child_process import ChildProcess, ParentConnection, start_child
-from dpsplit.configuration.feed import FeedSettings
+from dpsplit.configuration.endpoints import FeedSettings
 from dpsplit.protocol.camera_layout import DIRECTIONS
 from dpsplit.protocol.count_messages import CountReport, decode_camera, split_line_series
 from dpsplit.transport.credentials import Credentials

@@ -17,7 +17,7 @@ from dpsplit.clients.device_list import fetch_device_records
 from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.configuration.feed import FeedServiceEndpoint
+from dpsplit.configuration.endpoints import FeedServiceEndpoint
 from dpsplit.feed import camera_setups, count_copies, count_queries, database, operators
 from dpsplit.feed.camera_setups import CameraSetup
 from dpsplit.feed.cameras import list_alert_kinds

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 from cryptography import x509
 
-from dpsplit.configuration.store import StoreEndpoint
+from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import read_identity
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.network import wait_until_linked

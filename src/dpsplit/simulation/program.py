@@ -13,7 +13,7 @@ from dpsplit.common.events import Event, Ready
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.configuration.store import StoreEndpoint
+from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Pixels
 from dpsplit.detector.graphs import load_graphs

@@ -9,7 +9,7 @@ from typing import NoReturn
 import numpy as np
 
 from dpsplit.clients.mqtt import FeedFrame, FeedMessage, connect_broker
-from dpsplit.configuration.feed import FeedSettings
+from dpsplit.configuration.endpoints import FeedSettings
 from dpsplit.detector.replies import decode_reply
 from dpsplit.edge.reporting.exchange import TRACK_DTYPE, FeedOutput, LatestFrame, round_boxes
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal, NamedTuple, cast
 from msgspec import Meta, Struct
 
 from dpsplit.common.errors import UnavailableError
-from dpsplit.configuration.store import StoreEndpoint
+from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty
 from dpsplit.protocol.method import Method

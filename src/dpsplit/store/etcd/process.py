@@ -13,7 +13,7 @@ import grpc
 from aetcd import rpc
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
-from dpsplit.configuration.store import StoreEndpoint
+from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
 from dpsplit.store.etcd.messages import Member, format_url, get_peer_url

@@ -13,7 +13,7 @@ from collections.abc import Mapping
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.configuration.store import StoreEndpoint
+from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.etcd import messages
 from dpsplit.store.etcd.backend import EtcdBackend
