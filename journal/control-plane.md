@@ -52,6 +52,9 @@ against 8. A small budget would lose most of itself in one restart, so a grant t
 
 After every accountant has failed once, a device waits for a sixth to a third of the time that it has left. An outage still adds some
 calls: 23 a second over the 750 s from its start, against about 10 in steady state, and 830 that those accountants can answer at 1/8 core.
+That misses "no outage adds calls", and stays. A device has at most about 5 minutes between a renewal and its reserve of 10 minutes, and must
+try all three accountants in that time in case only two are dead. In steady state it makes one call in that time. Waiting a whole
+renewal interval after each failure would meet the target, and would break L6 after a partial outage.
 
 ## The lease
 

@@ -31,8 +31,26 @@ first attempt did the same for "this role may not call that procedure", which hi
 - An unsigned number 0 could retire every honest address, or reach an operator and be signed.
 - A store could have reported a `restore_version` that used up the numbers.
 
-Each has a test, except the last. Still open: a revoked etcd member keeps its peer port until a rotation, and whoever holds an
-operator's key that is not yet revoked can sign the highest number.
+Each has a test, except the last.
+
+## An operator's key that signs the highest number
+
+A key that was not yet revoked could sign 2^63 - 1, after which no statement could revoke it.
+
+| Option | Result |
+| --- | --- |
+| Accept only a bounded step | Rejected on paper: the thief repeats the step, and a camera that was off can no longer catch up. |
+| Bound the number by the receiver's clock | Rejected on paper: a board without a clock starts in 1970. |
+| Bound it by the expiry of the signer's certificate, 2^28 numbers per second | Chosen. Only the authority sets an expiry, no clock is read, and no format changes. `enroll renew` needs no server, and gives room above any earlier certificate. |
+
+The same key can still revoke every other operator first. Closing that needs the authority's signature on the revocation of an operator, which is not built.
+
+## A revoked etcd member's peer port
+
+Still open; these options were only reasoned about. Removing the member from Raft does not stop its key from connecting under another
+member's identifier. etcd's `--peer-crl-file` takes serial numbers, where the statement has key digests, and does not end open
+connections. Restarting the two honest members with a narrower trust file loses the quorum, and a restart needs all three disks. So the
+command and the manual name the firewall rule and the rotation.
 
 ## Measurements
 
