@@ -150,7 +150,7 @@ def test_undeclared_field_in_a_request_is_a_violation(script, assert_violation):
     with script.record_history():
         device = start_device(script)
         request = encode_message(
-            {"minimum_version": 1, "held_digest": None, "debug": OBSERVATION.candidates[0].tobytes()}
+            {"minimum_version": 1, "cached_digest": None, "debug": OBSERVATION.candidates[0].tobytes()}
         )
         device.record_call(
             messages.GET_MODEL, request, messages.GetModelResponse(add_dummy_signature(device.version), b"")

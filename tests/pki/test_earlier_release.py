@@ -1,4 +1,4 @@
-"""The revocations, switches, credentials and bundles that release 0.2 has written stay in force."""
+"""The revocations, switches, credentials and bundles that releases 0.1 and 0.2 have written stay in force."""
 
 import contextlib
 import json
@@ -10,14 +10,32 @@ import pytest
 
 from tests.support.command import run_command, start_command, wait_for_text
 
+FIRST_RELEASE_COMMIT = "8cda94c"
 SECOND_RELEASE_COMMIT = "8aa761b"
+
+
+def extract_release(commit, directory):
+    """Return the options with which `run_command` runs the release of `commit`."""
+    archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=Path(__file__).parents[2])
+    subprocess.run(["tar", "--extract", "--directory", directory], input=archive, check=True)
+    return {"env": os.environ | {"PYTHONPATH": str(directory / "src")}}
+
+
+def test_unsigned_bundle_of_the_first_release_installs_after_a_renewal(tmp_path):
+    directory, earlier = tmp_path / "fleet", extract_release(FIRST_RELEASE_COMMIT, tmp_path)
+    run_command("init", directory, **earlier)
+    with start_command("up", directory, log_path=tmp_path / "up.log", **earlier):
+        wait_for_text(tmp_path / "up.log", "are ready")
+        run_command("enroll", "request", "camera", cwd=directory, **earlier)
+        run_command("enroll", "sign", "camera.csr", cwd=directory, **earlier)
+    assert "enroll renew" in run_command("enroll", "install", "camera.bundle", cwd=directory, expected_status=2).stderr
+    run_command("enroll", "renew", "camera.bundle", cwd=directory)
+    assert "device camera" in run_command("enroll", "install", "camera.bundle", cwd=directory).stdout
 
 
 @pytest.mark.parametrize("store_kind", ["sqlite", "etcd"])
 def test_revocations_and_a_half_finished_rotation_survive_the_upgrade(tmp_path, store_kind):
-    archive = subprocess.check_output(["git", "archive", SECOND_RELEASE_COMMIT, "src"], cwd=Path(__file__).parents[2])
-    subprocess.run(["tar", "--extract", "--directory", tmp_path], input=archive, check=True)
-    directory, earlier = tmp_path / "fleet", {"env": os.environ | {"PYTHONPATH": str(tmp_path / "src")}}
+    directory, earlier = tmp_path / "fleet", extract_release(SECOND_RELEASE_COMMIT, tmp_path)
 
     def run_line(line, **options):
         return run_command(*line.split(), cwd=directory, **options)
