@@ -53,6 +53,8 @@ core. The head was that of 5523421, and the clips came from the detector before 
 - **Overload.** The goal was 90% of the capacity on time at twice the load. With the devices' backoff, three of five trials reach it, and without it none does. The head is now only a third of a frame's
   cost, so a refusal, which needs the same two system calls and the same cipher, saves little. We guessed that refusals inflate the worker's estimate of a frame's cost, and so its admission limit. Counting each
   as 0.4 frames gave 8,800 and 9,700 frames/s on half a core against 9,100 and 10,000 without, on a loaded machine, and was reverted.
+  A model with the real `LoadEstimator` and `OverloadBackoff`, 30,000 frames/s of capacity and a refusal at 0.35 frames, keeps 38% and 83% in the first two seconds and 95% after them. Overload batches of 25 or 50 ms,
+  a decrease by 0.55, a decrease interval of 0.4 s and half the rate of increase each gave 94 to 98% after those seconds, and none repaired the first one. No constant was changed.
 - **The busy trial of run 1 stopped with 11 wrong replies of 522**, at twice the load without backoff. A device there can be refused for 2 s in a row. The edge then flushes the head's waiting frames, which the reference replay
   did not do. Inserting that flush into a replay changed later replies on 8 of 12 sequences, so this is the probable cause, although the trial itself was not reproduced. The benchmark now compares replies up to the first such gap.
 - **A fixed batch interval of 10 ms** was simpler, but it leaves too little time behind a round trip of 100 ms, and too small batches otherwise. The interval again follows the time that the sessions have left, up to 20 ms.

@@ -38,3 +38,9 @@ The maximum is exact when one side has all reports of a camera's minute. It is t
 ## What F2 can promise
 
 With an edge down and the only service wiped, that edge's counts are missing until it returns. The checker therefore excuses a lower answer only while a second fault is in force, and never in the final answers, unless both an edge's and a service's disk were lost.
+
+## Incidents, and lines after a restore
+
+Incidents were on one service's disk only. Adding them to the coverage of their hour would have reused the copying of counts, but every camera's alert would then have copied that hour for the whole fleet. They travel in pages of their own instead. Two services date one outage slightly apart, so an incident is skipped if one of the same subject and kind overlaps it within 2 s. An incident that is still open is not copied, since every service sees its cause.
+
+A restore returned lines and zones to the backup's without a word. The operator's change log cannot repeat those changes, because most come from the page. Each feed service now keeps a dated copy of every setup, and writes back the newer ones. The original log entries since the backup stay lost; one entry records the write-back.

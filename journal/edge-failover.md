@@ -57,6 +57,15 @@ Edges now relay the fleet statement to each other, so that reason is gone.
 - The first model of a throttled edge lost no frame at all, because 200 ms is exactly three frame intervals.
 - A worker's feed output was dropped if it came more than 1.5 s late, with its crossings, while later summaries still claimed that time. Late answers are now kept.
 
-## Not built
+## A planned stop
 
-An edge that is told to stop does not hand over its devices first. A planned restart costs what a crash costs.
+An edge that got SIGTERM exited at once, so a restart cost what a crash costs. It now keeps serving, and its replies carry `EDGE_STOPPING`. The existing request to move did not fit: it asks an accountant for the list of edges, and needs a new handshake unless it picks the standby's edge. Promoting the standby at once did not fit either, because in a rolling restart that session may have ended up to 10 s earlier. The device therefore probes it first.
+
+`benchmarks/edge_failover.py --fault terminate --device-counts 200 50 --worker-counts 1 1` ran old and new alternately, three times each, at a load average of 9 to 29.
+
+| Version | On time in the first second | Most frames that a device lost |
+| --- | --- | --- |
+| Exit at once | 98.8%, 99.2%, 98.5% | 2, 2, 2 |
+| Handover | 100% in all three | 0, 0, 0 |
+
+On loopback, the old edge's closed port answers with an ICMP error at once, which flatters it. The first three runs of the handover lost up to 2 frames per device. That was the benchmark's fault: it models the round trip by delaying a send, and dropped a delayed datagram whose session had been replaced meanwhile. Both rows use the corrected benchmark.

@@ -15,13 +15,15 @@ import pytest
 
 from dpsplit.clients.feed_client import call_any_service, call_feed_service
 from dpsplit.common.errors import UnavailableError
+from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.feed import database
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
-from tests.support.control_room import ControlRoom, poll_until
+from tests.support.control_room import ControlRoom, poll_until, run_in_background
 from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
 
@@ -300,6 +302,24 @@ async def test_lines_that_were_changed_after_the_backup_outlast_its_restore(tmp_
         }
         action = (await room.list_actions())[-1]
         assert (action.action, set(action.changes)) == ("restore_lines_and_zones", {"camera", "cleared", "new"})
+
+
+async def test_a_stopping_edge_reports_the_time_that_it_would_defer(tmp_path, monkeypatch):
+    monkeypatch.setattr("dpsplit.edge.reporting.report_builder.MAX_DEFERRED_REPORT_COUNT", 10**6)
+    async with ControlRoom(tmp_path).run_servers() as room:
+        await room.enroll_devices("camera")
+        feed, worker = EdgeFeed(runtime := room.build_runtime(Role.EDGE, "edge-0")), ScriptedWorker()
+
+        async def count_observed_seconds():
+            response = await room.call_method(messages.QUERY_COUNTS, messages.CountsRequest([0, 2**30], "camera"))
+            return sum(series.observed_s[0] for series in response.series)
+
+        async with serve_methods(runtime, feed.handlers), run_in_background(feed.run_forever(worker.exchange)):
+            await wait_until(lambda: worker.layouts)
+            await count_walk(room, worker)
+            assert not await count_observed_seconds()
+            await feed.flush_counts()
+            await poll_until(count_observed_seconds)
 
 
 def write_old_database(directory, path):
