@@ -165,6 +165,23 @@ async def test_a_service_that_lacks_an_edge_s_reports_never_answers_below_its_pe
                 assert await count_crossings_at(room, first) == expected_count
 
 
+async def test_a_service_that_restarts_after_a_copy_of_an_open_minute_copies_it_again(tmp_path):
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await room.enroll_devices("camera")
+        first, second = room.configuration.feed_services
+        await room.kill_server()
+        async with room.run_scripted_edge("edge-1", ScriptedWorker(sequence=5000)) as other_worker:
+            async with room.run_scripted_edge() as worker:
+                await count_walk(room, worker)
+            await room.start_server()
+            await poll_until(lambda: count_crossings_at(room, first))
+            await room.kill_server()
+            other_worker.add_frames(WALK)
+            await poll_until(lambda: count_crossings_at(room, second), lambda count: count == 2)
+            await room.start_server()
+            assert await count_crossings_at(room, first) == 2
+
+
 async def test_a_service_that_a_hung_edge_does_not_answer_never_answers_below_its_peer(tmp_path):
     is_hung = False
 

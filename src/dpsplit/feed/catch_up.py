@@ -155,7 +155,11 @@ class CatchUp:
         """Copy each hour of which the peer has reports that remain absent here after the edges have been read."""
         request, offered, state = CoverageRequest(), dict[tuple[int, str, int], Coverage](), self._thread.state
         # A camera that changed edges in a minute has counts here and in the copy, until a copy has that whole minute.
-        repeat_until_s: dict[int, float] = {}
+        # The previous process may have ended before that, so its last copies are repeated.
+        copied_hours = await self._thread.run_function(lambda: count_copies.list_last_copied_hours(state.connection))
+        repeat_until_s = {
+            hour: time.monotonic() + _OPEN_MINUTE_DURATION_S if self._is_hour_open(hour) else 0 for hour in copied_hours
+        }
         progress, incident_id = self._peers.setdefault(peer.name, _ReadProgress()), 0
         while True:
             progress.is_queried.clear()
@@ -174,7 +178,7 @@ class CatchUp:
                 hours: dict[int, list[Coverage]] = {hour: [] for hour in repeat_until_s}
                 for item in items:
                     hours.setdefault(item.hour, []).append(item)
-                    if 3600 * (item.hour + 1) > state.get_time_s() - _OPEN_MINUTE_DURATION_S:
+                    if self._is_hour_open(item.hour):
                         repeat_until_s[item.hour] = start_s + _OPEN_MINUTE_DURATION_S
                 await self._copy_hours(peer, hours)
                 repeat_until_s = {hour: time_s for hour, time_s in repeat_until_s.items() if time_s > start_s}
@@ -207,6 +211,9 @@ class CatchUp:
     async def merge_hour(self, page: HourPage) -> None:
         state = self._thread.state
         await self._thread.run_transaction(lambda _: count_copies.merge_hour(state.connection, state.counts, page))
+
+    def _is_hour_open(self, hour: int) -> bool:
+        return 3600 * (hour + 1) > self._thread.state.get_time_s() - _OPEN_MINUTE_DURATION_S
 
     def _is_peer(self, endpoint: Endpoint) -> bool:
         return endpoint.role is Role.FEED and endpoint.name != self._runtime.name

@@ -45,6 +45,12 @@ def find_lacking_coverage(connection: sqlite3.Connection, items: Iterable[Covera
     ]
 
 
+def list_last_copied_hours(connection: sqlite3.Connection) -> list[int]:
+    """Return the last hours with reports that only a copy supplied. Two hours can be open at the same time."""
+    query = "SELECT DISTINCT hour FROM coverage WHERE copied_count > stored_count ORDER BY hour DESC LIMIT 2"
+    return [hour for (hour,) in connection.execute(query)]
+
+
 def read_class_sets(connection: sqlite3.Connection) -> dict[int, tuple[str, ...]]:
     """Return the class names by identifier, oldest first."""
     rows = connection.execute("SELECT class_set_id, class_names FROM class_sets ORDER BY rowid")
