@@ -10,7 +10,7 @@ import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from dpsplit.approval.approver import Approver, list_unattended_faults
+from dpsplit.approval.approver import STATE_FILE_NAME, Approver, ApproverState, list_unattended_faults
 from dpsplit.approval.inspection import Inspector
 from dpsplit.clients.approval_policy import compute_graph_digest
 from dpsplit.clients.model_file import StoredModel, write_model_file
@@ -245,7 +245,7 @@ async def test_unapproved_version_is_trained_and_never_served(cluster):
     await cluster.fill_round(1, await cluster.connect_devices(200))
     assert (await cluster.close_round(1)).version == 2
     parameters = (await cluster.wait_for_round(2)).parameters
-    cluster.edges[0].request_model(get_digest_prefix(parameters.parent_digest))
+    cluster.edges[0].models.request_model(get_digest_prefix(parameters.parent_digest))
     await wait_until(lambda: not cluster.edges[0].models._requested_prefixes)
     assert (parameters.parent_version, set(cluster.loaded_versions[0])) == (2, {1})
     for approval in (None, sign_model(cluster.deployment, PACKAGED.digest, 1)):
@@ -264,6 +264,25 @@ async def test_restore_serves_the_approved_weights_again_and_keeps_training_the_
     await wait_until(lambda: cluster.loaded_versions[0][-1:] == [100])
     digests = [(await cluster.registry.get_version(version)).digest for version in (100, 0)]
     assert digests == [TRAINED.digest, latest.digest]
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+async def test_watch_renews_the_approval_of_a_restored_version_unless_it_is_withdrawn(cluster, is_withdrawn):
+    await serve_model(cluster.deployment, TRAINED.content)
+    await cluster.store.commit_transaction(Transaction({}, {RESTORE_KEY: encode_message(RestoreMarker(100, 100))}))
+    await wait_until(lambda: cluster.loaded_versions[0][-1:] == [100])
+    runtime, key_directory = cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval"
+    (key_directory / STATE_FILE_NAME).write_bytes(encode_message(ApproverState(serial=40)))
+    runtime.fleet.statement = replace(runtime.fleet.statement, number=9, min_approval_serial=40 if is_withdrawn else 0)
+    rounds = runtime.configuration.rounds.model_copy(update={"interval_s": 5})
+    runtime.configuration = runtime.configuration.model_copy(update={"rounds": rounds})
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_model=lambda model: None)
+    verdicts = Approver(runtime, key_directory).watch_versions(inspector, max_norm=10)
+    if is_withdrawn:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(anext(verdicts), 3)
+    else:
+        assert (await asyncio.wait_for(anext(verdicts), 60))[:2] == (100, 41)
 
 
 async def test_version_written_into_the_store_is_never_signed(cluster):

@@ -107,7 +107,7 @@ async def test_edge_serves_no_older_version_after_it_fetched_one(cluster):
     cluster.loaded_versions.clear()
     await cluster.start_role(Role.EDGE)
     for digest_prefix in (12345, get_digest_prefix(first.digest)):
-        cluster.edges[0].request_model(digest_prefix)
+        cluster.edges[0].models.request_model(digest_prefix)
     await wait_until(lambda: cluster.loaded_versions[0] == [2, 1])
     await device.close()
     response = await device.call_method(edge, GET_MODEL, GetModelRequest(1), timeout_s=60)

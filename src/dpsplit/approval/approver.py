@@ -144,31 +144,46 @@ class Approver:
         return Verdict(statement.version, serial, faults, tuple(map(inspector.measure_model, (reference, model))))
 
     async def watch_versions(self, inspector: Inspector, max_norm: float) -> AsyncIterator[Verdict | DpsplitError]:
-        """Judge the latest version whenever it is new. An error is yielded, and the attempt is repeated."""
-        judged_version = 0
+        """Judge the latest version whenever it is new. An error is yielded, and the attempt is repeated.
+
+        A restore brings back an earlier approval, which cameras refuse. Unless it is withdrawn, it is renewed.
+        """
+        judged_versions, previous_serials = dict[str, int](), (0, 0)
         while True:
             try:
-                serving, latest = await self._registry.get_serving_version(), await self._registry.get_version()
-                if latest.version not in (judged_version, serving.version):
-                    verdict = await self.approve_version(latest.version, inspector, max_norm=max_norm)
-                    judged_version = latest.version
-                    yield verdict
+                (serving, serial), latest = await self._read_serving_version(), await self._registry.get_version()
+                serials = serial, read_state(self._key_directory).serial
+                versions = {"latest": latest.version} if latest.version != serving.version else {}
+                # One poll alone could fall between another approver's signature and its publication.
+                if serials == previous_serials and self._runtime.fleet.min_approval_serial <= serial < serials[1]:
+                    versions = {"serving": serving.version} | versions
+                previous_serials = serials
+                for kind, version in versions.items():
+                    if version != judged_versions.get(kind, 0):
+                        verdict = await self.approve_version(version, inspector, max_norm=max_norm)
+                        judged_versions[kind] = version
+                        yield verdict
             except DpsplitError as error:
                 yield error
             await asyncio.sleep(min(self._runtime.configuration.rounds.interval_s / 20, _MAX_POLL_INTERVAL_S))
 
+    async def _read_serving_version(self) -> tuple[ServingVersion, int]:
+        """Update the fleet statement, and return the serving version with its serial number under this key, or 0."""
+        serving, serial = await self._registry.get_serving_version(), 0
+        with contextlib.suppress(PermissionDeniedError):  # An earlier key has signed it.
+            if serving.approval:
+                serial = verify_approval(serving.approval, self._key.public_key().public_bytes_raw()).serial
+        await poll_servers(self._runtime, self._runtime.fleet.get_endpoints(Role.COORDINATOR))
+        return serving, serial
+
     async def _publish_approval(self, statement: ModelVersion, new_reference: Model | None) -> int:
         """A serial number is stored before its signature exists, so that none is used twice."""
-        serving, serial = await self._registry.get_serving_version(), 0
+        serving, serial = await self._read_serving_version()
         if statement.version < serving.version:
             raise InvalidInputError(
                 f"version {serving.version} serves, and versions only grow; "
                 f"`dpsplit models rollback {statement.version}` commits these weights again"
             )
-        with contextlib.suppress(PermissionDeniedError):  # An earlier key has signed it.
-            if serving.approval:
-                serial = verify_approval(serving.approval, self._key.public_key().public_bytes_raw()).serial
-        await poll_servers(self._runtime, self._runtime.fleet.get_endpoints(Role.COORDINATOR))
         with (self._key_directory / KEY_FILE_NAME).open() as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             state = read_state(self._key_directory)

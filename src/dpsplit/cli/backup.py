@@ -210,6 +210,7 @@ def _print_result(result: "RestoreResult", as_json: bool) -> None:
         print(f"{result.closed_count:,} cameras of an earlier release give local results until `dpsplit budget open`.")
     model = "latest imported model" if result.repeated_model_count > result.lost_model_count else "backup's model"
     print(f"The {model} becomes version {result.first_version}. Start any stopped server.")
+    print("Cameras that hold a later approval give local results until `dpsplit models approve`, or its --watch, runs.")
     print("Lines and zones that changed after the backup return from any feed service that has kept its disk.")
     if result.lost_model_count:
         print(f"Repeat the {result.lost_model_count} later model imports or rollbacks in `dpsplit privacy-report`.")
