@@ -61,6 +61,15 @@ def test_forecast_follows_the_plan_of_the_device(configuration):
     assert build_device_record(faster_shop, configuration).planned_days_left == 5 * 365 / 10
 
 
+@pytest.mark.parametrize("planned_fps, fps", [(15, 25), (15, 60), (30, 30)])
+def test_forecast_above_the_full_rate_follows_the_token_bucket(configuration, planned_fps, fps):
+    account = build_account(configuration, fps=planned_fps, lifetime_years=5)
+    account = replace(account, settings=CameraSettings("balanced", CAP, 150 * CAP, fps, "0.3.0"))
+    record = build_device_record(account, configuration)
+    assert 5 * 365 <= record.remaining_hours / 24 <= 5.5 * 365
+    assert record.forecast_days_left == pytest.approx(record.remaining_hours / 24)
+
+
 def test_forecast_of_a_small_budget_counts_the_unspent_grant(configuration):
     account = build_account(configuration, feature_epsilon=6000)
     assert 0 < build_device_record(account, configuration).forecast_days_left < 0.01
@@ -88,6 +97,9 @@ def test_reported_settings_of_format_2_stay_in_the_frozen_ledger(configuration):
     assert not plan_openings(configuration, {"bus": account}, {"bus": BudgetOptions()}, is_named=False).plans
     with pytest.raises(InvalidInputError, match="lifetime of device bus has ended"):
         plan_openings(configuration, {"bus": account}, {"bus": BudgetOptions()}, is_named=True)
+    revoked_accounts = {"bus": replace(account, is_revoked=True)}
+    with pytest.raises(InvalidInputError, match="device bus is revoked"):
+        plan_openings(configuration, revoked_accounts, {"bus": BudgetOptions(lifetime_years=9)}, is_named=True)
 
 
 def test_grant_in_the_earlier_unit_is_not_a_grant():

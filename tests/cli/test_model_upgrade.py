@@ -38,7 +38,7 @@ def test_packaged_model_is_replaced_and_a_new_key_approves_a_later_one(tmp_path,
         assert list_versions(directory) == expected_versions
         assert "serves after" in run_command("models", "import", tmp_path / "trained", cwd=directory).stdout
         assert "create-key" in run_command("models", "approve", cwd=directory, expected_status=2).stderr
-    run_command("models", "create-key", cwd=directory)
+    assert "was added to dpsplit.toml" in run_command("models", "create-key", cwd=directory).stderr
     with run_servers(directory):
         verdict = json.loads(run_command("models", "approve", "--withdraw-earlier", "--json", cwd=directory).stdout)
         assert (verdict["version"], verdict["serial"], verdict["faults"]) == (3, 1, [])
@@ -55,6 +55,8 @@ def test_custom_model_and_graphs_are_named_and_the_model_stays_exportable(tmp_pa
     with run_servers(directory):
         wait_for_text(directory / "logs/coordinator-coordinator-0.log", "version 1 cannot run")
         assert "models import packaged" in run_command("status", "--json", cwd=directory, expected_status=1).stdout
+        assert "models approve" not in run_command("status", cwd=directory, expected_status=1).stdout
+        assert "fleet publish" in run_command("fleet", "show", cwd=directory).stderr
         assert list_versions(directory) == expected_versions
         run_command("models", "export", "--output", tmp_path / "exported", cwd=directory)
         assert "it serves\n" in run_command("models", "import", "packaged", cwd=directory).stdout

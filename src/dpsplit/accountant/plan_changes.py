@@ -34,6 +34,8 @@ def plan_openings(
         account = accounts[device_id]
         if not (account.is_closed and account.frozen):
             continue
+        if account.is_revoked:
+            raise InvalidInputError(f"device {device_id} is revoked, so its budget stays closed")
         own_usage = infer_usage(configuration, account)
         usage, frame_count = _apply_options(configuration, account, own_usage, options)
         remaining_frame_count = frame_count - account.captured_frame_count

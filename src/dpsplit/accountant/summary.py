@@ -12,6 +12,7 @@ from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.plan_changes import infer_usage
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.privacy.accounting import COST_PER_EPSILON, convert_cost_to_rho
+from dpsplit.privacy.guarantees import compute_hourly_spend
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.protocol.account_messages import BudgetTotals, DeviceRecord, FleetSummary
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
@@ -96,7 +97,7 @@ def get_account_state(account: Account) -> Literal["active", "closed", "exhauste
     return "active" if account.unreserved_budget or account.unspent_grant >= _MIN_RELEASE_COST else "exhausted"
 
 
-def estimate_frame_cost(account: Account, *, fps: float, cap: int) -> float:
+def estimate_frame_cost(account: Account, *, fps: float, max_mean_cost: float) -> float:
     """Return the mean cost of the coming frames, forfeited grants included.
 
     A device paces its spend to last for the planned frames, but a release never costs less than the lowest level.
@@ -105,7 +106,7 @@ def estimate_frame_cost(account: Account, *, fps: float, cap: int) -> float:
     remaining_frame_count = max(account.planned_frame_count - account.captured_frame_count, 1)
     paced_cost = max(remaining_budget / remaining_frame_count, _MIN_RELEASE_COST)
     plan_frame_count = _PLAN_WEIGHT_S * fps
-    spend = account.feature_spend - account.unspent_grant + min(paced_cost, cap) * plan_frame_count
+    spend = account.feature_spend - account.unspent_grant + min(paced_cost, max_mean_cost) * plan_frame_count
     return min(paced_cost, spend / (account.captured_frame_count - account.closed_frame_count + plan_frame_count))
 
 
@@ -117,7 +118,9 @@ def build_device_record(account: Account, configuration: Configuration) -> Devic
     cap, frames_per_day = max(cap, 1), usage.frames_per_day * fps / (usage.fps or fps)
     frame_count = account.captured_frame_count
     remaining_budget = account.unreserved_budget + account.unspent_grant if state == "active" else 0
-    forecast_days = remaining_budget / estimate_frame_cost(account, fps=fps, cap=cap) / frames_per_day
+    hourly_spend = compute_hourly_spend(cap=cap, fps=fps)
+    frame_cost = estimate_frame_cost(account, fps=fps, max_mean_cost=hourly_spend / (fps * 3600))
+    forecast_days = remaining_budget / frame_cost / frames_per_day
     return DeviceRecord(
         device_id=account.device_id,
         state=state,
@@ -128,7 +131,7 @@ def build_device_record(account: Account, configuration: Configuration) -> Devic
         captured_frame_count=frame_count,
         planned_days_left=max(0, account.planned_frame_count - frame_count) / frames_per_day,
         forecast_days_left=None if state in ("closed", "revoked") else forecast_days,
-        remaining_hours=remaining_budget / (cap * fps * 3600),
+        remaining_hours=remaining_budget / hourly_spend,
         frozen=account.frozen,
         certificate_expires_at_s=account.certificate_expires_at_s or None,
         settings=account.settings,

@@ -138,8 +138,8 @@ def open_budgets(
     accounts, plans, skipped_ids = _plan_changes(runtime, plan_openings, device_ids, csv_path, is_whole_fleet, options)
     if plans:
         confirm_changes(
-            f"{len(plans):,} cameras will release under the guarantees below, which cannot be undone. The bound for a "
-            "whole frame becomes stronger, and that for a face weaker. Their earlier spend stays on record.",
+            f"These cameras ({len(plans):,}) will release under the guarantees below, which cannot be undone. The "
+            "bound for a whole frame becomes stronger, and that for a face weaker. Earlier spend stays on record.",
             describe_openings(runtime.configuration, accounts, plans),
             is_confirmed=is_confirmed,
         )

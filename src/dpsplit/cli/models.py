@@ -342,6 +342,7 @@ def create_key(
 
     if key_directory:
         table = format_approval_table(create_approval_key(key_directory))
+        instruction = "Put this table into"
     else:
         path = configuration_path / CONFIGURATION_FILE_NAME if configuration_path.is_dir() else configuration_path
         if load_configuration(path).approval:
@@ -349,9 +350,10 @@ def create_key(
         key_directory = get_deployment_directory(path) / APPROVAL_DIRECTORY_NAME
         table = format_approval_table(create_approval_key(key_directory))
         write_file_atomically(path, read_small_file(path) + table.encode())
+        instruction = f"This table was added to {path}. On other hosts, copy it into"
     print(table.strip())
     stderr_console.print(
-        f"wrote the key to {key_directory}; keep it off the servers. Put this table into the {CONFIGURATION_FILE_NAME} "
+        f"wrote the key to {key_directory}; keep it off the servers. {instruction} the {CONFIGURATION_FILE_NAME} "
         "of every camera and coordinator, and restart them",
         soft_wrap=True,
     )

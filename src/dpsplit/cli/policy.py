@@ -63,6 +63,12 @@ def print_statement(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
         return [(item.role, item.name, f"{item.host}:{item.port}", numbers.get(item)) for item in servers]
 
     rows, fleet = run_calls(runtime, read_numbers()), runtime.fleet
+    if not fleet.statement.number:
+        typer.echo(
+            "note: no statement exists. Revocations and switches of an earlier release apply, but are listed here only "
+            "after `dpsplit fleet publish`",
+            err=True,
+        )
     summary = {
         "number": fleet.statement.number,
         "revoked_device_count": len(fleet.revoked_device_keys),

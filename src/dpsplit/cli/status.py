@@ -87,7 +87,8 @@ def _print_tables(status: dict[str, Any]) -> None:
             )
     if rounds := status["rounds"]:
         print(f"Model version: {rounds['serving_version'] or 'none'}")
-        if rounds["latest_version"] > rounds["serving_version"]:
+        has_healthy_coordinator = any(row["role"] == "coordinator" and not row["error"] for row in status["servers"])
+        if rounds["latest_version"] > rounds["serving_version"] and has_healthy_coordinator:
             print(f"Version {rounds['latest_version']} waits for `dpsplit models approve`")
         for outcome in rounds["recent_outcomes"][-_SHOWN_OUTCOME_COUNT:]:
             detail = outcome["reason"] or f"version {outcome['version']}, {outcome['contributor_count']:,} devices"

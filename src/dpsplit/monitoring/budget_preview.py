@@ -10,7 +10,7 @@ from dpsplit.accountant.plan_changes import infer_usage
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.privacy import DAYS_PER_YEAR
 from dpsplit.privacy.accounting import COST_PER_EPSILON, compute_epsilon, convert_cost_to_rho, format_epsilon
-from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_max_feature_spend
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_hourly_spend, compute_max_feature_spend
 
 _MAX_NAMED_DEVICE_COUNT = 5
 
@@ -35,7 +35,7 @@ def describe_openings(
         old_budget = max(frozen.feature_budget for name in device_ids if (frozen := accounts[name].frozen))
         budget = max(plans[name].feature_budget for name in device_ids)
         new_window_cost = compute_max_feature_spend(profile, max_fps=fps, duration_s=APPEARANCE_DURATION_S)
-        hours = f" ({budget / (profile.cap * fps * 3600):,.1f} hours at the cap)"
+        hours = f" ({budget / compute_hourly_spend(cap=profile.cap, fps=fps):,.1f} hours at the cap)"
         yield f"{describe_devices(device_ids)}: profile {profile_name}, {fps:g} frames/s"
         for label, before, after in (
             ("Epsilon for", "Before", "After"),

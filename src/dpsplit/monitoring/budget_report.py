@@ -8,7 +8,7 @@ from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.model_delta import estimate_delta_size
 from dpsplit.detector.replies import MAX_REPLY_SIZE_BYTES
 from dpsplit.privacy.accounting import COST_PER_EPSILON, DEFAULT_DELTA, convert_cost_to_rho
-from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
+from dpsplit.privacy.guarantees import compute_guarantees, compute_hourly_spend, compute_limits
 from dpsplit.protocol import datagrams
 
 _DAYS_PER_MONTH = 365 / 12
@@ -34,7 +34,7 @@ def describe_plan(configuration: Configuration, options: BudgetOptions) -> dict[
         **fleet.model_dump(),
         "planned_frame_count": plan.planned_frame_count,
         "feature_epsilon": plan.feature_budget / COST_PER_EPSILON,
-        "feature_hours": plan.feature_budget / (profile.cap * fleet.fps * 3600),
+        "feature_hours": plan.feature_budget / compute_hourly_spend(cap=profile.cap, fps=fleet.fps),
         "training_rho": convert_cost_to_rho(plan.training_budget),
         "delta": DEFAULT_DELTA,
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},

@@ -35,6 +35,11 @@ def compute_default_budget(profile: Profile, *, fps: float, frame_count: int) ->
     return math.ceil(compute_limits(profile, fps=fps).rate_per_s / fps) * frame_count
 
 
+def compute_hourly_spend(*, cap: int, fps: float) -> float:
+    """Return the spend of an hour at the cap. The token bucket admits at most `FULL_RATE_FPS` caps per second."""
+    return cap * min(fps, FULL_RATE_FPS) * 3600
+
+
 def compute_max_feature_spend(profile: Profile, *, max_fps: float, duration_s: float) -> int:
     """Bound the spend of any camera of `profile`, at any frame rate up to `max_fps`, within `duration_s` seconds."""
     return math.ceil(compute_limits(profile, fps=max_fps).compute_max_spend(duration_s))

@@ -89,7 +89,7 @@ class DeviceRecord(Struct, frozen=True, kw_only=True, array_like=True):
     settings: CameraSettings | None  # of the latest run
     weakest_settings: CameraSettings | None  # the largest costs and frame rate of any run
     has_unreported_runs: bool  # a restore lost the settings of some runs
-    remaining_hours: float = 0.0  # of releasing every frame at the cap
+    remaining_hours: float = 0.0  # at the highest spend that the cap and the frame rate allow
     frozen: FrozenLedger | None = None
 
 

@@ -84,7 +84,7 @@ class CameraStatus(Struct, kw_only=True):
     certificate_expires_at_s: float | None
     feature_epsilon_spent: float | None
     feature_epsilon: float | None
-    remaining_hours: float | None  # of releasing every frame at the cap
+    remaining_hours: float | None  # at the highest spend that the cap and the frame rate allow
     runs_out_at_s: float | None
 
 
