@@ -215,6 +215,12 @@ def test_schedules_spread_over_the_round_and_end_before_its_close():
     assert np.histogram(send_times_s, [0, 9, 14, 19, 29])[0].min() > 200
 
 
+def test_schedules_spread_when_the_capture_takes_half_of_the_round():
+    send_times_s = [sum(draw_schedule(9, frame_count=4, fps=1)) for _ in range(2000)]
+    assert max(send_times_s) <= 0.8 * 9
+    assert np.histogram(send_times_s, [5.4, 6, 6.6, 7.2])[0].min() > 400
+
+
 async def test_invitation_without_signed_parameters_does_not_block_later_rounds(harness):
     async with harness.run_trainer() as trainer:
         trainer.observe_invitation(2**32 - 1)

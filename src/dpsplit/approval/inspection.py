@@ -13,6 +13,7 @@ from dpsplit.audit.copies import AuditTarget, detect_entries
 from dpsplit.audit.evidence import compute_separation
 from dpsplit.audit.footage import collect_appearances
 from dpsplit.audit.galleries import Subject, render_faces, render_plates
+from dpsplit.common.parallel import map_in_threads
 from dpsplit.datasets.dataset import Dataset, map_box_classes
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.fusion import compute_local_boxes
@@ -62,8 +63,8 @@ def measure_separations(graphs: Graphs, model: Model, appearances: Sequence[Appe
     profile, layout = get_profile(DEFAULT_PROFILE_NAME), model.spec.layout
     target = AuditTarget(graphs, model, profile, {"face": render_faces(_ENTRY_COUNT), "plate": render_plates()}, seed=0)
     squares: dict[Subject, list[float]] = {}
-    for appearance in appearances:
-        candidates = detect_entries(target, appearance, "camera", range(_ENTRY_COUNT))
+    detections = map_in_threads(lambda each: detect_entries(target, each, "camera", range(_ENTRY_COUNT)), appearances)
+    for appearance, candidates in zip(appearances, detections, strict=True):
         repeat_count = APPEARANCE_DURATION_S * appearance.fps / len(candidates[0])
         separation = compute_separation(candidates, layout, layout.get_level(profile.cap))
         squares.setdefault(appearance.subject, []).append(repeat_count * separation * _ENTRY_COUNT / (_ENTRY_COUNT - 1))
@@ -127,7 +128,9 @@ class Inspector:
     def _measure_model(self, model: Model) -> Measurement:
         network = Network(self._graphs, model)
         self._frames = self._frames or self._observe_frames(network)
-        detections = [compute_local_boxes(network.detect_objects(frame.inputs)) for frame in self._frames]
+        detections = map_in_threads(
+            lambda frame: compute_local_boxes(network.detect_objects(frame.inputs)), self._frames
+        )
         detections = [boxes[boxes[:, 4] >= _MIN_SCORE] for boxes in detections]
         _, *frame_boxes = zip(*self._frames, strict=True)
         labels, ignore_regions = (

@@ -3,7 +3,7 @@
 import multiprocessing
 import os
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from typing import Any, TypeAlias, TypeVar
 
 from dpsplit.common.cpu_quota import read_cpu_quota
@@ -53,3 +53,9 @@ def map_in_batches(function: Callable[[JobT], ResultT], items: Sequence[JobT], b
     return [
         result for results in map_in_processes(lambda batch: [*map(function, batch)], batches) for result in results
     ]
+
+
+def map_in_threads(function: Callable[[JobT], ResultT], jobs: Sequence[JobT]) -> list[ResultT]:
+    """For a `function` that spends its time outside the interpreter lock, in a process that cannot fork."""
+    with ThreadPoolExecutor(count_cores()) as executor:
+        return list(executor.map(function, jobs))

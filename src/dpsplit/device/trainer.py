@@ -44,11 +44,12 @@ _logger = logging.getLogger(__name__)
 
 
 class Schedule(NamedTuple):
-    """Three consecutive durations. The capture is extended if frames are missing."""
+    """Consecutive durations. `reserve_s` extends the capture if frames are missing, and else the computation."""
 
     delay_s: float
     capture_s: float
     compute_s: float
+    reserve_s: float = 0
 
 
 def draw_schedule(remaining_s: float, *, frame_count: int, fps: float, start_up_s: float = 0) -> Schedule:
@@ -56,9 +57,9 @@ def draw_schedule(remaining_s: float, *, frame_count: int, fps: float, start_up_
     compute_s = min(_MAX_COMPUTE_TIME_S, 0.15 * remaining_s + start_up_s, 0.6 * remaining_s)
     capture_s = min(max(2 * frame_count / fps, 0.05 * remaining_s), 0.2 * remaining_s)
     capture_s = min(max(capture_s, frame_count / fps), 0.8 * remaining_s - compute_s)
-    return Schedule(
-        random.SystemRandom().uniform(0, max(0, 0.8 * remaining_s - 2 * capture_s - compute_s)), capture_s, compute_s
-    )
+    offset_s = random.SystemRandom().uniform(0, 0.8 * remaining_s - capture_s - compute_s)
+    reserve_s = min(offset_s, capture_s)
+    return Schedule(offset_s - reserve_s, capture_s, compute_s, reserve_s)
 
 
 class Trainer:
@@ -182,18 +183,18 @@ class Trainer:
         frame_count = self._settings.training_frame_count
         schedule = draw_schedule(remaining_s, frame_count=frame_count, fps=self._fps, start_up_s=self.start_up_s)
         capture_timeout_at_s = time.monotonic() + 0.8 * remaining_s - schedule.compute_s
+        ends_at_s = time.monotonic() + sum(schedule)
         await asyncio.sleep(schedule.delay_s)
         try:
             # The frames are spread over the interval, since consecutive ones give nearly equal gradients.
             start_s, interval_s = time.monotonic(), schedule.capture_s / frame_count
             self._frame_times_s[:] = [start_s + index * interval_s for index in range(frame_count)]
-            await asyncio.sleep(schedule.capture_s)
             # This counts ticks, not encoded frames, so it does not depend on pixel work.
             while self._frame_times_s and time.monotonic() < capture_timeout_at_s:  # noqa: ASYNC110
                 await asyncio.sleep(_POLL_INTERVAL_S)
             if (tick_count := frame_count - len(self._frame_times_s)) < min(frame_count, _MIN_FRAME_COUNT):
                 raise UnavailableError(f"{tick_count} of {frame_count} training frames were available")
-            ends_at_s = time.monotonic() + schedule.compute_s
+            ends_at_s = max(ends_at_s, time.monotonic() + schedule.compute_s)
             due_at_s = ends_at_s - min(schedule.compute_s / 8, _MAX_TRANSFER_TIME_S)
             self._send_message(ComputeUpdate(model, verified_round.mechanism, due_at_s))
         finally:

@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 # After these events, the buffers of a model download or of an upload are free.
@@ -21,8 +22,10 @@ def create_memory_file(name: str) -> Path:
     return Path(f"/proc/{os.getpid()}/fd/{descriptor}")
 
 
-def limit_thread_memory() -> None:
+def limit_threads() -> None:
     """Call this before the process starts a thread."""
+    # The event loop would wait for the interpreter lock behind the norm proof of each of its devices.
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
     os.environ["UV_THREADPOOL_SIZE"] = "1"  # libuv would start four threads for the first address look-up.
     if _is_glibc:
         _c_library.mallopt(_M_ARENA_MAX, 1)  # `malloc_trim` cannot shrink the heaps of other threads.

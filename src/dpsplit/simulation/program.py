@@ -109,7 +109,7 @@ class SimulationProgram:
             await self._run_server(runtime)
             recorder.close()
             return
-        device_memory.limit_thread_memory()
+        device_memory.limit_threads()
         plans = self._devices_by_process[name]
         online_barrier = asyncio.Barrier(len(plans))
         await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))

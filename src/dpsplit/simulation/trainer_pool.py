@@ -7,6 +7,7 @@ noise, masks, pays and sends. It is part of the simulated device, and its CPU ti
 
 import asyncio
 import contextlib
+import fcntl
 import functools
 import hashlib
 import os
@@ -34,7 +35,6 @@ from dpsplit.protocol.codec import decode_message, encode_message
 TRAINER_NAME_PREFIX = "trainer-"
 _DEVICES_PER_TRAINER = 40
 _MAX_TRAINER_COUNT = 16
-_LOWEST_PRIORITY = 19
 _MAX_JOB_BYTES = 2**16
 _QUEUE_BYTES = 2**22
 _LABEL_COLUMN_COUNT = 5
@@ -110,7 +110,8 @@ class TrainerPool:
         return np.frombuffer(output, np.int64)
 
     def serve_jobs(self) -> NoReturn:
-        os.setpriority(os.PRIO_PROCESS, 0, _LOWEST_PRIORITY)
+        # Unlike a high niceness, this policy gives up the core as soon as any other process wakes.
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         while True:
             content, descriptors, *_ = socket.recv_fds(self._job_socket, _MAX_JOB_BYTES, 1)
             job = decode_message(content, _Job)
@@ -124,10 +125,11 @@ class TrainerPool:
     def _run_cached_job(self, job: _Job) -> NDArray[np.int64]:
         """The cache is a directory, so that all trainers of the host share it."""
         key = hashlib.sha256(encode_message((job.cached_clip_index, job.model_digest, job.mechanism))).hexdigest()
-        if not (path := self._model_directory / f"update-{key}").exists():
-            own_path = self._model_directory / f"trainer-{os.getpid()}"
-            own_path.write_bytes(self._run_job(job).tobytes())
-            own_path.replace(path)
+        path = self._model_directory / f"update-{key}"
+        with path.with_suffix(".lock").open("a") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            if not path.exists():
+                write_file_atomically(path, self._run_job(job).tobytes())
         return np.fromfile(path, np.int64)
 
     def _run_job(self, job: _Job) -> NDArray[np.int64]:
