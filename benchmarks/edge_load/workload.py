@@ -126,19 +126,24 @@ def count_wrong_replies(workload: Workload, device_index: int, answers: list[tup
         return 0
     headers, releases = zip(*(workload.get_release(device_index, index) for index, _ in answers), strict=True)
 
-    def list_mismatches(flush_indexes: set[int]) -> list[bool]:
+    def list_mismatches(flush_indexes: list[int]) -> list[bool]:
         head, expected = create_head(1, headers[0].sequence), []
-        for start, end in itertools.pairwise([0, *sorted(flush_indexes), len(answers)]):
+        for start, end in itertools.pairwise([0, *flush_indexes, len(answers)]):
             payloads = [release.payload for release in releases[start:end]]
             expected += run_head(head, workload.spec, [0] * len(payloads), list(headers[start:end]), payloads)
             head.flush_sessions([0])
         return [reply != answer for reply, (_, answer) in zip(expected, answers, strict=True)]
 
+    def count_min_mismatches(flush_indexes: list[int], gap_indexes: list[int]) -> int:
+        """Try each of `gap_indexes` with and without a flush, while the replies before it are right."""
+        mismatches = list_mismatches(flush_indexes)
+        if not gap_indexes or any(mismatches[: gap_indexes[0]]):
+            return sum(mismatches)
+        count = count_min_mismatches([*flush_indexes, gap_indexes[0]], gap_indexes[1:])
+        return count and min(count, count_min_mismatches(flush_indexes, gap_indexes[1:]))
+
     gaps_s = np.diff([frame_index for frame_index, _ in answers]) / fps
-    flush_indexes = set((1 + np.flatnonzero(gaps_s > _MIN_FLUSH_GAP_S)).tolist())
-    for index in sorted(flush_indexes):
-        flush_indexes = min(flush_indexes, flush_indexes - {index}, key=list_mismatches)
-    return sum(list_mismatches(flush_indexes))
+    return count_min_mismatches([], (1 + np.flatnonzero(gaps_s > _MIN_FLUSH_GAP_S)).tolist())
 
 
 def measure_inference_rate(workload: Workload, session_count: int = 1024) -> float:
