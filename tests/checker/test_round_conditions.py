@@ -1,15 +1,24 @@
 """Each defect of an upload, a round or the registry violates its condition."""
 
+import asyncio
 import copy
+import hashlib
 import shutil
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.device.events import ParentSelected
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.messages import GET_MODEL, MODEL_PART_BYTES, GetModelRequest, GetModelResponse
+from dpsplit.protocol.signatures import Signed
 from dpsplit.simulation.checker import check_history
 from dpsplit.simulation.final_read import StoredVersion
+from dpsplit.simulation.recorded_events import ModelDownloaded
+from dpsplit.simulation.recorder_network import RecordingNetwork
+from dpsplit.transport.network import Network
 from tests.support.scripted_history import Script, ScriptedDevice, build_version, start_device
 from tests.support.scripted_round import close_round, send_upload, send_uploads
 
@@ -120,6 +129,18 @@ def test_repeated_download_is_a_violation(script, assert_violation):
     with script.record_history():
         start_device(script).load_version(1)
     assert_violation("M4", "rejected 1 downloads")
+
+
+def test_download_that_starts_over_is_recorded_without_its_abandoned_part(tmp_path):
+    events, content = [], bytes(MODEL_PART_BYTES + 1)
+    network = RecordingNetwork(Network(), events.append, None, tmp_path)
+    for offset_bytes in (0, 0, MODEL_PART_BYTES):
+        request, part = GetModelRequest(1, offset_bytes=offset_bytes), content[offset_bytes:][:MODEL_PART_BYTES]
+        response = GetModelResponse(Signed(b"", b""), part, transfer_digest=b"1", remaining_bytes=int(not offset_bytes))
+        send = AsyncMock(return_value=encode_message(response))
+        asyncio.run(network.exchange(Mock(), GET_MODEL.name, encode_message(request), send))
+    digests = [event.content_digest for event in events if isinstance(event, ModelDownloaded)]
+    assert digests == [hashlib.sha256(content).digest()]
 
 
 def test_version_with_the_wrong_parent_is_a_violation(script, assert_violation):

@@ -114,6 +114,8 @@ class RecordingNetwork(Network):
             self._scan_message(response, GET_MODEL.name)
             self._scanned_directory.mkdir(exist_ok=True)
             marker_path.touch()
+        if not (request.is_parent or request.offset_bytes):  # the device may have abandoned the same transfer
+            self._download = ModelDownload(None)
         if request.is_parent or (model := self._download.add_part(decode_message(response, GetModelResponse))) is None:
             return
         content_digest = hashlib.sha256(model.content).digest() if model.content else None
