@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 from check_counts import check_counts
+from check_durability import check_durability
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from history import History
 from msgspec.msgpack import decode
@@ -263,6 +264,8 @@ def check_history(directory):
     report_availability(history, check_results(history))
     check_statements(history)
     check_counts(history)
+    if history.schedule == "slow_disks":
+        check_durability(history)
     print(f"{len(history.faults)} faults, {history.check_counts.total():,} checks:", dict(history.check_counts))
     for condition, details in history.violations.items():
         print(f"VIOLATED {condition}, {len(details)} times:", *details[:: len(details) // 12 + 1], sep="\n  ")

@@ -171,7 +171,24 @@ async def run_outage(cluster, seed):
     await asyncio.gather(restart_edges(), *(cluster.apply_fault(name, "kill", 600) for name in names))
 
 
+async def run_copy_faults(cluster, seed):
+    """Edges lose their disks while a feed service has a fault, so that service needs its peer's copies."""
+    await asyncio.gather(
+        inject_faults(cluster, seed, EDGES, DISK_ACTIONS, 16),
+        inject_faults(cluster, seed, FEEDS, ("kill", "kill", "pause", "partition"), 10),
+    )
+
+
+def delay_synchronizations(cluster):
+    """An acknowledgement that did not wait for its `fsync` would then precede the end of that call."""
+    for name in (*STORES, *EDGES, *FEEDS, "helper-0"):
+        options = "-ff --seccomp-bpf -ttt -T -y -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=25ms"
+        cluster.commands[name][:0] = ["strace", *options.split(), "-o", cluster.directory / "logs" / f"{name}.trace"]
+
+
 SCHEDULES = {
+    "copies": run_copy_faults,
+    "slow_disks": lambda cluster, seed: asyncio.sleep(50),
     "mixed": run_mixed_faults,
     "feed": run_feed_faults,
     "statements": run_statements,
@@ -183,8 +200,11 @@ SCHEDULES = {
 async def record_history(directory, schedule, seed, video_path=None):
     cluster = Cluster(directory)
     runtime, queries = Runtime(cluster.configuration, Role.OPERATOR, "operator"), list_queries(cluster)
+    if schedule == "slow_disks":
+        delay_synchronizations(cluster)
+    cluster.append_record("harness", "wall_offset", time.time() - time.monotonic())
     try:
-        await start_fleet(cluster, video_path, has_rounds=schedule in ("mixed", "restore"))
+        await start_fleet(cluster, video_path, has_rounds=schedule in ("mixed", "restore", "slow_disks"))
         tasks = [asyncio.create_task(poll_server(cluster, runtime, query)) for query in queries]
         cluster.append_record("harness", "schedule_started", schedule)
         await SCHEDULES[schedule](cluster, seed)
