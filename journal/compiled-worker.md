@@ -55,6 +55,8 @@ core. The head was that of 5523421, and the clips came from the detector before 
   as 0.4 frames gave 8,800 and 9,700 frames/s on half a core against 9,100 and 10,000 without, on a loaded machine, and was reverted.
   A model with the real `LoadEstimator` and `OverloadBackoff`, 30,000 frames/s of capacity and a refusal at 0.35 frames, keeps 38% and 83% in the first two seconds and 95% after them. Overload batches of 25 or 50 ms,
   a decrease by 0.55, a decrease interval of 0.4 s and half the rate of increase each gave 94 to 98% after those seconds, and none repaired the first one. No constant was changed.
+  The model is too kind. A real edge with a capacity of 32,000 kept 22,853, 26,360 and 27,691 in three trials of 10 s, at a load average of about 28. Its devices withheld 51 to 57% of the frames, and it refused
+  only 6 to 7%. So it refuses while it receives less than that capacity. Either the shared core was slower than during the search, or refusals inflate its estimate of a frame's cost; the trials cannot tell which.
 - **The busy trial of run 1 stopped with 11 wrong replies of 522**, at twice the load without backoff. A device there can be refused for 2 s in a row. The edge then flushes the head's waiting frames, which the reference replay
   did not do. Inserting that flush into a replay changed later replies on 8 of 12 sequences, so this is the probable cause, although the trial itself was not reproduced. The benchmark now compares replies up to the first such gap.
 - **A fixed batch interval of 10 ms** was simpler, but it leaves too little time behind a round trip of 100 ms, and too small batches otherwise. The interval again follows the time that the sessions have left, up to 20 ms.
