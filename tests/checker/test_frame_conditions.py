@@ -169,7 +169,7 @@ def test_unbounded_calls_queue_memory_and_store_are_violations(script, assert_vi
             device.reserve_budget()
         for index in range(200):
             device.capture_frame(index)
-    for fragment in ("calls in 10 s", "waited for their results", "device process held", "store held"):
+    for fragment in ("calls in 10 s", "waited for their results", "device process used", "store used"):
         assert_violation("L4", fragment)
 
 

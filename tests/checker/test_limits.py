@@ -4,7 +4,7 @@ import pytest
 
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
-from dpsplit.simulation.checker.limits import derive_limits
+from dpsplit.simulation.checker.arithmetic import derive_limits
 from tests.support import scripted_history
 
 

@@ -49,9 +49,9 @@ def test_report_counts_what_the_devices_did(script):
     counts = {"scheduled": 207, "captured": 202, "skipped": 5, "eligible": 206, "offloaded": 200, "local": 2, "late": 1}
     assert report["frames"] == counts
     assert [district["offloaded_fraction"] for district in report["districts"]] == [200 / 206, None]
-    assert not report["figures"]["D5"]["is_met"]
+    assert not report["metrics"]["D5"]["is_met"]
     assert report["latency_ms"] == pytest.approx({"p50": 25.25, "p99": 25.25, "max": 200}, abs=0.3)
-    assert report["edge_hold_ms"] == {"p99": 15, "worst_second_p99": 15}
+    assert report["edge_queue_time_ms"] == {"p99": 15, "worst_second_p99": 15}
     assert report["retransmissions"] == {"releases": 100, "uploads": 0}
     assert (report["accuracy"]["delivered"]["map50"], report["accuracy"]["edge"]["map50"]) == (1, 0)
     assert report["privacy"]["guarantees"]["frame"]["epsilon"] == 32
@@ -157,7 +157,7 @@ def test_l1_judges_a_device_that_l3_exempts(script, other_faults, device_count, 
     script.faults += [DEVICE_PARTITION, *other_faults]
     report = record_devices(script, [(), lost_seconds, *[()] * (device_count - 2)])
     assert report["faults"][0]["recovery_s"] == expected_recovery_s
-    assert report["figures"]["L1"]["is_met"] is ((expected_recovery_s or 0) <= 10)
+    assert report["metrics"]["L1"]["is_met"] is ((expected_recovery_s or 0) <= 10)
 
 
 @pytest.mark.parametrize(("role", "expected_recovery_s"), [("store", None), ("accountant", None), ("feed", 15)])
@@ -175,8 +175,8 @@ def test_l1_does_not_count_the_time_under_a_later_own_fault(script):
 
 def test_l1_is_missed_if_a_district_never_recovers_from_a_store_fault(script):
     script.faults.append(FaultRecord("kill", "store", ["store-0"], 8, 10))
-    figure = record_devices(script, [(), range(8, 30)])["figures"]["L1"]
-    assert (figure["value"], figure["is_met"]) == (20, False)
+    metric = record_devices(script, [(), range(8, 30)])["metrics"]["L1"]
+    assert (metric["value"], metric["is_met"]) == (20, False)
 
 
 def test_lost_frame_counts_for_one_of_two_overlapping_faults(script):
@@ -197,8 +197,8 @@ def test_lost_frame_counts_for_one_of_two_overlapping_faults(script):
 )
 def test_l5_is_the_longest_wait_with_budget_and_a_working_edge(script, faults, reason, expected_wait_s):
     script.faults += faults
-    figure = record_devices(script, [range(15, 27)], reason=reason)["figures"]["L5"]
-    assert (round(figure["value"]), figure["is_met"]) == (expected_wait_s, expected_wait_s <= 10)
+    metric = record_devices(script, [range(15, 27)], reason=reason)["metrics"]["L5"]
+    assert (round(metric["value"]), metric["is_met"]) == (expected_wait_s, expected_wait_s <= 10)
 
 
 @pytest.mark.parametrize(
@@ -210,8 +210,8 @@ def test_l6_is_the_share_of_steady_runs_frames_without_a_control_plane(
 ):
     script.run_fields["has_steady_grants"] = is_steady
     script.faults.append(FaultRecord("kill", "store", ["store-0"], 10, None))
-    figure = record_devices(script, [lost_seconds], reason=Reason.BUDGET_UNAVAILABLE)["figures"].get("L6")
-    assert (figure and (figure["value"], figure["is_met"])) == expected_figure
+    metric = record_devices(script, [lost_seconds], reason=Reason.BUDGET_UNAVAILABLE)["metrics"].get("L6")
+    assert (metric and (metric["value"], metric["is_met"])) == expected_figure
 
 
 @pytest.mark.parametrize(
@@ -235,7 +235,7 @@ def test_l5_does_not_count_the_time_for_which_a_device_was_paused(script):
         for frame_index, time_s in enumerate((1, 20)):
             script.time_s = time_s
             device.deliver_result(device.capture_frame(frame_index), reason=Reason.EDGE_UNREACHABLE)
-    assert build_report(check_history(script.directory))["figures"]["L5"]["value"] < 1
+    assert build_report(check_history(script.directory))["metrics"]["L5"]["value"] < 1
 
 
 def test_hosts_merge_into_one_check_of_a_round(script, tmp_path):
@@ -262,7 +262,7 @@ def test_version_that_no_device_loads_misses_l2_after_one_interval(script, remai
         script.time_s += remaining_s
     checked_run = check_history(script.directory)
     checked_run.final_state.outcomes.append(RoundOutcome(1, "committed", 0, 2, 1, 1, 3))
-    assert build_report(checked_run)["figures"]["L2"]["is_met"] is is_met
+    assert build_report(checked_run)["metrics"]["L2"]["is_met"] is is_met
 
 
 def test_parallel_check_gives_the_same_report(script, monkeypatch):

@@ -19,7 +19,7 @@ def test_clip_is_a_function_of_its_settings():
 def test_identity_changes_only_a_region_of_the_declared_size(class_index):
     generator = random.Random(0)
     is_vehicle = class_index == sprites.VEHICLE
-    max_size = (sprites.MAX_PLATE_WIDTH, sprites.MAX_PLATE_HEIGHT) if is_vehicle else (sprites.MAX_FACE_SIZE,) * 2
+    max_size = (24, 10) if is_vehicle else (13, 13)
     for height in list(range(32, 77) if is_vehicle else range(40, 96)) * 4:
         appearance = sprites.sample_appearance(generator, class_index, height)
         blank = replace(appearance, face_identity=None, plate_text=None)

@@ -5,8 +5,8 @@ from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
-from dpsplit.scenes.frame_bank import CameraKind, FrameBank, build_frame_bank
 from dpsplit.simulation.fleet import Fleet
+from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.precomputed import PrecomputedDetector, observe_clip
 from dpsplit.simulation.scenario import Scenario
 
@@ -27,8 +27,7 @@ def test_precomputed_devices_share_processes_and_a_fault_selects_its_fraction_of
 
 
 def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):
-    build_frame_bank(tmp_path / "bank", [CameraKind()], seed=0, frame_count=150)
-    scene = FrameBank(tmp_path / "bank").open_camera(0, 0)
+    scene = build_frame_bank([CameraKind()], seed=0, frame_count=150)[0]
     arguments = (load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=b"a"))
     precomputed = PrecomputedDetector(observe_clip(CameraDetector(*arguments), scene), scene, *arguments)
     full_draws, precomputed_draws = (

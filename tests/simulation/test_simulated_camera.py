@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 
 from dpsplit.protocol.identity import Role
-from dpsplit.scenes.frame_bank import CameraKind, FrameBank, build_frame_bank
 from dpsplit.simulation.fault_table import FaultTable
+from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.monitor import follow_idle_time
 from dpsplit.simulation.scenario import NetworkSettings
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera
@@ -28,7 +28,7 @@ class ListRecorder:
 @pytest.fixture
 def shedder(tmp_path):
     table = FaultTable.create(tmp_path / "table", [Role.DEVICE])
-    table.can_skipping_help = True
+    table.header.can_skipping_help = True
     return LoadShedder(table, HOST_FRAME_RATE, NetworkSettings())
 
 
@@ -54,7 +54,7 @@ async def test_frames_are_skipped_only_while_they_saturate_the_cores(
     monkeypatch.setattr("psutil.cpu_percent", lambda percpu: has_sample.set() or [busy_percent] * 4096)
     task = asyncio.create_task(follow_idle_time(table))
     await asyncio.sleep(0)
-    table.frame_cpu_s += frame_cpu_s
+    table.header.frame_cpu_s += frame_cpu_s
     await has_sample.wait()
     task.cancel()
     shedder = LoadShedder(table, HOST_FRAME_RATE, NetworkSettings())
@@ -62,8 +62,7 @@ async def test_frames_are_skipped_only_while_they_saturate_the_cores(
 
 
 async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedder):
-    build_frame_bank(tmp_path / "bank", [CameraKind()], seed=0, frame_count=40)
-    scene, recorder, frames = FrameBank(tmp_path / "bank").open_camera(0, 0), ListRecorder(), []
+    scene, recorder, frames = build_frame_bank([CameraKind()], seed=0, frame_count=40)[0], ListRecorder(), []
 
     def submit_frame(frame):
         assert time.monotonic() >= frame.captured_at_s

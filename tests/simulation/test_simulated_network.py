@@ -99,7 +99,7 @@ def test_partition_from_one_role_cuts_only_its_links(tmp_path):
 def test_wall_clock_is_negative_before_the_start_and_follows_skew(tmp_path):
     table = FaultTable.create(tmp_path / "table", [Role.ACCOUNTANT, Role.DEVICE])
     assert table.get_wall_time_s(0, 100) < 0
-    table.start_monotonic_s = time.monotonic() - 500
+    table.header.start_monotonic_s = time.monotonic() - 500
     table.clock_offsets_s[1] += 30
     assert (table.get_wall_time_s(0, 100), table.get_wall_time_s(1, 100)) == (100, 130)
     assert table.get_time_s() >= 500

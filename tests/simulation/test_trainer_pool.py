@@ -10,18 +10,21 @@ from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import expand_frame
 from dpsplit.device.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism
-from dpsplit.scenes.frame_bank import CameraKind, FrameBank, build_frame_bank
+from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.trainer_pool import TrainerPool
 
 
 @pytest.mark.parametrize(("is_moving", "has_labels"), [(False, True), (True, False)])
 async def test_pool_returns_the_update_that_a_camera_computes(tmp_path, is_moving, has_labels):
-    build_frame_bank(tmp_path / "bank", [CameraKind(is_moving=is_moving)], seed=0, frame_count=40)
-    scene, graphs = FrameBank(tmp_path / "bank").open_camera(0, 0), load_graphs()
+    scene, graphs = build_frame_bank([CameraKind(is_moving=is_moving)], seed=0, frame_count=40)[0], load_graphs()
     frames = []
     for index in (2, 11, 20, 29):
         previous_pixels, pixels = (expand_frame(scene.get_frame(index - age)) for age in (1, 0))
-        frames.append(TrainingFrame(previous_pixels, pixels, index, scene.get_labels(index) if has_labels else None))
+        frames.append(
+            TrainingFrame(
+                previous_pixels, pixels, index, scene.clip.labels[scene.locate_frame(index)] if has_labels else None
+            )
+        )
     source = UpdateSource(graphs=graphs, label_directory=None, letterbox=Letterbox(256, 192))
     mechanism = UpdateMechanism(clip_norm=1e-3, noise_multiplier=2, planned_count=200, value_count=1)
     arguments = (source, load_packaged_model(), frames, mechanism, 300)

@@ -24,6 +24,6 @@ def run_demo(output_directory: OutputDirectoryOption = Path("dpsplit-demo"), as_
             f"{scenario.fleet.device_count} devices for {scenario.duration_s:g} s: "
             "an edge dies, an accountant fails over, and 30% of a district drops out"
         )
-        report = run_simulation(scenario, Layout.create(output_directory), display, Placement())
+        report = run_simulation(scenario, Layout(output_directory), display, Placement())
     assert report is not None
     print_report(report, output_directory, as_json=as_json)

@@ -60,7 +60,7 @@ def simulate_scenario(
     from dpsplit.simulation.layout import Layout
     from dpsplit.simulation.runner import run_simulation
 
-    layout = Layout.create(output_directory, data_directory)
+    layout = Layout(output_directory, data_directory)
     with contextlib.closing(ConsoleDisplay(scenario)) as display:
         report = run_simulation(scenario, layout, display, placement, secret)
     if report is not None:

@@ -33,7 +33,7 @@ _REPORT_FILE_NAMES = ("report.json", "report.html")
 def lock_directories(layout: Layout) -> Iterator[None]:
     """Claim the directories for this run. A run replaces only what an earlier simulation wrote."""
     with contextlib.ExitStack() as stack:
-        for directory in (layout.output_directory, layout.deployment_directory.parent):
+        for directory in {layout.output_directory, layout.data_directory}:
             marker_path = directory / _MARKER_FILE_NAME
             for path in _list_owned_paths(layout):
                 if path.parent == directory and path.exists() and not marker_path.exists():
@@ -45,8 +45,6 @@ def lock_directories(layout: Layout) -> Iterator[None]:
                 raise ConflictError(f"{directory}: another simulation is using this directory") from None
             except OSError as error:
                 raise InvalidInputError(f"{directory}: cannot write to this directory: {error}") from error
-            if layout.deployment_directory.parent == layout.output_directory:
-                break
         yield
 
 

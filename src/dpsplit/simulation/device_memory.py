@@ -1,25 +1,85 @@
-"""Keeps the private memory of thousands of device processes small. See journal/fork-server.md."""
+"""Keeps the private memory of thousands of device processes small. See journal/fork-server.md.
+
+Dry runs before the fork let all devices share what a first use initialises.
+"""
 
 import asyncio
 import ctypes
 import os
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from dpsplit.aggregation.masking import SEALING_SUITE, SEED_SIZE_BYTES, sum_masks
+from dpsplit.audit.canary import find_canary
+from dpsplit.configuration.deployment import Configuration
+from dpsplit.configuration.endpoints import LOOPBACK_HOST, AccountantEndpoint
+from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.frames import Pixels
+from dpsplit.detector.graphs import Graphs
+from dpsplit.detector.model import load_initial_model
+from dpsplit.detector.view import CameraView
+from dpsplit.device.frames import Camera
+from dpsplit.launcher.initialization import OPERATOR_NAME
+from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.privacy.emission import select_cells
+from dpsplit.privacy.levels import LEVEL_COSTS
+from dpsplit.privacy.release import create_release
+from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechanism
+from dpsplit.protocol.health_messages import GET_HEALTH
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty
+from dpsplit.transport.rpc_server import serve_methods
+from dpsplit.transport.runtime import Runtime
+
+# The interpreter rewrites a function's bytecode after its first few calls.
+_REPETITION_COUNT = 12
 # After these events, the buffers of a model download or of an upload are free.
 RELEASE_EVENTS = ("model_activated", "upload_sent")
 _M_ARENA_MAX = -8
-_MFD_CLOEXEC = 1
 
 _c_library = ctypes.CDLL(None, use_errno=True)
 _is_glibc = hasattr(_c_library, "malloc_trim")
 
 
-def create_memory_file(name: str) -> Path:
-    """Return the path of a new file in memory. Some builds of Python, such as conda-forge's, lack `os.memfd_create`."""
-    if (descriptor := _c_library.memfd_create(name.encode(), _MFD_CLOEXEC)) < 0:
-        raise OSError(ctypes.get_errno(), f"memfd_create failed for {name}")
-    return Path(f"/proc/{os.getpid()}/fd/{descriptor}")
+def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels) -> None:
+    """Fill the caches of the inference sessions, the packaged model and its layout."""
+    model, view = load_initial_model(configuration.model.path), CameraView(fps=1, warp_secret=b"warm-up")
+    detector, layout = CameraDetector(graphs, model, view), model.spec.layout
+    for index in range(_REPETITION_COUNT):
+        observation = detector.observe_frame(pixels, timestamp_s=index)
+        cells = select_cells(observation, layout=layout, sequence=index)
+        find_canary(create_release(cells, cost=LEVEL_COSTS[index % len(LEVEL_COSTS)], layout=layout).payload)
+        detector.decode_result(observation, None)
+    for build_report in (Camera.build_description, Camera.build_settings):
+        build_report(Camera(view=view), configuration.privacy)
+
+
+def warm_update_noise(configuration: Configuration, device_count: int) -> None:
+    """Run the sampler, and seal a seed once."""
+    planned_count = max(MIN_CONTRIBUTOR_COUNT, min(device_count, configuration.rounds.max_invited_count))
+    mechanism = UpdateMechanism(clip_norm=1, noise_multiplier=1, planned_count=planned_count, value_count=1)
+    mechanism.add_noise_share(mechanism.clip_update(np.zeros(1)))
+    # The first call imports six modules.
+    SEALING_SUITE.encrypt(sum_masks([bytes(SEED_SIZE_BYTES)], 1).tobytes(), X25519PrivateKey.generate().public_key())
+
+
+def warm_procedure_calls(configuration: Configuration) -> None:
+    """Initialise OpenSSL and the HTTP client, with calls to a listener in this process."""
+    endpoint = AccountantEndpoint(
+        name=configuration.accountants[0].name, host=LOOPBACK_HOST, port=next(generate_free_ports())
+    )
+    configuration = configuration.model_copy(update={"accountants": (endpoint,)})
+
+    async def call_listener() -> None:
+        async with serve_methods(Runtime(configuration, endpoint.role, endpoint.name), {}):
+            for _ in range(_REPETITION_COUNT):
+                client = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME).client
+                await client.call_method(endpoint, GET_HEALTH, Empty(), timeout_s=60)
+                await client.close()
+
+    asyncio.run(call_listener())
 
 
 def limit_threads() -> None:

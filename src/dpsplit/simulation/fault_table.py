@@ -1,5 +1,6 @@
 """The clock, the faults in force and the result counts of one host, in a file that every process maps."""
 
+import ctypes
 import math
 import mmap
 import time
@@ -16,12 +17,22 @@ _VALUE_BYTES = 8
 _TIME_BEFORE_START_S = -0.25
 
 
+class _Header(ctypes.Structure):
+    _fields_ = (
+        ("start_monotonic_s", ctypes.c_double),  # time 0 on this host's clock; infinite until every process is ready
+        ("overload_level", ctypes.c_double),  # the state of `LoadShedder`, which all cameras of the host share
+        ("frame_cpu_s", ctypes.c_double),  # of all devices' event loops; a concurrent addition may be lost
+        ("can_skipping_help", ctypes.c_bool),  # the cores were recently saturated, to a large part by frames
+    )
+
+
 class FaultTable:
     """One row per process of the whole cluster. Faults overlap, so a column counts or sums those in force."""
 
     def __init__(self, path: Path) -> None:
         with path.open("r+b") as file:
             self._values: memoryview[float] = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+        self.header = _Header.from_buffer(self._values)
         columns = [self._values[_HEADER_SIZE + column :: _COLUMN_COUNT] for column in range(_COLUMN_COUNT)]
         self.partition_counts, self.drop_counts, self.clock_offsets_s, self.trigger_indexes = columns[:4]
         # For live progress only: the report counts the history.
@@ -34,51 +45,15 @@ class FaultTable:
         path.unlink(missing_ok=True)
         path.write_bytes(bytes(_VALUE_BYTES * (_HEADER_SIZE + _COLUMN_COUNT * len(roles))))
         table = cls(path)
-        table.start_monotonic_s = math.inf
+        table.header.start_monotonic_s = math.inf
         for row, role in enumerate(roles):
             table._role_indexes[row] = list(Role).index(role)
             table.trigger_indexes[row] = NO_TRIGGER
         return table
 
-    @property
-    def start_monotonic_s(self) -> float:
-        """The scenario's time 0 on this host's monotonic clock; infinite until every process is ready."""
-        return self._values[0]
-
-    @start_monotonic_s.setter
-    def start_monotonic_s(self, value: float) -> None:
-        self._values[0] = value
-
-    @property
-    def overload_level(self) -> float:
-        """The state of `LoadShedder`, which all cameras of the host share."""
-        return self._values[1]
-
-    @overload_level.setter
-    def overload_level(self, value: float) -> None:
-        self._values[1] = value
-
-    @property
-    def can_skipping_help(self) -> bool:
-        """Whether the cores were recently saturated, and the devices' frames had a large part in that."""
-        return bool(self._values[2])
-
-    @can_skipping_help.setter
-    def can_skipping_help(self, value: bool) -> None:
-        self._values[2] = value
-
-    @property
-    def frame_cpu_s(self) -> float:
-        """The total CPU time of the devices' event loops. An addition that another process overwrites is lost."""
-        return self._values[3]
-
-    @frame_cpu_s.setter
-    def frame_cpu_s(self, value: float) -> None:
-        self._values[3] = value
-
     def get_time_s(self) -> float:
         """Return the scenario's time, which no fault affects."""
-        return max(time.monotonic() - self._values[0], _TIME_BEFORE_START_S)
+        return max(time.monotonic() - self.header.start_monotonic_s, _TIME_BEFORE_START_S)
 
     def get_wall_time_s(self, row: int, duration_s: float) -> float:
         """The wall clock stops at `duration_s`, so that no round closes while the final state is read."""

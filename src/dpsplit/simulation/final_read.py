@@ -1,6 +1,7 @@
 """The read of every account and version after recovery, as an operator."""
 
 import asyncio
+import contextlib
 import time
 from pathlib import Path
 
@@ -13,9 +14,10 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableEr
 from dpsplit.common.files import write_file_atomically
 from dpsplit.detector.model import load_initial_model
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.messages import ModelVersion
-from dpsplit.protocol.round_messages import Manifest, RoundOutcome
+from dpsplit.protocol.messages import Empty, ModelVersion
+from dpsplit.protocol.round_messages import GET_COORDINATOR_STATUS, Manifest, RoundOutcome
 from dpsplit.simulation.history import read_run_record
+from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
 FINAL_STATE_FILE_NAME = "final.msgpack"
@@ -24,6 +26,7 @@ _RECOVERY_TIMEOUT_S = 180
 _RETRY_INTERVAL_S = 0.5
 # Older weights may be thinned out while the read is in progress.
 _VERIFIED_CONTENT_COUNT = 8
+_CLOSE_TIMEOUT_S = 60
 
 
 class StoredVersion(msgspec.Struct, frozen=True):
@@ -99,3 +102,15 @@ async def _read_final_state(runtime: Runtime, device_ids: list[str], history_dir
     installed_digests = [load_initial_model(path).digest for path in {None, configuration.model.path}]
     approval_key = bytes.fromhex(configuration.approval.public_key) if configuration.approval else b""
     return FinalState(read_at_s, own_accounts, versions, outcomes, installed_digests, approval_key)
+
+
+async def wait_for_due_round(operator: Runtime, duration_s: float) -> None:
+    """Wait for the outcome of a round that closed within the run. The checker reports one that has none."""
+    coordinators = ReplicaClient(operator.client, operator.configuration.coordinators)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_CLOSE_TIMEOUT_S):
+            while True:
+                open_round = (await coordinators.call_until_answered(GET_COORDINATOR_STATUS, Empty())).open_round
+                if open_round is None or (open_round.state == "open" and open_round.closes_at_s > duration_s):
+                    return
+                await asyncio.sleep(_RETRY_INTERVAL_S)

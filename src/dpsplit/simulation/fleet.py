@@ -103,7 +103,3 @@ class Fleet:
             ]
             targets += generator.sample(processes, max(bool(processes), round(fault.fraction * len(processes))))
         return targets
-
-
-def count_frames_before(time_s: float, *, phase_s: float, fps: float) -> int:
-    return max(0, math.ceil((time_s - phase_s) * fps))

@@ -25,7 +25,7 @@ from dpsplit.simulation.approver import APPROVER_NAME, VERSION_JUDGED
 from dpsplit.simulation.deployment import build_budget_plan
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.feed_observer import FeedObserver
-from dpsplit.simulation.final_read import record_final_state
+from dpsplit.simulation.final_read import record_final_state, wait_for_due_round
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.history import write_run_record
 from dpsplit.simulation.host_state import HostState, build_run_record
@@ -34,7 +34,6 @@ from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.placement import Placement
 from dpsplit.simulation.process_control import ProcessController
 from dpsplit.simulation.program import FAULT_TRIGGERED, START_POLL_INTERVAL_S, SimulationProgram
-from dpsplit.simulation.recovery import wait_for_due_round
 from dpsplit.simulation.rendezvous import HOST_TIMEOUT_S, HostGroup
 from dpsplit.simulation.scenario import Scenario
 from dpsplit.simulation.trainer_pool import list_trainer_names
@@ -83,7 +82,7 @@ class Host:
             self._names_by_process |= {(Role.DEVICE, name): [] for name in list_trainer_names(len(self._devices))}
         if hosts.host_index == 0 and len(fleet.devices) >= MIN_CONTRIBUTOR_COUNT:
             self._names_by_process[Role.OPERATOR, APPROVER_NAME] = []
-        arguments = [str(layout.output_directory), str(layout.deployment_directory), str(len(self._devices))]
+        arguments = [str(layout.output_directory), str(layout.data_directory), str(len(self._devices))]
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
         self._controllers = {
             (role, name): ProcessController(
@@ -133,7 +132,7 @@ class Host:
         await self._hosts.publish_value("enrolled")
         await self._start_roles((Role.DEVICE, Role.OPERATOR))
         await self._hosts.broadcast_value("start", lambda: encode_message(time.monotonic() + 3 * START_POLL_INTERVAL_S))
-        self._table.start_monotonic_s = self._state.start_monotonic_s = await self._fetch_start_monotonic_s()
+        self._table.header.start_monotonic_s = self._state.start_monotonic_s = await self._fetch_start_monotonic_s()
 
     async def _start_roles(self, roles: tuple[Role, ...]) -> None:
         keys = [key for key in self._controllers if key[0] in roles]
@@ -143,7 +142,7 @@ class Host:
 
     async def _resume_processes(self) -> None:
         self._display.print_message("rejoining the run")
-        self._table.start_monotonic_s = self._state.resume_clock(await self._fetch_start_monotonic_s())
+        self._table.header.start_monotonic_s = self._state.resume_clock(await self._fetch_start_monotonic_s())
         self._is_supervising = True
         await asyncio.gather(*(controller.apply_state() for controller in self._controllers.values()))
         self._state.record_outage(self._names_by_process, self._table.get_time_s())
@@ -157,7 +156,7 @@ class Host:
         store_names = [name for role, name in self._controllers if role is Role.STORE]
         store_directories = [self._configuration.get_data_directory(Role.STORE, name) for name in store_names]
         samples = (self._state.memory_samples, self._state.store_samples)
-        await asyncio.sleep(self._table.start_monotonic_s - time.monotonic() - 1)
+        await asyncio.sleep(self._table.header.start_monotonic_s - time.monotonic() - 1)
         start_cpu_seconds = await asyncio.to_thread(self._launcher.measure_cpu_seconds)
         tasks = [
             self._start_task(self._injector.run_faults()),

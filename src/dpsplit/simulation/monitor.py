@@ -53,7 +53,11 @@ async def follow_progress(
     """The first host shows the totals of all hosts, and every other host its own."""
     while True:
         columns = (table.offloaded_counts, table.local_counts, table.ineligible_counts)
-        counts = [count_online_devices(), *(int(sum(column)) for column in columns), int(table.overload_level > 0)]
+        counts = [
+            count_online_devices(),
+            *(int(sum(column)) for column in columns),
+            int(table.header.overload_level > 0),
+        ]
         await hosts.publish_value("progress", encode_message(counts))
         if hosts.host_index == 0:
             values = (await hosts.rendezvous.get_values("progress", 0)).values()
@@ -65,12 +69,14 @@ async def follow_progress(
 async def follow_idle_time(table: FaultTable) -> NoReturn:
     cores, core_count = os.sched_getaffinity(0), count_cores()
     while True:
-        start_s, start_cpu_s = time.monotonic(), table.frame_cpu_s
+        start_s, start_cpu_s = time.monotonic(), table.header.frame_cpu_s
         await asyncio.sleep(_IDLE_INTERVAL_S)
         percentages = [value for core, value in enumerate(psutil.cpu_percent(percpu=True)) if core in cores]
         idle_fraction = 1 - sum(percentages) / 100 / max(1, len(percentages))
-        frame_fraction = (table.frame_cpu_s - start_cpu_s) / (time.monotonic() - start_s) / core_count
-        table.can_skipping_help = idle_fraction <= _MAX_IDLE_FRACTION and frame_fraction >= _MIN_FRAME_CPU_FRACTION
+        frame_fraction = (table.header.frame_cpu_s - start_cpu_s) / (time.monotonic() - start_s) / core_count
+        table.header.can_skipping_help = (
+            idle_fraction <= _MAX_IDLE_FRACTION and frame_fraction >= _MIN_FRAME_CPU_FRACTION
+        )
 
 
 async def sample_resources(

@@ -15,7 +15,7 @@ from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
 from dpsplit.privacy.emission import EmittedObjects, Observation
-from dpsplit.scenes.frame_bank import BankCamera
+from dpsplit.simulation.frame_bank import BankCamera
 from dpsplit.simulation.simulated_camera import get_scene_index
 
 _WARM_UP_STRIDE = 5  # every fifth frame of the clip gives the network its background

@@ -28,11 +28,11 @@ from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.protocol.identity import Role
-from dpsplit.scenes.frame_bank import BankCamera, CameraKind, FrameBank, build_frame_bank
 from dpsplit.simulation import device_memory
 from dpsplit.simulation.approver import run_approver
 from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.simulation.fleet import DevicePlan, Fleet
+from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.history import INELIGIBLE_REASONS
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.network import SimulatedNetwork
@@ -42,7 +42,6 @@ from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
-from dpsplit.simulation.warm_up import warm_frame_path, warm_procedure_calls, warm_update_noise
 from dpsplit.transport.runtime import Runtime
 
 FAULT_TRIGGERED = "fault_triggered"
@@ -63,8 +62,8 @@ _FORWARDED_EVENTS = {
 class SimulationProgram:
     """The launcher's program. Whatever the constructor loads or computes, all processes share."""
 
-    def __init__(self, output_directory: str, deployment_directory: str, local_device_count: str) -> None:
-        self._layout = Layout(Path(output_directory), Path(deployment_directory))
+    def __init__(self, output_directory: str, data_directory: str, local_device_count: str) -> None:
+        self._layout = Layout(Path(output_directory), Path(data_directory))
         self._scenario = Scenario.model_validate_json(self._layout.scenario_path.read_bytes())
         self._configuration = load_configuration(self._layout.deployment_directory)
         fleet = Fleet(self._scenario)
@@ -78,17 +77,14 @@ class SimulationProgram:
         host_frame_rate = int(local_device_count) * self._scenario.fleet.mean_fps
         self._shedder = LoadShedder(self._table, host_frame_rate, self._scenario.network)
         if int(local_device_count):
-            # A file in memory: writing the bank back to disk would delay the store's fsync calls.
-            bank_path = device_memory.create_memory_file("frame-bank")
             cameras = [CameraKind(device.condition, device.is_moving, device.activity) for device in fleet.devices]
             clip_count = self._scenario.fleet.clip_count or min(1 + len(cameras) // _DEVICES_PER_CLIP, _MAX_CLIP_COUNT)
-            self._clip_indexes = build_frame_bank(bank_path, cameras, seed=self._scenario.seed, clip_count=clip_count)
-            self._frame_bank = FrameBank(bank_path)
+            self._scenes = build_frame_bank(cameras, seed=self._scenario.seed, clip_count=clip_count)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
-            warm_frame_path(self._configuration, self._graphs, self._open_scene(0).get_frame(0))
+            device_memory.warm_frame_path(self._configuration, self._graphs, self._scenes[0].get_frame(0))
             self._clip_draws = self._observe_clips()
-            warm_update_noise(self._configuration, len(cameras))
-            warm_procedure_calls(self._configuration)
+            device_memory.warm_update_noise(self._configuration, len(cameras))
+            device_memory.warm_procedure_calls(self._configuration)
             model_directory = self._layout.deployment_directory / "trainer-models"
             self._trainer_pool = TrainerPool(self._read_frame, model_directory)
 
@@ -119,20 +115,17 @@ class SimulationProgram:
 
         def observe_device_clip(index: int) -> list[list[EmittedObjects]]:
             view = CameraView(fps=self._scenario.fleet.fps, warp_secret=os.urandom(32))
-            return observe_clip(CameraDetector(self._graphs, model, view), self._open_scene(index))
+            return observe_clip(CameraDetector(self._graphs, model, view), self._scenes[index])
 
         model = load_initial_model(self._configuration.model.path)
         device_indexes = {
-            self._clip_indexes[plan.index]: plan.index for plan in self._plans.values() if plan.is_precomputed
+            self._scenes[plan.index].clip_index: plan.index for plan in self._plans.values() if plan.is_precomputed
         }
         return dict(zip(device_indexes, map_in_processes(observe_device_clip, [*device_indexes.values()]), strict=True))
 
-    def _open_scene(self, device_index: int) -> BankCamera:
-        return self._frame_bank.open_camera(self._clip_indexes[device_index], device_index)
-
     def _read_frame(self, device_index: int, frame_index: int) -> Pixels:
         plan = self._plans[device_index]
-        return self._open_scene(device_index).get_frame(get_scene_index(plan.phase_s + frame_index / plan.fps))
+        return self._scenes[device_index].get_frame(get_scene_index(plan.phase_s + frame_index / plan.fps))
 
     def _build_runtime(
         self, role: Role, name: str, row: int, notify: Callable[..., None], *, is_precomputed: bool = False
@@ -175,7 +168,7 @@ class SimulationProgram:
         runtime, recorder = self._build_runtime(
             Role.DEVICE, plan.device_id, row, notify, is_precomputed=plan.is_precomputed
         )
-        scene, fps = self._open_scene(plan.index), plan.fps
+        scene, fps = self._scenes[plan.index], plan.fps
 
         counts = {None: self._table.offloaded_counts} | {
             reason: self._table.ineligible_counts if reason in INELIGIBLE_REASONS else self._table.local_counts
@@ -186,7 +179,7 @@ class SimulationProgram:
             recorder.record_result(result)
             counts[result.reason][row] += 1
 
-        clip_index = self._clip_indexes[plan.index] if plan.is_precomputed else None
+        clip_index = self._scenes[plan.index].clip_index if plan.is_precomputed else None
         compute_in_pool = functools.partial(self._trainer_pool.compute_update, plan.index, clip_index)
         device = Device(
             runtime,
@@ -213,10 +206,10 @@ class SimulationProgram:
                 notify(Ready.name)
 
         async def capture_frames() -> None:
-            while math.isinf(self._table.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
+            while math.isinf(self._table.header.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
                 await asyncio.sleep(START_POLL_INTERVAL_S)
             camera = SimulatedCamera(scene, recorder, submit_frame, self._shedder, phase_s=plan.phase_s, fps=fps)
-            await camera.capture_frames(self._table.start_monotonic_s, self._scenario.duration_s)
+            await camera.capture_frames(self._table.header.start_monotonic_s, self._scenario.duration_s)
 
         with contextlib.suppress(asyncio.CancelledError):
             await run_concurrently(device.run(), report_online_state(), capture_frames())

@@ -1,17 +1,18 @@
 """An open-loop frame source: the capture schedule never waits for the device."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.device.frames import Frame
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.protocol.datagrams import DEADLINE_MS
-from dpsplit.scenes.frame_bank import BankCamera
 from dpsplit.simulation.fault_table import FaultTable
-from dpsplit.simulation.fleet import count_frames_before
+from dpsplit.simulation.frame_bank import BankCamera
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import NetworkSettings
 
@@ -52,100 +53,65 @@ class LoadShedder:
         """Take the delay of one capture. An update that another process overwrites is merely lost."""
         if (now_s := time.monotonic()) > self._sampled_at_s + _CPU_SAMPLE_INTERVAL_S:
             cpu_s = time.thread_time()
-            self._table.frame_cpu_s += cpu_s - self._cpu_s if self._sampled_at_s else 0
+            self._table.header.frame_cpu_s += cpu_s - self._cpu_s if self._sampled_at_s else 0
             self._cpu_s, self._sampled_at_s = cpu_s, now_s
-        level, slack_fraction = self._table.overload_level, delay_s / self._slack_s
-        if not self._table.can_skipping_help:
+        level, slack_fraction = self._table.header.overload_level, delay_s / self._slack_s
+        if not self._table.header.can_skipping_help:
             excess = -1.0
         elif level > 0:
             excess = min(slack_fraction / _TARGET_SLACK_FRACTION - 1, _MAX_EXCESS)
         else:
             excess = _MAX_EXCESS * ((slack_fraction > _ONSET_SLACK_FRACTION) - _ONSET_CAPTURE_FRACTION)
         level = min(max(level + self._gain * excess, _MIN_LEVEL), _MAX_LEVEL)
-        self._table.overload_level = level
+        self._table.header.overload_level = level
         return random.random() < level
 
 
+@dataclass(frozen=True)
 class SimulatedCamera:
     """Frame n is due at `phase_s + n / fps`. The scene advances in real time, whatever `fps` is.
 
     A frame is skipped, and recorded as such, if this process first runs after its deadline, or if the shedder says so.
     """
 
-    def __init__(
-        self,
-        scene: BankCamera,
-        recorder: Recorder,
-        submit_frame: Callable[[Frame], None],
-        shedder: LoadShedder,
-        *,
-        phase_s: float,
-        fps: float,
-    ) -> None:
-        self._scene = scene
-        self._recorder = recorder
-        self._submit_frame = submit_frame
-        self._shedder = shedder
-        self._phase_s = phase_s
-        self._fps = fps
-        self._loop = asyncio.get_running_loop()
-        self._finished: asyncio.Future[None] = self._loop.create_future()
-        self._start_monotonic_s = 0.0
-        self._frame_index = self._frame_count = 0
+    scene: BankCamera
+    recorder: Recorder
+    submit_frame: Callable[[Frame], None]
+    shedder: LoadShedder
+    phase_s: float
+    fps: float
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
-        self._start_monotonic_s = start_monotonic_s
-        self._frame_index = self._count_frames_before(time.monotonic() - start_monotonic_s)
-        self._frame_count = self._count_frames_before(duration_s)
-        self._schedule_capture()
+
+        def skip_expired_frames() -> int:
+            expired_count = self._count_frames_before(time.monotonic() - start_monotonic_s - DEADLINE_MS / 1000)
+            if skipped_count := max(0, min(expired_count, frame_count) - index):
+                self.recorder.record_skipped_frames(index, skipped_count)
+            return skipped_count
+
+        index, frame_count = map(self._count_frames_before, (time.monotonic() - start_monotonic_s, duration_s))
         try:
-            await self._finished
+            while index < frame_count:
+                timestamp_s = self.phase_s + index / self.fps
+                captured_at_s = start_monotonic_s + timestamp_s
+                await asyncio.sleep(captured_at_s - time.monotonic() + _TIMER_RESOLUTION_S)
+                if (delay_s := time.monotonic() - captured_at_s) < 0:
+                    continue
+                is_shed = self.shedder.decide_skip(delay_s)
+                if delay_s > DEADLINE_MS / 1000 and (skipped_count := skip_expired_frames()):
+                    index += skipped_count
+                    continue
+                if is_shed:
+                    self.recorder.record_skipped_frames(index, 1)
+                else:
+                    clip, position = self.scene.clip, self.scene.locate_frame(get_scene_index(timestamp_s))
+                    frame = Frame(index, timestamp_s, captured_at_s, clip.frames[position], clip.labels[position])
+                    self.recorder.record_capture(frame, clip.ignore_regions[position])
+                    self.submit_frame(frame)
+                index += 1
         finally:
-            self._skip_expired_frames()
+            skip_expired_frames()
 
     def _count_frames_before(self, time_s: float) -> int:
-        return count_frames_before(time_s, phase_s=self._phase_s, fps=self._fps)
-
-    def _schedule_capture(self) -> None:
-        if self._frame_index >= self._frame_count:
-            self._finished.set_result(None)
-            return
-        due_s = self._start_monotonic_s + self._phase_s + self._frame_index / self._fps
-        self._loop.call_later(due_s - time.monotonic() + _TIMER_RESOLUTION_S, self._capture_frame)
-
-    def _skip_expired_frames(self) -> bool:
-        expired_count = self._count_frames_before(time.monotonic() - self._start_monotonic_s - DEADLINE_MS / 1000)
-        skipped_count = min(expired_count, self._frame_count) - self._frame_index
-        if skipped_count > 0:
-            self._recorder.record_skipped_frames(self._frame_index, skipped_count)
-            self._frame_index += skipped_count
-        return skipped_count > 0
-
-    def _capture_frame(self) -> None:
-        if self._finished.done():
-            return
-        timestamp_s = self._phase_s + self._frame_index / self._fps
-        captured_at_s = self._start_monotonic_s + timestamp_s
-        delay_s = time.monotonic() - captured_at_s
-        try:
-            is_shed = delay_s >= 0 and self._shedder.decide_skip(delay_s)
-            if delay_s < 0 or (delay_s > DEADLINE_MS / 1000 and self._skip_expired_frames()):
-                pass
-            elif is_shed:
-                self._recorder.record_skipped_frames(self._frame_index, 1)
-                self._frame_index += 1
-            else:
-                self._submit_capture(timestamp_s, captured_at_s)
-        except Exception as error:
-            self._finished.set_exception(error)
-        else:
-            self._schedule_capture()
-
-    def _submit_capture(self, timestamp_s: float, captured_at_s: float) -> None:
-        scene_index = get_scene_index(timestamp_s)
-        pixels, labels = self._scene.get_frame(scene_index), self._scene.get_labels(scene_index)
-        frame = Frame(self._frame_index, timestamp_s, captured_at_s, pixels, labels)
-        self._frame_index += 1
-        self._recorder.record_capture(frame, self._scene.get_ignore_regions(scene_index))
-        self._submit_frame(frame)
+        return max(0, math.ceil((time_s - self.phase_s) * self.fps))

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from dpsplit.protocol.datagrams import Kind
 from dpsplit.simulation import recorded_events
-from dpsplit.simulation.checker.limits import Limits, derive_limits
+from dpsplit.simulation.checker.arithmetic import Limits, derive_limits
 from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, list_process_runs
 from dpsplit.simulation.history_events import EventLog, EventT
 from dpsplit.simulation.history_frames import RECORD_DTYPE, RecordKind, Records, read_records
@@ -36,8 +36,8 @@ def find_first_indexes(
     """Return, for each query, the index of the first equal key, and whether there is one."""
     if not len(keys):
         return np.zeros(len(queries), np.intp), np.zeros(len(queries), bool)
-    order = keys.argsort(kind="stable")
-    indexes = order.take(keys[order].searchsorted(queries), mode="clip")
+    sorted_indexes = keys.argsort(kind="stable")
+    indexes = sorted_indexes.take(keys[sorted_indexes].searchsorted(queries), mode="clip")
     return indexes, keys[indexes] == queries
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.simulation.checker import decoys, feed, noise, rounds, store, versions
+from dpsplit.simulation.checker import decoys, feed, rounds, store, uploads, versions
 from dpsplit.simulation.checker.host import SUMMARY_FILE_PATTERN, get_host_key, summarize_history
 from dpsplit.simulation.checker.summary import Summary, decode_summary
 from dpsplit.simulation.final_read import FinalState, load_final_state
@@ -51,9 +51,9 @@ def check_history(history_directory: Path) -> CheckedRun:
     round_noise = rounds.check_rounds(registry, summary)
     decoys.check_fleet_decoys(summary)
     if (bin_counts := summary.totals.get("share_quantile_counts")) is not None:
-        noise.check_distribution(bin_counts, "all sampled shares", summary)
+        uploads.check_distribution(bin_counts, "all sampled shares", summary)
     samples = summary.get_samples("share_signs")
-    noise.check_independence([label for label, _ in samples], [signs for _, signs in samples], summary)
+    uploads.check_independence([label for label, _ in samples], [signs for _, signs in samples], summary)
     store.check_shared_keys(summary)
     _check_ignored_releases(summary)
     feed_metrics = feed.check_fleet_feed(summary)

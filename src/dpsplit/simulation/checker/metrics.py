@@ -94,13 +94,13 @@ def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> El
     grant_times_s = [call.answered_at_s for call in run.get_calls(RESERVE_BUDGET.name) if call.answered_at_s]
     lacks_grant = run.has_reason(results, Reason.BUDGET_UNAVAILABLE)
     lacks_grant |= captures["value"] < min(grant_times_s, default=math.inf)
-    order, skipped = eligible_times_s.argsort(), np.zeros(is_skip_eligible.sum(), bool)
-    columns = (np.append(column[is_eligible], skipped)[order] for column in (is_offloaded, lacks_grant))
-    return EligibleFrames(eligible_times_s[order], *columns)
+    sorted_indexes, skipped = eligible_times_s.argsort(), np.zeros(is_skip_eligible.sum(), bool)
+    columns = (np.append(column[is_eligible], skipped)[sorted_indexes] for column in (is_offloaded, lacks_grant))
+    return EligibleFrames(eligible_times_s[sorted_indexes], *columns)
 
 
 def _add_edge_latencies(run_record: RunRecord, run: ProcessRun, summary: Summary) -> None:
-    """Count the replies by the second of their arrival, and by the time for which the edge held the request."""
+    """Count the replies by the second of their arrival, and by the time that the request spent in the edge."""
     second_count = run_record.second_count
     seconds = np.clip((run.replies["time_s"] - run_record.start_monotonic_s) // 1, 0, second_count - 1)
     positions = seconds * EDGE_LATENCY_BIN_COUNT + np.minimum(

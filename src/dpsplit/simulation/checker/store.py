@@ -71,9 +71,9 @@ def _check_real_time_order(key: str, accesses: Accesses, summary: Summary) -> No
 def _sort_distinct_accesses(accesses: Accesses) -> Accesses:
     """Sort by revision, and drop repeated reads. A repeated write stays, since it is a violation."""
     revisions, checksums, is_write, *_ = accesses.T
-    order = np.lexsort((is_write, checksums, revisions))
-    is_new = np.append(True, np.diff(accesses[order], axis=0).any(axis=1))
-    return accesses[order[is_new | (is_write[order] == 1)]]
+    sorted_indexes = np.lexsort((is_write, checksums, revisions))
+    is_new = np.append(True, np.diff(accesses[sorted_indexes], axis=0).any(axis=1))
+    return accesses[sorted_indexes[is_new | (is_write[sorted_indexes] == 1)]]
 
 
 def _check_revisions(key: str, accesses: Accesses, summary: Summary) -> bool:

@@ -89,12 +89,12 @@ def check_resources(run_record: RunRecord, summary: Summary) -> None:
         summary.check_item(
             "L4",
             memory.max_pss_bytes <= (max_device_bytes if memory.role == Role.DEVICE else MAX_SERVER_PROCESS_BYTES),
-            f"a {memory.role} process held {memory.max_pss_bytes} bytes at {memory.time_s:.0f} s",
+            f"a {memory.role} process used {memory.max_pss_bytes} bytes at {memory.time_s:.0f} s",
         )
     for store in run_record.store_samples:
         summary.add_maximum("store_bytes", store.size_bytes)
         summary.check_item(
             "L4",
             store.size_bytes <= MAX_STORE_BYTES,
-            f"the store held {store.size_bytes} bytes at {store.time_s:.0f} s",
+            f"the store used {store.size_bytes} bytes at {store.time_s:.0f} s",
         )

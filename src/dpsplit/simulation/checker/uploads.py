@@ -9,10 +9,11 @@ from dpsplit.aggregation.masking import build_mechanism
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.simulation.checker import statistics
 from dpsplit.simulation.checker.device_history import DeviceHistory
-from dpsplit.simulation.checker.noise import MAX_SIGN_COUNT, check_independence, check_quantiles
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.checker.versions import Registry
 from dpsplit.simulation.recorded_events import UploadRecorded, UploadTransmitted
+
+MAX_SIGN_COUNT = 1024
 
 
 def is_masked(high_bytes: bytes) -> bool:
@@ -96,3 +97,26 @@ def _check_upload(
     quantiles = statistics.draw_quantiles(noise, noise + 1, sigma=sigma, generator=generator)
     check_quantiles(quantiles, label, "share_quantile_counts", summary)
     return quantiles
+
+
+def check_independence(labels: list[str], signs: list[bytes], summary: Summary) -> None:
+    summary.add_evidence("P4", len(signs))
+    if (pair := statistics.find_correlated_pair(signs)) is not None:
+        summary.add_violation("P4", f"the noise of {labels[pair[0]]} is correlated with that of {labels[pair[1]]}")
+
+
+def check_quantiles(quantiles: NDArray[np.float64], label: str, total_name: str, summary: Summary) -> None:
+    bin_counts = statistics.count_quantiles(quantiles)
+    summary.add_total(total_name, bin_counts)
+    check_distribution(bin_counts, label, summary)
+    summary.check_item(
+        "P4", statistics.has_independent_signs(quantiles > 0.5), f"{label}: its noise values depend on each other"
+    )
+
+
+def check_distribution(bin_counts: NDArray[np.int64], label: str, summary: Summary) -> None:
+    summary.check_item(
+        "P3",
+        statistics.is_uniform(bin_counts),
+        f"{label}: the noise does not have the declared distribution: {statistics.describe_central_mass(bin_counts)}",
+    )

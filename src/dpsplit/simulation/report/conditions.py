@@ -75,7 +75,7 @@ def list_outcomes(report: dict[str, Any]) -> list[Outcome]:
         evidence = "see dpsplit audit" if condition == "P6" else "nothing to measure"
         if violation_count := report["violation_counts"].get(condition):
             status, evidence = "violated", f"{violation_count:,} violations"
-        elif metric := report["figures"].get(condition):
+        elif metric := report["metrics"].get(condition):
             status, evidence = "met" if metric["is_met"] else "missed", metric["description"]
         elif condition in report["conditions_checked"]:
             status, evidence = "held", f"{report['evidence_counts'][condition]:,} checks"

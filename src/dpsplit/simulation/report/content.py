@@ -66,7 +66,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         "device_kinds": {
             kind: _describe_device_kind(*map(int, values)) for kind, values in _select_by_prefix(totals, "kind").items()
         },
-        "edge_hold_ms": _describe_edge_latencies(summary),
+        "edge_queue_time_ms": _describe_edge_latencies(summary),
         "versions": _describe_versions(checked_run),
         "rounds": msgspec.to_builtins(outcomes),
         "feed": checked_run.feed_metrics,
@@ -101,8 +101,8 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         },
         "cpu_seconds": _select_by_prefix(totals, "cpu_seconds"),
     }
-    report["figures"] = build_metrics(checked_run, report)
-    checked_conditions = summary.evidence_counts.keys() - {"F1"} | report["figures"].keys()
+    report["metrics"] = build_metrics(checked_run, report)
+    checked_conditions = summary.evidence_counts.keys() - {"F1"} | report["metrics"].keys()
     report["conditions_checked"] = [condition for condition in CONDITION_TITLES if condition in checked_conditions]
     return report | run_record.extra
 
