@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import threading
 import time
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
@@ -41,6 +42,8 @@ _MAX_SPREAD_S = 10
 _EDGE_TIMEOUT_S = 10
 
 _logger = logging.getLogger(__name__)
+# The devices of one process prove their norms in turn, or its event loop would wait behind all their threads.
+_build_lock = threading.Lock()
 
 
 class Schedule(NamedTuple):
@@ -154,8 +157,9 @@ class Trainer:
 
     async def _create_upload(self, verified_round: VerifiedRound, closes_at_s: float) -> StoredUpload:
         def create_upload() -> tuple[NDArray[np.int64], StoredUpload]:
-            noised_update = verified_round.mechanism.add_noise_share(clipped_update)
-            return noised_update, build_upload(verified_round, runtime.configuration, runtime.name, noised_update)
+            with _build_lock:
+                noised_update = verified_round.mechanism.add_noise_share(clipped_update)
+                return noised_update, build_upload(verified_round, runtime.configuration, runtime.name, noised_update)
 
         runtime, parameters = self._runtime, verified_round.parameters
         model = await self._fetch_parent(parameters)

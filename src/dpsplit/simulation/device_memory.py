@@ -6,7 +6,6 @@ Dry runs before the fork let all devices share what a first use initialises.
 import asyncio
 import ctypes
 import os
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -84,8 +83,6 @@ def warm_procedure_calls(configuration: Configuration) -> None:
 
 def limit_threads() -> None:
     """Call this before the process starts a thread."""
-    # The event loop would wait for the interpreter lock behind the norm proof of each of its devices.
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
     os.environ["UV_THREADPOOL_SIZE"] = "1"  # libuv would start four threads for the first address look-up.
     if _is_glibc:
         _c_library.mallopt(_M_ARENA_MAX, 1)  # `malloc_trim` cannot shrink the heaps of other threads.
