@@ -7,7 +7,7 @@ import torch.nn.functional as F
 
 from dpsplit.detector import geometry
 from dpsplit.detector.background import stack_blocks
-from dpsplit.detector.candidates import decode_candidates
+from dpsplit.detector.geometry import decode_candidates
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.targets import IGNORED, assign_targets

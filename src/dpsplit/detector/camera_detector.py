@@ -17,7 +17,7 @@ class CameraDetector:
 
     def __init__(self, graphs: Graphs, model: Model, view: CameraView) -> None:
         self.view = view
-        self.network = Network(graphs, model)
+        self.network = Network(graphs, model, view.letterbox.content_size[1])
         self._warp = SecretWarp(view)
         self._monitor = ViewMonitor(view)
         self._stillness = StillnessMonitor()

@@ -1,13 +1,14 @@
 """The device's network: pixels and a timestamp in, candidates before any suppression out."""
 
+import math
 from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.detector.background import BackgroundModel, stack_blocks
-from dpsplit.detector.candidates import decode_candidates
-from dpsplit.detector.frames import INPUT_SHAPE, Boxes, Pixels, get_planes
+from dpsplit.detector.frames import FRAME_HEIGHT, INPUT_SHAPE, Boxes, Pixels, get_planes
+from dpsplit.detector.geometry import LEVEL_STRIDES, decode_candidates
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.subnormals import flush_subnormals
@@ -21,9 +22,14 @@ MAX_CANDIDATE_COUNT = 192  # bounds the work that any weights can cause
 
 
 class Network:
-    """One camera's detector. Its motion state does not depend on the weights, and outlasts `load_model`."""
+    """One camera's detector. Its motion state does not depend on the weights, and outlasts `load_model`.
 
-    def __init__(self, graphs: Graphs, model: Model) -> None:
+    It omits the padding above and below a picture of `content_height` rows, which is a quarter of the work at 16:9.
+    """
+
+    def __init__(self, graphs: Graphs, model: Model, content_height: int = FRAME_HEIGHT) -> None:
+        height = math.ceil(content_height / LEVEL_STRIDES[-1]) * LEVEL_STRIDES[-1]
+        self._rows = (FRAME_HEIGHT - height) // 2, (FRAME_HEIGHT + height) // 2
         self._graphs, self._background = graphs, BackgroundModel()
         self.load_model(model)
 
@@ -49,11 +55,18 @@ class Network:
     @flush_subnormals()
     def detect_objects(self, inputs: Arrays) -> Boxes:
         """Return the candidates for the inputs of `observe_frame`, by descending score."""
-        (codes,) = self._session.run(None, inputs)
-        class_count = len(self.model.class_names)
+        (codes,) = self._session.run(None, {name: self._crop_rows(array) for name, array in inputs.items()})
         return decode_candidates(
-            codes[0], class_count=class_count, min_score=MIN_CANDIDATE_SCORE, max_count=MAX_CANDIDATE_COUNT
+            codes[0],
+            class_count=len(self.model.class_names),
+            min_score=MIN_CANDIDATE_SCORE,
+            max_count=MAX_CANDIDATE_COUNT,
+            rows=self._rows,
         )
+
+    def _crop_rows(self, array: Pixels) -> Pixels:
+        top, bottom = (row * array.shape[1] // FRAME_HEIGHT for row in self._rows)
+        return array[:, top:bottom]
 
 
 def build_targets(labels: FrameLabels) -> Arrays:

@@ -70,6 +70,10 @@ def export_graphs(output_directory: Path, *, class_count: int = 1) -> None:
     example = inputs | targets | {"negative_weights": torch.ones(network.class_slot_count)}
     output_directory.mkdir(parents=True, exist_ok=True)
     network_graph = export_function(run_network, inputs | network.state_dict(), ["predictions"])
+    del network_graph.graph.value_info[:]
+    for value in (*network_graph.graph.input, *network_graph.graph.output):
+        if value.name not in weights:  # a camera passes only the rows that its picture covers
+            value.type.tensor_type.shape.dim[1].dim_param = f"{value.name}_length"
     onnx.save(declare_constants(network_graph, weights), output_directory / NETWORK_FILE_NAME)
     onnx.save(export_gradient_graph(network, example), output_directory / GRADIENT_FILE_NAME)
     write_graph_index(

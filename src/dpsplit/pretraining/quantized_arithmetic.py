@@ -75,11 +75,13 @@ class QuantizedArithmetic(Arithmetic):
         return _apply_operator("QLinearAdd", [first, second], output_range, first.codes.shape)
 
     def upsample(self, maps: QuantizedMap) -> QuantizedMap:
-        _, row_count, column_count, channel_count = maps.codes.shape
+        frame_count, _, column_count, channel_count = maps.codes.shape
         order = torch.arange(2 * column_count).reshape(-1, 2).T.flatten()  # Gather is faster than Transpose
         blocks = maps.codes.reshape(-1, 2 * column_count, channel_count // 2).index_select(1, order)
-        shape = (-1, 2 * row_count, 2 * column_count, channel_count // 4)
+        shape = (frame_count, -1, 2 * column_count, channel_count // 4)
         return maps._replace(codes=blocks.reshape(shape))
 
     def join_positions(self, levels: Sequence[QuantizedMap]) -> QuantizedMap:
-        return levels[0]._replace(codes=torch.cat([maps.codes.flatten(1, 2) for maps in levels], 1))
+        frame_count, *_, channel_count = levels[0].codes.shape
+        parts = [maps.codes.reshape(frame_count, -1, channel_count) for maps in levels]
+        return levels[0]._replace(codes=torch.cat(parts, 1))
