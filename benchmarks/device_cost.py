@@ -53,17 +53,22 @@ def enforce_quota(processes: list[psutil.Process], core_fraction: float, duratio
 
 def measure_stages_ms(path: Path) -> dict[str, float]:
     """Decode and detect at the stream's rate, so that the caches are as cold as a camera's."""
-    network, totals_s = Network(load_graphs(), load_packaged_model()), collections.Counter()
+    totals_s = collections.Counter()
     with av.open(path) as container:
+        letterbox = Letterbox(container.streams.video[0].width, container.streams.video[0].height)
+        network = Network(load_graphs(), load_packaged_model(), letterbox.content_size[1])
         frames = container.decode(video=0)
         for index in range(5 * FPS):
             time.sleep(1 / FPS)
             start_s = time.thread_time()
             frame = next(frames)
             totals_s["decoding"] += time.thread_time() - start_s
-            pixels = Letterbox(frame.width, frame.height).resize_image(frame.to_ndarray(format="rgb24"), INPUT_SCALE)
+            pixels = letterbox.resize_image(frame.to_ndarray(format="rgb24"), INPUT_SCALE)
             start_s = time.thread_time()
-            network.compute_candidates(pixels, index / FPS)
+            inputs = network.observe_frame(pixels, index / FPS)
+            totals_s["motion_input"] += time.thread_time() - start_s
+            start_s = time.thread_time()
+            network.detect_objects(inputs)
             totals_s["network"] += time.thread_time() - start_s
     return {f"{name}_ms_per_frame": round(1000 * total_s / (5 * FPS), 2) for name, total_s in totals_s.items()}
 
@@ -90,6 +95,7 @@ def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> 
         "resident_mib": dict(zip(("camera_process", "link_process"), memory_mib, strict=True)),
         "fps": round(len(results) / arguments.duration_s, 2),
         "result_counts": collections.Counter(result["reason"] or "offloaded" for result in results),
+        "has_extrapolated": "extrapolated" in (directory / "device.log").read_text(),
         "late_count": sum(result["latency_ms"] > DEADLINE_MS for result in results),
     }
 

@@ -7,10 +7,13 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.extrapolation import extrapolate_candidates
 from dpsplit.detector.frames import INPUT_SCALE, INPUT_SHAPE, PADDING_VALUE, Letterbox
 from dpsplit.detector.fusion import NO_TRACK, compute_local_boxes, fuse_reply
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.network import Network
+from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.replies import Reply, encode_reply
 from dpsplit.detector.view import CameraView
 from dpsplit.detector.warp import SecretWarp, derive_field
@@ -75,3 +78,30 @@ def test_no_reply_changes_a_local_box(reply):
 @given(arrays(np.float32, (6, 6), elements=st.sampled_from([np.nan, np.inf, -np.inf, 0, -1, 0.5, 1, 40, 1e6])))
 def test_any_candidates_give_finite_boxes(candidates):
     assert np.isfinite(fuse_reply(compute_local_boxes(candidates), b"\x08" + bytes([200, 0, 9, 9, 99, 99, 1, 0]))).all()
+
+
+@pytest.mark.parametrize("height", [144, 150])
+def test_omitted_padding_moves_no_box(height):
+    networks = [Network(load_graphs(), load_packaged_model(), content_height) for content_height in (192, height)]
+    for index, frame in enumerate(FRAMES):
+        inputs = networks[0].observe_frame(
+            Letterbox(256, height).resize_image(frame[-height:], INPUT_SCALE), index / 15
+        )
+    expected, boxes = (compute_local_boxes(network.detect_objects(inputs)) for network in networks)
+    assert compute_iou(expected[expected[:, 4] > 0.5, None], boxes).max(1).min() > 0.75
+
+
+def test_extrapolation_continues_a_motion_and_leaves_a_new_box():
+    latest = LOCAL_BOXES[:2] + np.float32([4, 0, 4, 0, 0, 0])
+    expected = latest + np.array([[2, 0, 2, 0, 0, 0], [0] * 6])
+    np.testing.assert_allclose(extrapolate_candidates(LOCAL_BOXES[:1], latest, 0.5), expected, atol=1e-3)
+    assert extrapolate_candidates(latest[:0], latest[:0], 1).shape == (0, 6)
+
+
+def test_extrapolation_uses_no_output_of_a_replaced_model():
+    detector = CameraDetector(load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=None))
+    for index in range(2):
+        detector.observe_frame(FRAMES[index], timestamp_s=index)
+    assert detector.extrapolate_observation(2) and not detector.extrapolate_observation(60)
+    detector.load_model(detector.model)
+    assert detector.extrapolate_observation(2) is None

@@ -15,8 +15,8 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.camera_state import CameraStateMachine, SourceKind
 from dpsplit.device.frames import Frame, Reason
 from dpsplit.device.link_messages import TicksPaused
-from dpsplit.device.pacing import Pacing
 from dpsplit.device.training_data import UpdateSource
+from dpsplit.device.pacing import LIVE_REQUEST_LEAD_S, Pacing
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, draw_objects
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
@@ -53,7 +53,7 @@ class Camera:
         self.machine = CameraStateMachine(
             ConstantDetector(candidates),
             PROFILE,
-            Pacing(period_s=1 / 15, lead_s=0.04),
+            Pacing(period_s=1 / 15, lead_s=0.04, min_request_lead_s=LIVE_REQUEST_LEAD_S),
             source_kind,
             send_message=self.messages.append,
             on_result=self.results.append,
@@ -179,3 +179,32 @@ def test_any_output_of_the_network_gives_cells_of_one_size_and_a_result(value, c
     camera.deliver_outcome()
     assert camera.list_answers()[0].clean_cells.shape == (MAX_CELL_COUNT,)
     assert np.isfinite(camera.results[0].boxes).all()
+
+
+@pytest.mark.parametrize("network_duration_s", [0.01, 0.055, 0.09])
+def test_live_camera_keeps_its_ticks_and_extrapolates_only_if_the_network_is_too_slow(network_duration_s):
+    def observe_frame(pixels, *, timestamp_s):
+        camera.now_s += network_duration_s
+        observed_times_s.append(timestamp_s)
+        return Observation(detector.candidates)
+
+    camera, observed_times_s, on_time_count, frame_count = Camera(SourceKind.LIVE), [], 0, 3000
+    detector, start_s = camera.machine.detector, camera.now_s
+    detector.observe_frame, detector.extrapolate_observation = observe_frame, lambda _: Observation(detector.candidates)
+
+    def count_answer(message):
+        nonlocal on_time_count
+        if isinstance(message, FrameEncoded):
+            on_time_count += camera.now_s < start_s + (message.tick_number - 1) / 15 + 0.05
+
+    camera.machine.send_message = count_answer
+    for index in range(frame_count + 3):
+        captured_at_s = start_s + index / 15 + 0.04
+        if index >= 3:
+            camera.now_s = max(camera.now_s, start_s + (index - 3) / 15)
+            camera.submit_frame()
+        camera.now_s = max(camera.now_s, captured_at_s - LIVE_REQUEST_LEAD_S)
+        camera.machine.handle_message(EncodeFrame(index + 1, captured_at_s, 0, 0, False, None))
+    assert on_time_count > 0.98 * frame_count
+    assert (len(observed_times_s) < 0.99 * frame_count) == (network_duration_s > 1 / 15)
+    assert len(observed_times_s) > 0.4 * frame_count

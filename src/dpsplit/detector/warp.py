@@ -45,7 +45,7 @@ class SecretWarp:
         is_shifted = is_visible & is_visible.take(indexes)
         self._indexes = np.where(is_shifted.ravel(), indexes.ravel(), np.arange(indexes.size))[self._span]
         gains = 1 + GAIN_DEVIATION * derive_field(view.warp_secret, "gains", _GAIN_LENGTH)
-        self._gains = np.rint(gains * 2**_GAIN_BIT_COUNT).astype(np.uint8).ravel()[self._span]
+        self._gains = np.rint(gains * 2**_GAIN_BIT_COUNT).astype(np.uint16).ravel()[self._span]
 
     def transform_frame(self, pixels: Pixels) -> Pixels:
         """Return the masked and distorted frame, of `INPUT_SHAPE`. The operations do not depend on its values."""
@@ -53,7 +53,8 @@ class SecretWarp:
             return self._view.mask_frame(pixels)
         planes, products = np.empty((3, *INPUT_SHAPE[:2]), np.uint8), np.empty(len(self._gains), np.uint16)
         for source, plane in zip(get_planes(expand_frame(pixels)), planes.reshape(3, -1)[:, self._span], strict=True):
-            np.multiply(source.take(self._indexes, None, plane, "wrap"), self._gains, out=products, dtype=np.uint16)
+            products[:] = source.take(self._indexes, None, plane, "clip")
+            products *= self._gains
             products += 1 << _GAIN_BIT_COUNT - 1
             products >>= _GAIN_BIT_COUNT
             plane[:] = products.clip(np.uint16(0), np.uint16(255), out=products)

@@ -17,14 +17,14 @@ from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import INPUT_SCALE
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.device import link_messages
-from dpsplit.device.camera_state import MAX_QUEUE_DELAY_S, CameraStateMachine, SourceKind
+from dpsplit.device.camera_state import CameraStateMachine, SourceKind
 from dpsplit.device.driver import lock_device_key
 from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.link_process import LinkOptions, run_link
 from dpsplit.device.model_work import ModelWork
 from dpsplit.device.models import load_first_model
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
-from dpsplit.device.pacing import LIVE_LEAD_S, RECORDED_LEAD_TICK_COUNT, Pacing
+from dpsplit.device.pacing import LIVE_LEAD_S, LIVE_REQUEST_LEAD_S, RECORDED_LEAD_TICK_COUNT, Pacing
 from dpsplit.device.ticker import MIN_PERIOD_S
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.protocol.identity import Role
@@ -137,7 +137,9 @@ class CameraDevice:
         allowance_s = 2 * float(np.mean(durations_s[2:]))
         if self._camera.plan is None:
             min_lead_s = LIVE_LEAD_S - RELEASE_OFFSET_S * self._camera.awaits_results
-            return Pacing(period_s=1 / fps, lead_s=min(max(min_lead_s, allowance_s), MAX_QUEUE_DELAY_S / 2))
+            lead_s = min(max(min_lead_s, allowance_s), LIVE_REQUEST_LEAD_S / 2)
+            request_lead_s = lead_s if self._camera.awaits_results else LIVE_REQUEST_LEAD_S
+            return Pacing(period_s=1 / fps, lead_s=lead_s, min_request_lead_s=request_lead_s)
         min_period_s = MIN_PERIOD_S if self._camera.is_recording else max(MIN_PERIOD_S, 1 / fps)
         period_s = max(min_period_s, allowance_s + _DECODING_ALLOWANCE_PER_PIXEL_S * image[..., 0].size)
         return Pacing(period_s=period_s, lead_s=RECORDED_LEAD_TICK_COUNT * period_s)

@@ -6,6 +6,7 @@ Frames come from the source and requests from the link, in any interleaving. Eac
 import collections
 import dataclasses
 import enum
+import logging
 import math
 import time
 from collections.abc import Callable
@@ -17,7 +18,9 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device import link_messages
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
+from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.pacing import Pacing
+from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import EmittedObjects, Observation, encode_objects
@@ -27,7 +30,14 @@ from dpsplit.privacy.release import CleanCells
 from dpsplit.privacy.spending import TokenBucket
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
-MAX_QUEUE_DELAY_S = 0.2
+_MAX_QUEUE_DELAY_S = 0.15
+# A lost tick or a late result lowers the network's frame rate, if a recent detection took this share of the period.
+_MIN_OVERLOAD_SHARE = 0.3
+_MIN_STALL_SHARE = 0.6  # a stall of this share of the period lowers it too, which anticipates a CPU quota
+_NETWORK_FRACTION_INCREASE_PER_S = 0.01
+_ALLOWANCE_DECAY_FACTOR = 0.95  # per detection
+
+_logger = logging.getLogger(__name__)
 
 
 class SourceKind(enum.Enum):
@@ -49,6 +59,8 @@ class FrameDetector(Protocol):
     def load_model(self, model: Model) -> None: ...
 
     def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation: ...
+
+    def extrapolate_observation(self, timestamp_s: float) -> Observation | None: ...
 
     def draw_objects(self, observation: Observation) -> EmittedObjects: ...
 
@@ -94,6 +106,10 @@ class CameraStateMachine:
         self._model_version: int | None = None
         self._timestamp_s = 0.0
         self._previous_pixels: Pixels | None = None
+        self._network_backoff = OverloadBackoff(_NETWORK_FRACTION_INCREASE_PER_S)
+        self._problems = ProblemLog(_logger)
+        self._allowance_s = 0.0  # the longest recent detection; a live frame takes no tick that is due sooner
+        self._min_duration_s = math.inf
         self._skip_reason = Reason.STARTING
         self._outcome_at_s = self._captured_at_s = 0.0  # of the latest frame
         self._is_ticking = self._is_single_tick = self._has_empty_tick = False
@@ -177,10 +193,11 @@ class CameraStateMachine:
         while frames:
             self._load_due_models()
             now_s = self._get_time_s()
-            is_overtaken = is_live and len(frames) > 1 and now_s > frames[0].captured_at_s + MAX_QUEUE_DELAY_S
-            if is_live and requests and now_s > requests[0].captured_at_s + RELEASE_OFFSET_S / 3:
+            is_overtaken = is_live and len(frames) > 1 and now_s > frames[0].captured_at_s + _MAX_QUEUE_DELAY_S
+            if is_live and requests and now_s + self._allowance_s > requests[0].captured_at_s + RELEASE_OFFSET_S / 3:
                 self._early_outcomes.pop(requests.popleft().tick_number, None)
                 self._has_empty_tick = True
+                self._observe_overload()
                 self._is_ticking &= not self._is_single_tick
             elif requests and not is_overtaken:
                 self._encode_frame(requests.popleft(), frames.popleft())
@@ -202,8 +219,10 @@ class CameraStateMachine:
         if outcome := self._early_outcomes.pop(request.tick_number, None):
             self._accept_outcome(outcome)
         pacing, now_s = self._pacing, self._get_time_s()
-        has_drifted = min(now_s - frame.captured_at_s, pacing.period_s) > MAX_QUEUE_DELAY_S and not self._frames
-        if self._source_kind is SourceKind.LIVE and has_drifted:
+        # At a shorter period, a drift ends when a frame is overtaken.
+        is_slow_source = pacing.period_s > pacing.request_lead_s + _MAX_QUEUE_DELAY_S
+        has_drifted = now_s > frame.captured_at_s + _MAX_QUEUE_DELAY_S and not self._frames
+        if self._source_kind is SourceKind.LIVE and is_slow_source and has_drifted:
             self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
 
     def _compute_cells(self, request: EncodeFrame, frame: Frame) -> CleanCells | None:
@@ -225,9 +244,27 @@ class CameraStateMachine:
 
     def _observe_frame(self, frame: Frame, tick_number: int) -> _PendingFrame:
         self._timestamp_s, self._previous_pixels = max(frame.timestamp_s, self._timestamp_s), frame.pixels
-        observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
+        start_s, observation = self._get_time_s(), None
+        if not self._network_backoff.admit_frame(start_s):
+            self._problems.log_problem("the CPU is too slow to detect in every frame; some boxes are extrapolated")
+            observation = self.detector.extrapolate_observation(self._timestamp_s)
+        if observation is None:
+            observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
+            if self._source_kind is SourceKind.LIVE:
+                self._record_duration(self._get_time_s() - start_s)
         self._pending.append(pending := _PendingFrame(frame, self.detector.model, observation, tick_number))
         return pending
+
+    def _record_duration(self, duration_s: float) -> None:
+        allowance_s = max(duration_s, _ALLOWANCE_DECAY_FACTOR * self._allowance_s)
+        self._allowance_s = min(allowance_s, self._pacing.request_lead_s / 2)
+        self._min_duration_s = min(self._min_duration_s, duration_s)
+        if duration_s > self._min_duration_s + _MIN_STALL_SHARE * self._pacing.period_s:
+            self._observe_overload()
+
+    def _observe_overload(self) -> None:
+        if self._allowance_s > _MIN_OVERLOAD_SHARE * min(self._pacing.period_s, self._pacing.request_lead_s):
+            self._network_backoff.observe_refusal(self._get_time_s())
 
     def _deliver_results(self) -> None:
         while self._pending and (outcome := self._pending[0].outcome) is not None:
@@ -237,6 +274,8 @@ class CameraStateMachine:
                 self._model_version = outcome.model_version
             boxes = self.detector.decode_result(pending.observation, reply)
             latency_ms = (time.monotonic() - frame.captured_at_s) * 1000
+            if latency_ms > DEADLINE_MS or (pending.tick_number and reason is Reason.DEVICE_OVERLOADED):
+                self._observe_overload()
             if reply is not None and latency_ms > DEADLINE_MS:
                 reason, reply, boxes = Reason.TIMEOUT, None, self.detector.decode_result(pending.observation, None)
             self._on_result(

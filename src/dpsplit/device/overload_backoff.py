@@ -1,4 +1,4 @@
-"""Releases fewer frames to an overloaded edge: a refused release spends budget, and the edge's time, for nothing."""
+"""Passes fewer frames to an overloaded stage: an edge that refuses releases, or the network of a slow board."""
 
 _DECREASE_FACTOR = 0.7
 _INCREASE_PER_S = 0.15
@@ -12,9 +12,10 @@ MAX_RECOVERY_S = (1 - _MIN_FRACTION) / _INCREASE_PER_S
 
 
 class OverloadBackoff:
-    """Multiplicative decrease and additive increase of the fraction of frames released. It reads no frame."""
+    """Multiplicative decrease and additive increase of the fraction of frames admitted. It reads no frame."""
 
-    def __init__(self) -> None:
+    def __init__(self, increase_per_s: float = _INCREASE_PER_S) -> None:
+        self._increase_per_s = increase_per_s
         self._fraction_after_refusal = _MAX_FRACTION
         self._refused_at_s = 0.0
         self._credit = 0.0
@@ -26,9 +27,9 @@ class OverloadBackoff:
         self._refused_at_s = time_s
 
     def admit_frame(self, time_s: float) -> bool:
-        """Return whether to release this frame. Released frames are evenly spaced."""
+        """Return whether this frame passes. Admitted frames are evenly spaced."""
         whole_count, self._credit = divmod(self._credit + self._compute_fraction(time_s), 1)
         return whole_count > 0
 
     def _compute_fraction(self, time_s: float) -> float:
-        return min(self._fraction_after_refusal + _INCREASE_PER_S * (time_s - self._refused_at_s), _MAX_FRACTION)
+        return min(self._fraction_after_refusal + self._increase_per_s * (time_s - self._refused_at_s), _MAX_FRACTION)

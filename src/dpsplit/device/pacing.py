@@ -10,8 +10,10 @@ import statistics
 
 from dpsplit.device.link_messages import StartTicks
 
-# A live frame's request precedes its tick by this much, which hides the time of its transfer, decoding and encoding.
+# A live frame precedes its tick by this much, which hides the time of its transfer, decoding and encoding.
 LIVE_LEAD_S = 0.04
+# Its request precedes the tick by this much, so that a slow board can encode a frame for a later tick.
+LIVE_REQUEST_LEAD_S = 0.2
 # A recording is encoded this many ticks ahead.
 RECORDED_LEAD_TICK_COUNT = 12
 _PHASE_STEP_S = 0.02
@@ -22,10 +24,10 @@ _RATE_RETRY_INTERVAL_S = 600.0
 
 
 class Pacing:
-    def __init__(self, *, period_s: float, lead_s: float) -> None:
+    def __init__(self, *, period_s: float, lead_s: float, min_request_lead_s: float = 0) -> None:
         self.period_s = self._min_period_s = period_s
         self.lead_s = lead_s
-        self._started_at_s = -math.inf
+        self.request_lead_s = max(lead_s, min_request_lead_s)
         self._source_times_s: list[float] = []
         self._gap_count = 0
         self._late_call_times_s: collections.deque[float] = collections.deque(maxlen=_MIN_GAP_COUNT)
@@ -33,9 +35,9 @@ class Pacing:
 
     def restart_ticks(self, ready_at_s: float) -> StartTicks:
         """Return the schedule whose first tick suits a frame that is available at `ready_at_s`."""
-        self._started_at_s = math.ceil(ready_at_s / _PHASE_STEP_S) * _PHASE_STEP_S + self.lead_s
+        first_capture_s = math.ceil(ready_at_s / _PHASE_STEP_S) * _PHASE_STEP_S + self.lead_s
         self._source_times_s, self._gap_count = [], 0
-        return StartTicks(self._started_at_s, self.period_s, self.lead_s)
+        return StartTicks(first_capture_s, self.period_s, self.request_lead_s)
 
     def observe_live_frame(self, source_time_s: float, now_s: float, *, follows_empty_tick: bool) -> StartTicks | None:
         """Return a new schedule if the source's rate has changed, as that of a camera does at night."""

@@ -53,6 +53,9 @@ class PrecomputedDetector:
         self._timestamp_s = timestamp_s
         return _NO_OBSERVATION
 
+    def extrapolate_observation(self, timestamp_s: float) -> None:
+        """Every frame is observed."""
+
     def draw_objects(self, observation: Observation) -> EmittedObjects:
         """Return a draw for the latest frame."""
         return random.choice(self._draws[self._scene.locate_frame(get_scene_index(self._timestamp_s))])
