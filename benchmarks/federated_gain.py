@@ -23,16 +23,15 @@ from dpsplit.approval.inspection import Inspector
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.planning import plan_round
+from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import INPUT_SCALE, Letterbox
-from dpsplit.detector.fusion import compute_local_boxes
-from dpsplit.detector.gradients import GradientFunction, build_examples
+from dpsplit.detector.gradients import FramePair, GradientFunction, TrainingSample, build_examples
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_class_ap50
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
 from dpsplit.detector.teacher import label_frames
-from dpsplit.detector.training_sample import FramePair, TrainingSample
 from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost

@@ -6,18 +6,19 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from dpsplit.detector.boxes import NO_TRACK, compute_local_boxes, fuse_reply
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.extrapolation import extrapolate_candidates
 from dpsplit.detector.frames import INPUT_SCALE, INPUT_SHAPE, PADDING_VALUE, Letterbox
-from dpsplit.detector.fusion import NO_TRACK, compute_local_boxes, fuse_reply
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
 from dpsplit.detector.overlap import compute_iou
-from dpsplit.detector.replies import Reply, encode_reply
+from dpsplit.detector.replies import Reply
 from dpsplit.detector.view import CameraView
 from dpsplit.detector.warp import SecretWarp, derive_field
 from dpsplit.scenes.clips import SceneSettings, render_clip
+from tests.support.replies import encode_reply
 
 FRAMES = render_clip(SceneSettings(seed=2**41, frame_count=40)).frames
 LOCAL_BOXES = np.array([[10, 10, 30, 60, 0.8, 0], [100, 50, 160, 90, 0.6, 2], [14, 10, 34, 60, 0.3, 0]], np.float32)

@@ -3,7 +3,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from dpsplit.detector import replies
-from dpsplit.detector.replies import Reply, decode_reply, encode_reply
+from dpsplit.detector.replies import Reply, decode_reply
+from tests.support.replies import encode_reply
 
 
 def test_reply_keeps_boxes_classes_and_track_ids() -> None:

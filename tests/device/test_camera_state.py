@@ -7,16 +7,16 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
 from dpsplit.detector.frames import PADDING_VALUE
-from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.camera_state import CameraStateMachine, SourceKind
 from dpsplit.device.frames import Frame, Reason
 from dpsplit.device.link_messages import TicksPaused
-from dpsplit.device.training_data import UpdateSource
 from dpsplit.device.pacing import LIVE_REQUEST_LEAD_S, Pacing
+from dpsplit.device.training_data import UpdateSource
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, draw_objects
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits

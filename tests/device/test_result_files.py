@@ -13,11 +13,12 @@ from PIL import Image
 from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import Letterbox
-from dpsplit.detector.replies import Reply, encode_reply
+from dpsplit.detector.replies import Reply
 from dpsplit.device.annotated_video import compute_class_color, draw_result, open_video_writer
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.result_files import LineFile
 from dpsplit.device.results import ResultFormat
+from tests.support.replies import encode_reply
 
 
 @pytest.mark.parametrize("is_service", [False, True])

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from dpsplit.detector.frames import Letterbox
+from dpsplit.detector.gradients import FrameLabels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.detector.training_sample import FrameLabels
 from dpsplit.device import training_data
 from dpsplit.device.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism

@@ -7,7 +7,7 @@ import pytest
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.detector.overlap import compute_iou
-from dpsplit.detector.replies import decode_reply, encode_reply
+from dpsplit.detector.replies import decode_reply
 from dpsplit.detector.view import CameraView
 from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.emission import Observation
@@ -16,6 +16,7 @@ from dpsplit.tracking.head import Head
 from dpsplit.tracking.records import TrackedFrames
 from dpsplit.tracking.scene_states import SCENE_STATES
 from tests.support.noise import seed_noise
+from tests.support.replies import encode_reply
 from tests.support.tracking import (
     FULL_PICTURE,
     SPEC,

@@ -15,8 +15,8 @@ from dpsplit.audit.footage import collect_appearances
 from dpsplit.audit.galleries import Subject, render_faces, render_plates
 from dpsplit.common.parallel import map_in_threads
 from dpsplit.datasets.dataset import Dataset, map_box_classes
+from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.frames import Boxes
-from dpsplit.detector.fusion import compute_local_boxes
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.metrics import compute_class_ap50
 from dpsplit.detector.model import Model

@@ -125,9 +125,8 @@ def compute_recording_digest(source: VideoSource) -> bytes:
     with _open_stream(source) as stream:
         reformatter = VideoReformatter()
         for frame in itertools.islice(_decode_frames(source, stream), _MAX_DIGEST_FRAME_COUNT):
-            image_digests[
-                hashlib.sha256(_convert_to_rgb(frame, reformatter, "rgb24").to_ndarray().tobytes()).digest()
-            ] = None
+            image = _convert_to_rgb(frame, reformatter, "rgb24").to_ndarray()
+            image_digests[hashlib.sha256(image.tobytes()).digest()] = None
             if len(image_digests) == 2:
                 break
     return hashlib.sha256(b"".join(image_digests)).digest()

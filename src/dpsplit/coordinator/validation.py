@@ -5,10 +5,9 @@ import threading
 from collections.abc import Callable
 
 from dpsplit.datasets.dataset import Dataset, map_box_classes
-from dpsplit.detector.gradients import build_examples
+from dpsplit.detector.gradients import FrameLabels, TrainingSample, build_examples
 from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.teacher import label_frames
-from dpsplit.detector.training_sample import FrameLabels, TrainingSample
 from dpsplit.scenes.clips import derive_unseen_seed
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.scenes.training_samples import SAMPLE_CLIP_LENGTH, render_training_sample, select_training_sample

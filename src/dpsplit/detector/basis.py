@@ -10,11 +10,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from dpsplit.detector.gradients import GradientFunction, build_examples
+from dpsplit.detector.gradients import GradientFunction, TrainingSample, build_examples
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import COEFFICIENTS_NAME, Model, build_model, list_basis_names
 from dpsplit.detector.network import Network
-from dpsplit.detector.training_sample import TrainingSample
 
 RANK = 64  # the eigenvectors that are kept on each side of a layer
 # Added to eigenvalues whose mean is 1. It bounds the gain of a direction that the public data does not constrain.

@@ -3,9 +3,9 @@
 import collections
 import dataclasses
 
+from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
 from dpsplit.detector.extrapolation import extrapolate_candidates
 from dpsplit.detector.frames import Boxes, Pixels
-from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Network

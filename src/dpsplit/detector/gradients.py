@@ -1,17 +1,39 @@
 """Training without PyTorch: the detection loss and its gradient come from an ONNX graph."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.frames import FRAME_RATE_HZ
+from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
-from dpsplit.detector.network import Arrays, Network, build_targets
-from dpsplit.detector.training_sample import FramePair, TrainingSample
+from dpsplit.detector.network import Arrays, Network
+from dpsplit.detector.targets import assign_targets
 
 _PAIR_INTERVAL_S = 5.0
+
+
+class FrameLabels(NamedTuple):
+    """Rows of (class, x0, y0, x1, y1). An object in `ignore_regions` may be reported or not."""
+
+    boxes: Boxes
+    ignore_regions: Boxes
+
+
+class FramePair(NamedTuple):
+    """Two consecutive frames of `INPUT_SHAPE`. The first one shows the network what moves in the second."""
+
+    previous_pixels: Pixels
+    pixels: Pixels
+
+
+class TrainingSample(NamedTuple):
+    """Pairs of one camera, some seconds apart, and the labels of each pair's second frame."""
+
+    pairs: Sequence[FramePair]
+    labels: Sequence[FrameLabels]
 
 
 def compute_inputs(network: Network, pairs: Sequence[FramePair]) -> list[Arrays]:
@@ -23,6 +45,11 @@ def compute_inputs(network: Network, pairs: Sequence[FramePair]) -> list[Arrays]
         network.observe_frame(pair.previous_pixels, index * _PAIR_INTERVAL_S)
         inputs.append(network.observe_frame(pair.pixels, index * _PAIR_INTERVAL_S + 1 / FRAME_RATE_HZ))
     return inputs
+
+
+def build_targets(labels: FrameLabels) -> Arrays:
+    """Return the gradient graph's inputs that describe one frame's labels."""
+    return {"targets": np.ascontiguousarray(assign_targets(*labels)[None])}
 
 
 def build_examples(network: Network, sample: TrainingSample) -> list[Arrays]:

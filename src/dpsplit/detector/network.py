@@ -12,8 +12,6 @@ from dpsplit.detector.geometry import LEVEL_STRIDES, decode_candidates
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.subnormals import flush_subnormals
-from dpsplit.detector.targets import assign_targets
-from dpsplit.detector.training_sample import FrameLabels
 
 Arrays: TypeAlias = dict[str, NDArray[Any]]
 
@@ -67,8 +65,3 @@ class Network:
     def _crop_rows(self, array: Pixels) -> Pixels:
         top, bottom = (row * array.shape[1] // FRAME_HEIGHT for row in self._rows)
         return array[:, top:bottom]
-
-
-def build_targets(labels: FrameLabels) -> Arrays:
-    """Return the gradient graph's inputs that describe one frame's labels."""
-    return {"targets": np.ascontiguousarray(assign_targets(*labels)[None])}

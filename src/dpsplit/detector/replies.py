@@ -16,8 +16,8 @@ MAX_BOX_COUNT = 32
 TRACK_ID_MODULUS = 2**16
 # One byte each: the score, the class index, the centre's x and y, and the logarithms of the width and the height.
 FIELD_STEPS = np.array([1, 255, FRAME_WIDTH, FRAME_HEIGHT, math.log(FRAME_WIDTH), math.log(FRAME_HEIGHT)]) / 255
-_RECORD_DTYPE = np.dtype([("fields", "u1", len(FIELD_STEPS)), ("track_id", "<u2")])
-RECORD_SIZE_BYTES = _RECORD_DTYPE.itemsize
+RECORD_DTYPE = np.dtype([("fields", "u1", len(FIELD_STEPS)), ("track_id", "<u2")])
+RECORD_SIZE_BYTES = RECORD_DTYPE.itemsize
 MAX_REPLY_SIZE_BYTES = 1 + MAX_BOX_COUNT * RECORD_SIZE_BYTES
 
 
@@ -29,20 +29,9 @@ class Reply(NamedTuple):
     activity: float  # the highest score of a track that does not stand still
 
 
-def encode_reply(reply: Reply) -> bytes:
-    """Return the bytes of the first MAX_BOX_COUNT boxes. The edge's head writes the same layout in compiled code."""
-    boxes = reply.boxes[:MAX_BOX_COUNT]
-    log_sizes = np.log(np.maximum(boxes[:, 2:4] - boxes[:, :2], 1))
-    fields = np.column_stack([boxes[:, 4:6], (boxes[:, :2] + boxes[:, 2:4]) / 2, log_sizes])
-    records = np.empty(len(boxes), _RECORD_DTYPE)
-    records["fields"] = np.rint(fields / FIELD_STEPS).clip(0, 255)
-    records["track_id"] = reply.track_ids[:MAX_BOX_COUNT] % TRACK_ID_MODULUS
-    return (bytes([min(round(reply.activity * 255), 255)]) + records.tobytes()).rstrip(b"\0")
-
-
 def decode_reply(reply: bytes) -> Reply:
     content = reply[1:MAX_REPLY_SIZE_BYTES]
-    records = np.frombuffer(content + bytes(-len(content) % RECORD_SIZE_BYTES), _RECORD_DTYPE)
+    records = np.frombuffer(content + bytes(-len(content) % RECORD_SIZE_BYTES), RECORD_DTYPE)
     records = records[records["fields"][:, 0] > 0]
     return Reply(decode_fields(records["fields"]), records["track_id"].astype(np.int64), get_activity(reply))
 

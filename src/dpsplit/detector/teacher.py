@@ -9,9 +9,8 @@ from PIL import Image
 
 from dpsplit.detector.boxes import merge_candidates
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, Boxes, Pixels, get_planes
-from dpsplit.detector.gradients import compute_inputs
+from dpsplit.detector.gradients import FrameLabels, FramePair, compute_inputs
 from dpsplit.detector.network import Network
-from dpsplit.detector.training_sample import FrameLabels, FramePair
 
 MIN_LABEL_SCORE, MIN_IGNORED_SCORE = 0.5, 0.3
 _ZOOM = 1.5

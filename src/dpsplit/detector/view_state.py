@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.detector.view import CameraView
+from dpsplit.privacy.emission import compute_ramp
 
 Tiles = NDArray[np.float32]  # one row of edge strengths per tile
 
@@ -109,7 +110,7 @@ def _measure_edges(plane: Pixels) -> Tiles:
 
 
 def _measure_detail(tiles: Tiles) -> NDArray[np.float32]:
-    return _step_array(np.sqrt(np.vecdot(tiles, tiles) / _TILE_SIZE**2), _DETAIL_RANGE)
+    return compute_ramp(np.sqrt(np.vecdot(tiles, tiles) / _TILE_SIZE**2), _DETAIL_RANGE)
 
 
 def _measure_match(tiles: Tiles, old_tiles: Tiles) -> float:
@@ -119,11 +120,7 @@ def _measure_match(tiles: Tiles, old_tiles: Tiles) -> float:
     )
     weights = _measure_detail(tiles) * _measure_detail(old_tiles)
     # Half a matching tile is the prior, so that pictures without common detail do not count as different.
-    return (float(weights @ _step_array(correlations, _CORRELATION_RANGE)) + 0.5) / (float(weights.sum()) + 0.5)
-
-
-def _step_array(values: NDArray[np.float32], limits: tuple[float, float]) -> NDArray[np.float32]:
-    return np.minimum(np.maximum((values - limits[0]) / (limits[1] - limits[0]), 0), 1)
+    return (float(weights @ compute_ramp(correlations, _CORRELATION_RANGE)) + 0.5) / (float(weights.sum()) + 0.5)
 
 
 def _step(value: float, limits: tuple[float, float]) -> float:

@@ -21,8 +21,8 @@ from PIL import Image, ImageDraw, ImageFont
 from dpsplit.camera.video import VideoSource, read_frames
 from dpsplit.common.child_process import ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.detector.boxes import fuse_reply
 from dpsplit.detector.frames import Letterbox, Pixels
-from dpsplit.detector.fusion import fuse_reply
 from dpsplit.detector.replies import decode_reply
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.problem_log import ProblemLog

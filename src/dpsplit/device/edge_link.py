@@ -115,16 +115,16 @@ class EdgeLink:
                 self._has_lost_primary.clear()
                 if self._primary:
                     async with asyncio.TaskGroup() as task_group:
-                        tasks = list(
-                            map(task_group.create_task, (self._move_between_edges(), self._maintain_standby()))
-                        )
+                        coroutines = self._move_between_edges(), self._maintain_standby()
+                        tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
                         await self._has_lost_primary.wait()
                         for task in tasks:
                             task.cancel()
                 if not self._primary:
                     await asyncio.sleep(random.uniform(0, _FAILOVER_JITTER_S))
         finally:
-            self.close_channels()
+            for session in filter(None, (self._standby, self._primary)):
+                self._close_channel(session)
 
     def send_message(self, session_number: int, plaintext: bytes) -> None:
         for session in (self._primary, self._standby):
@@ -159,10 +159,6 @@ class EdgeLink:
         for session in filter(None, (self._standby, self._primary)):
             if session.identity and self._runtime.fleet.is_revoked(session.identity):
                 self._close_channel(session)
-
-    def close_channels(self) -> None:
-        for session in filter(None, (self._standby, self._primary)):
-            self._close_channel(session)
 
     def _close_channel(self, session: _Session) -> None:
         """The device's state machine answers the end of a primary session with the promotion of any standby."""
@@ -331,9 +327,8 @@ class EdgeLink:
             self._handle_input(transitions.DatagramReceived(session_number, plaintext))
 
         def report_broken_channel() -> None:
-            loop.call_soon(
-                self.close_session, session_number
-            )  # a send can report it, while the driver performs actions
+            """A send can call this while the driver performs actions."""
+            loop.call_soon(self.close_session, session_number)
 
         channel = self._runtime.network.open_channel(edge, ticket, receive_message, report_broken_channel)
         with contextlib.ExitStack() as stack:

@@ -4,8 +4,8 @@ import dataclasses
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
+from dpsplit.detector.boxes import NO_TRACK
 from dpsplit.detector.frames import Boxes, Letterbox
-from dpsplit.detector.fusion import NO_TRACK
 from dpsplit.device.frames import DetectionResult, Reason
 
 

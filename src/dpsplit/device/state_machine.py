@@ -218,10 +218,8 @@ class DeviceStateMachine:
         if header.status == Status.OVERLOADED:
             self._backoff.observe_refusal(self._now_s)
         if header.status == Status.OK and self._reply_sequence < header.sequence <= self._sequence:
-            self._reply_sequence, arguments = (
-                header.sequence,
-                {"object_score": get_activity(body)},
-            )
+            self._reply_sequence = header.sequence
+            arguments = {"object_score": get_activity(body)}
             self._controller.observe_scores(**arguments)
             self._actions.append(ScoresObserved(arguments, header.sequence))
         self._queue.receive_reply(header, body, self._now_s)

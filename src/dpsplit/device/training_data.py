@@ -9,12 +9,11 @@ from numpy.typing import NDArray
 
 from dpsplit.datasets.dataset import read_input_labels
 from dpsplit.detector.frames import Boxes, Letterbox, Pixels
-from dpsplit.detector.gradients import GradientFunction, build_examples
+from dpsplit.detector.gradients import FrameLabels, FramePair, GradientFunction, TrainingSample, build_examples
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Network
 from dpsplit.detector.teacher import label_frames
-from dpsplit.detector.training_sample import FrameLabels, FramePair, TrainingSample
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 
 

@@ -11,7 +11,18 @@ from dpsplit.privacy.release import CleanCells
 from dpsplit.protocol.budget_messages import ReserveBudgetRequest, ReserveBudgetResponse
 
 
-class FrameDue(Struct, frozen=True):
+class Input(Struct, frozen=True):
+    """What the driver gives to the state machine."""
+
+
+class Command(Struct, frozen=True):
+    """What the state machine asks the driver to do."""
+
+
+Action: TypeAlias = Command | Event
+
+
+class FrameDue(Input, frozen=True):
     """One tick of the source's schedule. It may precede `captured_at_s`, from which the deadline counts."""
 
     frame_index: int
@@ -19,77 +30,62 @@ class FrameDue(Struct, frozen=True):
     captured_at_s: float
 
 
-class FrameExpected(Struct, frozen=True):
+class FrameExpected(Input, frozen=True):
     """The next frame of a recorded source, which the accountant must reserve for this run."""
 
     frame_index: int
 
 
-class FrameEncoded(Struct, frozen=True):
+class FrameEncoded(Input, frozen=True):
     """The answer to `EncodeFrame`, and the only input that derives from pixels. None gives decoys only."""
 
     tick_number: int
     clean_cells: CleanCells | None
 
 
-class DatagramReceived(Struct, frozen=True):
+class DatagramReceived(Input, frozen=True):
     session_number: int
     plaintext: bytes
 
 
-class TimerExpired(Struct, frozen=True):
+class TimerExpired(Input, frozen=True):
     pass
 
 
-class SessionOpened(Struct, frozen=True):
+class SessionOpened(Input, frozen=True):
     """The session replaces the primary or the standby one."""
 
     session_number: int
     is_standby: bool = False
 
 
-class SessionClosed(Struct, frozen=True):
+class SessionClosed(Input, frozen=True):
     session_number: int
 
 
-class IncarnationOpened(Struct, frozen=True):
+class IncarnationOpened(Input, frozen=True):
     incarnation: int
     first_frame_index: int  # earlier runs may have released the frames of a recorded source below this
 
 
-class IncarnationEnded(Struct, frozen=True):
+class IncarnationEnded(Input, frozen=True):
     is_final: bool  # the accountant has refused the device, so this run opens no further incarnation
 
 
-class GrantReceived(Struct, frozen=True):
+class GrantReceived(Input, frozen=True):
     request: ReserveBudgetRequest
     response: ReserveBudgetResponse
     granted_total: int  # of the verified grant
     lease_ends_at_s: float  # on the clock that counts suspended time; another board may be admitted from then on
 
 
-class ModelLoaded(Struct, frozen=True):
+class ModelLoaded(Input, frozen=True):
     version: int | None  # None if a later version may exist, so that the model produces no release
     digest: bytes
     layout: ReleaseLayout
 
 
-Input: TypeAlias = (
-    FrameDue
-    | FrameExpected
-    | FrameEncoded
-    | DatagramReceived
-    | TimerExpired
-    | SessionOpened
-    | SessionClosed
-    | IncarnationOpened
-    | IncarnationEnded
-    | GrantReceived
-    | ModelLoaded
-)
-
-
-class EncodeFrame(Struct, frozen=True):
+class EncodeFrame(Command, frozen=True):
     """Encode the frame of a tick. A `release_cost` of 0 means that it has no release."""
 
     tick_number: int
@@ -100,7 +96,7 @@ class EncodeFrame(Struct, frozen=True):
     reserved_indexes: range | None  # the frames of a recorded source that this run alone may use
 
 
-class DeliverResult(Struct, frozen=True):
+class DeliverResult(Command, frozen=True):
     """The outcome of a tick: a `reason` or a `reply`. Outcomes follow the order of the ticks."""
 
     tick_number: int
@@ -113,46 +109,33 @@ class DeliverResult(Struct, frozen=True):
     reports_miss: bool = False  # that of the `Release`, which is noised, unlike `reason`
 
 
-class SendDatagram(Struct, frozen=True):
+class SendDatagram(Command, frozen=True):
     plaintext: bytes
     session_number: int
 
 
-class CloseSession(Struct, frozen=True):
+class CloseSession(Command, frozen=True):
     """The edge has stopped answering."""
 
     session_number: int
 
 
-class PromoteStandby(Struct, frozen=True):
+class PromoteStandby(Command, frozen=True):
     """The standby session has replaced the primary one, whose edge has the `fault`."""
 
     fault: str
 
 
-class LeaveEdge(Struct, frozen=True):
+class LeaveEdge(Command, frozen=True):
     """Keep the session until another edge answers. `fault` is None if the edge itself has asked the device to move."""
 
     fault: str | None
 
 
-class ReserveBudget(Struct, frozen=True):
+class ReserveBudget(Command, frozen=True):
     pass
 
 
-class FollowAnnouncement(Struct, frozen=True):
+class FollowAnnouncement(Command, frozen=True):
     latest_version: int
     invited_round: int
-
-
-Action: TypeAlias = (
-    EncodeFrame
-    | DeliverResult
-    | SendDatagram
-    | CloseSession
-    | PromoteStandby
-    | LeaveEdge
-    | ReserveBudget
-    | FollowAnnouncement
-    | Event
-)

@@ -6,9 +6,9 @@ from dataclasses import asdict, dataclass
 from typing import Any, NamedTuple
 
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
+from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Boxes
-from dpsplit.detector.fusion import compute_local_boxes, fuse_reply
 from dpsplit.detector.metrics import Accuracy, compute_accuracy
 from dpsplit.detector.replies import decode_reply
 from dpsplit.evaluation.footage import TRAILING_FRAME_COUNT, Footage

@@ -11,10 +11,9 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.detector.background import FEATURE_COUNT
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SHAPE
 from dpsplit.detector.geometry import BOX_VALUE_COUNT
+from dpsplit.detector.gradients import FrameLabels, build_targets
 from dpsplit.detector.graphs import GRADIENT_FILE_NAME, NETWORK_FILE_NAME, write_graph_index
 from dpsplit.detector.model import Model, Weights, check_model_format
-from dpsplit.detector.network import build_targets
-from dpsplit.detector.training_sample import FrameLabels
 from dpsplit.pretraining.gradient_graph import export_gradient_graph
 from dpsplit.pretraining.network import INPUT_RANGES, TRAINABLE_LAYERS, DetectorNetwork, count_class_slots
 from dpsplit.pretraining.onnx_export import call_with_weights, declare_constants, export_function

@@ -15,10 +15,10 @@ import torch
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.detector.basis import attach_basis
+from dpsplit.detector.gradients import FrameLabels, FramePair, TrainingSample
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model, build_model
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.detector.training_sample import FrameLabels, FramePair, TrainingSample
 from dpsplit.pretraining import backbone
 from dpsplit.pretraining.clips import ClipSource, TrainingClip
 from dpsplit.pretraining.examples import Example, generate_examples

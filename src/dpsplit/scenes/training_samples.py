@@ -1,7 +1,7 @@
 """Training samples from labelled clips."""
 
 from dpsplit.detector.frames import INPUT_SCALE, Clip, Letterbox
-from dpsplit.detector.training_sample import FrameLabels, FramePair, TrainingSample
+from dpsplit.detector.gradients import FrameLabels, FramePair, TrainingSample
 from dpsplit.scenes.clips import Condition, SceneSettings, render_clip
 
 SAMPLE_CLIP_LENGTH = 62

@@ -8,9 +8,9 @@ import random
 
 import numpy as np
 
+from dpsplit.detector.boxes import fuse_reply
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Pixels
-from dpsplit.detector.fusion import fuse_reply
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
