@@ -23,3 +23,9 @@ The controller reads the status cell of the device's own releases. A release is 
 ## Child processes
 
 The device, the edge's workers and the launcher's fork server each had their own way to start an interpreter, frame messages and end the child. All three now use `common/child_process.py`. The fork server clears the parent-death signal, because it must outlive its parent to kill its descendants. etcd is another program, and keeps its own start.
+
+## Fewer layers
+
+`Link` and `FrameProcessor` mostly passed calls on, and were merged into `Driver` and `CameraStateMachine`. The simulator's full devices run those two classes, `ModelWork` and `CameraDetector`. They do not run `CameraDevice`, the link process, `Ticker` or `JitterSelector`. Their clock stands still during pixel work, so they never extrapolate.
+
+Replacing the state machine's inputs and actions by direct calls would save about 100 lines. It was not done, because the list of actions is what keeps a synchronous reply from re-entering the machine.

@@ -103,3 +103,45 @@ With the method of [arm64-device.md](arm64-device.md), a whole installation take
 
 All 795 frames reached the feed. Only 12 results were on time, because of the emulator's speed. Of a moving camera's
 1,021 boxes in 60 frames, 97% were within 2 pixels of an x86 box.
+
+## With one network for all cameras
+
+That network raised a frame to 12.2 to 13.5 ms with decoding, and a fifth of a core allows 13.3 ms. A sampling profile of
+`serve device` on PETS, in ms: network 4.5, link process 1.7, decoding 1.0, warp 0.8, motion input 0.7, emission 0.6,
+stillness 0.5, colour and resizing 0.5, boxes and fusion 0.45. No operator takes over 11% of the network, whose 524 MMAC
+run at about 120 GMAC/s. A warm call is only 8% faster than a cold one.
+
+| Change | Effect by itself | Kept |
+| --- | --- | --- |
+| A graph of variable height, which omits the padding | At 16:9, network and motion input: 6.55, 5.72, 5.56 to 5.19, 4.83, 4.95 ms. Mean mAP50 of nine 16:9 cameras: 0.690 to 0.695, at worst 0.011 lower. Nothing at 4:3. | Yes |
+| The warp's gains as uint16, and `take` with `clip` | 1.13, 1.24, 1.22 to 1.03, 1.11, 1.01 ms alone; identical output | Yes |
+| `stack_blocks` by `concatenate` | 305 to 132 microseconds warm, but 440 to 490 cold | No |
+| Repeating the last candidates on every second frame | Mean mAP50 of those frames on 14 cameras: 0.72 to 0.61; `freeway` 0.91 to 0.47 | No |
+| Extrapolating them | 0.72 to 0.68; `freeway` 0.81, PETS 0.92 to 0.85. On slow scenes it is up to 0.04 below repeating. | Only under overload |
+
+These accuracies are offline replays of each camera's first 700 frames. The feed's accuracy and the audit's attacks were
+not measured with extrapolated frames. Their candidates are a continuous function of two earlier frames' candidates.
+
+### Overload
+
+An overloaded device ran the network even on frames that had already lost their ticks, so it never caught up. Also, a
+frame took a tick that was due in 7 ms although its detection took 10 ms. The link now requests a live frame 200 ms ahead,
+and a frame skips each tick that is due sooner than the longest recent detection. The fraction of frames with the network
+follows `OverloadBackoff`. All of this happens before the noise, and changes no time or header.
+
+| Signals that lower the fraction; one run of 40 s each, at loads of 62 and 22 | On time at 0.2 cores | At a lower quota |
+| --- | --- | --- |
+| A skipped tick | 94.3% | 59% at 0.12 |
+| Also a missed tick or a late result | 99.3% | 94.8% at 0.14 |
+
+The first guess failed because a saturated quota delays replies long before a tick is skipped. The kept version also counts
+a stall of 0.6 periods inside a detection. Alternating runs, of 60 s with a quota and 20 s without, at loads of 12 to 39:
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| On time at 0.2 cores | 96.9%, 80.3%, 68.5% | 99.8%, 99.8%, 100% |
+| On time at 0.14 cores | 1.2%, 5.5%, 4.7% | 98.0%, 98.8%, 98.9% |
+| ms per frame beside decoding, without a quota | 12.7, 11.5, 12.0 | 11.1, 10.8, 11.3 |
+
+The goal of 6 ms is missed. The work outside the network alone takes 7 ms, in parts of at most 1 ms and the link. No
+processor without VNNI was available, so the lower quota stands in for it.
