@@ -59,6 +59,7 @@ def _build_columns(*xs: float, top: float = 0, bottom: float = 1) -> tuple[tuple
 
 _PETS_LINES = (*_build_columns(0.2, 0.35, 0.5, 0.65, 0.8), (0.6, 0.37, 0.92, 0.42), (0.66, 0.72, 0.96, 0.48))
 _TRAM_LINES = _build_columns(0.4, 0.6, top=0.27, bottom=0.88)
+_MOT_LINES = _build_columns(0.3, 0.5, 0.7)
 CAMERAS = {
     "pets": RealCamera("vtest.avi", lines=_PETS_LINES),
     "car_park": RealCamera("person-bicycle-car-detection.mp4", lines=_build_rows(0.5, 0.7), line_counts=((0, 3),) * 2),
@@ -76,9 +77,9 @@ CAMERAS = {
     "tram_stop": RealCamera("seq_hotel.avi", 2, has_boxes=False, lines=_TRAM_LINES, line_counts=((11, 32), (10, 29))),
     "driving": RealCamera("camvid/val.json", min_height=0.25),
     # These ran once, after the packaged weights were final.
-    "night_street": RealCamera("ADL-Rundle-8.avi", 2),
-    "square": RealCamera("Venice-2.avi", 2),
-    "stroller": RealCamera("ETH-Pedcross2.avi"),
+    "night_street": RealCamera("ADL-Rundle-8.avi", 2, lines=_MOT_LINES),
+    "square": RealCamera("Venice-2.avi", 2, lines=_MOT_LINES),
+    "stroller": RealCamera("ETH-Pedcross2.avi", lines=_MOT_LINES),
     "platform": RealCamera("WalkingPeople2.mp4", 2),
     "crossing": RealCamera("pedestrian.mp4", 2),
     "dark_yard": RealCamera("night.mp4", 2),
@@ -143,6 +144,9 @@ def load_crossings(data_directory: Path, name: str, first_index: int) -> Crossin
     if name == "pets":
         rows = _read_pets_rows(data_directory / PETS_ANNOTATION_NAME)
         frame_indexes, identities, points = rows[:, 0], rows[:, 1], rows[:, 2:4] + rows[:, 4:6] * (0, 0.5)
+    elif (mot_path := path.with_suffix(".gt.txt")).exists():
+        rows = np.loadtxt(mot_path, delimiter=",")
+        frame_indexes, identities, points = rows[:, 0] - 1, rows[:, 1], rows[:, 2:4] + rows[:, 4:6] * (0.5, 1)
     else:  # The ETH and UCY format: positions on the ground, and the homography from (row, column) to them.
         rows, homography = (np.loadtxt(path.with_suffix(suffix)) for suffix in (".obsmat.txt", ".H.txt"))
         points = np.column_stack([rows[:, 2], rows[:, 4], np.ones(len(rows))]) @ np.linalg.inv(homography).T

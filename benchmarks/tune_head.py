@@ -35,6 +35,7 @@ FIXED_NAMES = (
     "min_birth_weight",
     "min_existence",
     "confirmation_log_odds",
+    "min_reliable_score",
 )
 MAX_FRACTION = 0.99
 

@@ -101,3 +101,13 @@ def test_zones_follow_the_letterbox_and_may_be_concave():
     pairs, counts = np.unique(occupants[["zone_index", "class_index"]], return_counts=True)
     assert pairs.tolist() == [(0, 0), (0, 2), (1, 0)]
     assert counts == pytest.approx(3000, abs=30)
+
+
+@pytest.mark.parametrize(("final_score", "expected_count"), [(0.9, 1), (0.2, 0)])
+def test_crossing_of_an_uncertain_track_counts_only_if_its_score_rises_later(final_score, expected_count):
+    counter = TrackCounter(1)
+    counter.set_layout(0, CameraLayout((UPWARD_LINE,)), FULL_PICTURE)
+    tracked = track_observations(observe_trajectories([build_trajectory((0, 60, 90), (7, 200, 90))], 7)).tracked
+    tracks = tracked.tracks
+    tracks["score"] = np.minimum(tracks["score"], np.where(tracks["box"][:, 0] < 160, 0.2, final_score))
+    assert len(counter.count_frames(tracked).crossings) == expected_count

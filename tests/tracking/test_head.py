@@ -251,3 +251,13 @@ def test_track_has_the_priority_class_if_two_fifths_of_its_cells_have_it():
     tracks = track_observations(observations, spec=spec).get_tracks(100)
     tracks = tracks[tracks[:, 4] > 0.25]
     assert tracks[tracks[:, 1].argsort(), 5].tolist() == [1, 0]
+
+
+def test_intermittent_detections_flag_the_counts_until_the_tracks_are_steady_again():
+    walkers = [
+        build_trajectory((start_s, 5, 90), (start_s + 10, 250, 90), scores=0.42 if 60 <= start_s < 150 else 0.9)
+        for start_s in range(0, 240, 5)
+    ]
+    states = np.take(SCENE_STATES, track_observations(observe_trajectories(walkers, 240)).tracked.frames["state"])
+    assert set(states[: 60 * 15]) == set(states[210 * 15 :]) == {"clear"}
+    assert set(states[120 * 15 : 150 * 15]) == {"weak_tracks"}

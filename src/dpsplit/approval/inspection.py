@@ -157,8 +157,7 @@ class Inspector:
 
     def _measure_tracks(self, model: Model) -> float:
         """Run the mechanism and the head, which only a change of the model's spec can break by itself."""
-        from dpsplit.evaluation.accuracy import Detectors, evaluate_footage  # It loads Numba.
-        from dpsplit.evaluation.pipeline import SplitDetector
+        from dpsplit.evaluation.accuracy import evaluate_footage  # It loads Numba.
 
         def generate_frames(footage: Footage) -> Iterator[FootageFrame]:
             names = self._class_names, model.class_names
@@ -167,5 +166,5 @@ class Inspector:
                 yield FootageFrame(pixels, model_labels, map_box_classes(ignore_regions, *names))
 
         clips = [clip._replace(generate_frames=functools.partial(generate_frames, clip)) for clip in self._footage]
-        detectors = Detectors(SplitDetector(self._graphs, model), get_profile(DEFAULT_PROFILE_NAME).cap)
-        return evaluate_footage(detectors, clips)["tracks"]["map50"] or 0.0
+        cap = get_profile(DEFAULT_PROFILE_NAME).cap
+        return evaluate_footage(self._graphs, model, clips, cost=cap)["tracks"]["map50"] or 0.0

@@ -1,7 +1,6 @@
 """`dpsplit evaluate`."""
 
 import sys
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
@@ -69,17 +68,14 @@ def evaluate_model(
     seed: SeedOption = 0,
     clip_count: Annotated[int, typer.Option(min=2, help="The number of synthetic clips.")] = 128,
     epsilon: Annotated[float | None, typer.Option(help="Release at this epsilon instead of the profile's.")] = None,
-    noise_free_model: Annotated[Path | None, typer.Option(help="The model for the noise_free baseline.")] = None,
-    local_only_model: Annotated[Path | None, typer.Option(help="The model for the best_local_only baseline.")] = None,
     graphs: GraphsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Measure accuracy through the production mechanism and inference path, with every frame released at the cap."""
     from dpsplit.datasets.dataset import load_dataset
     from dpsplit.detector.frames import FRAME_HEIGHT
-    from dpsplit.evaluation.accuracy import Detectors, evaluate_footage
+    from dpsplit.evaluation.accuracy import evaluate_footage
     from dpsplit.evaluation.footage import list_dataset_footage, list_synthetic_footage
-    from dpsplit.evaluation.pipeline import SplitDetector
     from dpsplit.privacy.accounting import COST_PER_EPSILON
     from dpsplit.privacy.levels import LEVEL_COSTS
     from dpsplit.scenes.sprites import CLASS_NAMES
@@ -92,8 +88,8 @@ def evaluate_model(
     if is_fixed and not data:
         raise InvalidInputError("--fixed needs --data: the synthetic scenes have both camera types")
     dataset = load_dataset(data, split) if data else None
-    detector = SplitDetector(*load_detector(model, graphs))
-    class_names = detector.model.class_names
+    loaded_graphs, loaded_model = load_detector(model, graphs)
+    class_names = loaded_model.class_names
 
     details: dict[str, Any] = {"profile": profile}
     if dataset:
@@ -106,19 +102,10 @@ def evaluate_model(
     else:
         raise InvalidInputError(f"{model}: class_names = {list(class_names)}: not the synthetic classes; pass --data")
 
-    def load_baseline(path: Path | None) -> SplitDetector | None:
-        if path is None:
-            return None
-        baseline = SplitDetector(*load_detector(path, graphs))
-        if baseline.model.class_names != class_names:
-            raise InvalidInputError(f"{path}: class_names = {baseline.model.class_names}: expected {class_names}")
-        return baseline
-
-    cost = round(epsilon * COST_PER_EPSILON)
-    detectors = Detectors(detector, cost, load_baseline(noise_free_model), load_baseline(local_only_model))
+    cost, on_progress = round(epsilon * COST_PER_EPSILON), build_progress_printer("cameras")
     report = {"epsilon_per_frame": epsilon, **details}
     report |= evaluate_footage(
-        detectors, footage, build_progress_printer("cameras"), min_height=min_height * FRAME_HEIGHT
+        loaded_graphs, loaded_model, footage, on_progress, cost=cost, min_height=min_height * FRAME_HEIGHT
     )
     if as_json:
         print_json(report)

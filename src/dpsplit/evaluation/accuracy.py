@@ -2,17 +2,19 @@
 
 import functools
 from collections.abc import Iterator, Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict
 from typing import Any, NamedTuple
 
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Boxes
+from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.metrics import Accuracy, compute_accuracy
+from dpsplit.detector.model import Model
 from dpsplit.detector.replies import decode_reply
 from dpsplit.evaluation.footage import TRAILING_FRAME_COUNT, Footage
-from dpsplit.evaluation.pipeline import SplitDetector, encode_without_noise, release_observations, track_payloads
+from dpsplit.evaluation.pipeline import encode_without_noise, release_observations, track_payloads
 from dpsplit.privacy.emission import Observation
 from dpsplit.tracking.head import compile_head
 
@@ -28,88 +30,66 @@ RESULT_NAMES = (
 )
 
 
-@dataclass(frozen=True)
-class Detectors:
-    """`split` releases every frame at `cost`. All models have the same classes.
-
-    The device's network reads nothing from the edge, so `split` is also each baseline that is None.
-    """
-
-    split: SplitDetector
-    cost: int
-    noise_free: SplitDetector | None = None
-    local_only: SplitDetector | None = None
-
-
-class _ObservedFrame(NamedTuple):
-    observations: dict[bytes, Observation]  # by the model's digest
-    labels: Boxes | None
-    ignore_regions: Boxes
-
-
 class _ScoredImage(NamedTuple):
     labels: Boxes
     ignore_regions: Boxes
     detections: dict[str, Boxes]
 
 
-def _observe_sessions(detectors: Sequence[SplitDetector], footage: Footage) -> Iterator[list[_ObservedFrame]]:
-    """Yield the frames of each session. A still image is a session of its own, as if a camera showed it for 1 s."""
-    distinct_detectors = {detector.model.digest: detector for detector in detectors}
-    cameras = {digest: CameraDetector(*detector, footage.view) for digest, detector in distinct_detectors.items()}
-    frames = []
+def _observe_sessions(
+    camera: CameraDetector, footage: Footage
+) -> Iterator[tuple[list[Observation], dict[int, tuple[Boxes, Boxes]]]]:
+    """Yield each session's observations, and the labels and ignore regions of its scored frames by index.
+
+    A still image is a session of its own, as if a camera showed it for 1 s.
+    """
+    observations, annotations = [], {}
     for index, (pixels, labels, ignore_regions) in enumerate(footage.generate_frames()):
         timestamp_s = (-index if footage.has_stills else index) / footage.view.fps  # a step back resets a detector
-        observations = {
-            digest: camera.observe_frame(pixels, timestamp_s=timestamp_s) for digest, camera in cameras.items()
-        }
-        frame = _ObservedFrame(observations, labels, ignore_regions)
-        if footage.has_stills:
-            padding = [frame._replace(labels=None)] * TRAILING_FRAME_COUNT
-            yield [*padding, frame, *padding]
-        else:
-            frames.append(frame)
-    if frames:
-        yield frames
+        observations.append(camera.observe_frame(pixels, timestamp_s=timestamp_s))
+        if labels is not None:
+            annotations[index] = labels, ignore_regions
+    if footage.has_stills:
+        for index, annotation in annotations.items():
+            yield [observations[index]] * (2 * TRAILING_FRAME_COUNT + 1), {TRAILING_FRAME_COUNT: annotation}
+    else:
+        yield observations, annotations
 
 
-def _detect_footage(detectors: Detectors, footage: Footage) -> list[_ScoredImage]:
-    split, images = detectors.split, []
-    noise_free, local_only = detectors.noise_free or split, detectors.local_only or split
-    for frames in _observe_sessions((split, noise_free, local_only), footage):
-        observations, clean_observations = (
-            [frame.observations[detector.model.digest] for frame in frames] for detector in (split, noise_free)
-        )
-        payloads = release_observations(observations, layout=split.model.spec.layout, cost=detectors.cost)
-        results = track_payloads(payloads, spec=split.model.spec, view=footage.view)
-        payloads = encode_without_noise(clean_observations, layout=noise_free.model.spec.layout)
-        clean_replies = track_payloads(payloads, spec=noise_free.model.spec, view=footage.view).replies
-        for index, (frame, reply) in enumerate(zip(frames, results.replies, strict=True)):
-            if frame.labels is not None:
-                boxes, local_boxes = decode_reply(reply).boxes, compute_local_boxes(observations[index].candidates)
-                detections = {
-                    "edge": boxes,
-                    "tracks": results.get_tracks(index),
-                    "edge_moving_camera" if footage.is_moving else "edge_fixed_camera": boxes,
-                    "fused": fuse_reply(local_boxes, reply),
-                    "local": local_boxes,
-                    "best_local_only": compute_local_boxes(frame.observations[local_only.model.digest].candidates),
-                    "noise_free": decode_reply(clean_replies[index]).boxes,
-                }
-                images.append(_ScoredImage(frame.labels, frame.ignore_regions, detections))
+def _detect_footage(graphs: Graphs, model: Model, cost: int, footage: Footage) -> list[_ScoredImage]:
+    images, layout = [], model.spec.layout
+    run_head = functools.partial(track_payloads, spec=model.spec, view=footage.view)
+    for observations, annotations in _observe_sessions(CameraDetector(graphs, model, footage.view), footage):
+        results = run_head(release_observations(observations, layout=layout, cost=cost))
+        clean_results = run_head(encode_without_noise(observations, layout=layout))
+        for index, annotation in annotations.items():
+            reply, local_boxes = results.replies[index], compute_local_boxes(observations[index].candidates)
+            boxes = decode_reply(reply).boxes
+            detections = {
+                "edge": boxes,
+                "tracks": results.get_tracks(index),
+                "edge_moving_camera" if footage.is_moving else "edge_fixed_camera": boxes,
+                "fused": fuse_reply(local_boxes, reply),
+                "local": local_boxes,
+                "best_local_only": local_boxes,  # the device's network reads nothing from the edge
+                "noise_free": decode_reply(clean_results.replies[index]).boxes,
+            }
+            images.append(_ScoredImage(*annotation, detections))
     return images
 
 
 def evaluate_footage(
-    detectors: Detectors,
+    graphs: Graphs,
+    model: Model,
     footage: Sequence[Footage],
     on_progress: ProgressCallback | None = None,
     *,
+    cost: int,
     min_height: float = 0,
 ) -> dict[str, Any]:
-    """Return `image_count`, `box_count`, and `map50` and `cyclist_recall` under each of RESULT_NAMES."""
-    compile_head(detectors.split.model.spec)  # once, before the workers fork
-    camera_images = map_in_processes(functools.partial(_detect_footage, detectors), footage, on_progress)
+    """Release every frame at `cost`. Return `image_count`, `box_count`, and the accuracy of each of RESULT_NAMES."""
+    compile_head(model.spec)  # once, before the workers fork
+    camera_images = map_in_processes(functools.partial(_detect_footage, graphs, model, cost), footage, on_progress)
     images = [image for camera in camera_images for image in camera]
 
     def score_result(name: str) -> Accuracy:
@@ -118,7 +98,7 @@ def evaluate_footage(
             [image.detections[name] for image in members],
             [image.labels for image in members],
             [image.ignore_regions for image in members],
-            detectors.split.model.class_names,
+            model.class_names,
             min_height=min_height,
         )
 

@@ -4,11 +4,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.recfunctions import structured_to_unstructured
 from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Boxes
-from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import Model
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.detector.view import CameraView
 from dpsplit.privacy.emission import Observation, draw_emitted_indexes, select_cells
@@ -17,11 +16,6 @@ from dpsplit.privacy.levels import LEVEL_COSTS, MAX_CELL_COUNT
 from dpsplit.privacy.release import create_release, encode_payload
 from dpsplit.tracking.head import Head
 from dpsplit.tracking.records import TrackedFrames
-
-
-class SplitDetector(NamedTuple):
-    graphs: Graphs
-    model: Model
 
 
 class Payloads(NamedTuple):
@@ -41,9 +35,7 @@ class EdgeResults(NamedTuple):
         """Return a frame's smoothed tracks, as rows of (x0, y0, x1, y1, score, class index, track identifier)."""
         frame = self.tracked.frames[index]
         tracks = self.tracked.tracks[frame["track_start"] :][: frame["track_count"]]
-        return np.column_stack([tracks[name] for name in ("box", "score", "class_index", "track_id")]).astype(
-            np.float32
-        )
+        return structured_to_unstructured(tracks[["box", "score", "class_index", "track_id"]], np.float32)
 
 
 def release_observations(observations: Sequence[Observation], *, layout: ReleaseLayout, cost: int) -> Payloads:

@@ -33,6 +33,7 @@ MIN_CANDIDATE_SCORE = 0.15
 MAX_CANDIDATE_COUNT = 160
 SCORE_RANGE = (0.25, 0.65)  # the emission probability rises from 0 to 1
 OVERLAP_RANGE = (0.45, 0.7)  # the probability that two candidates compete rises from 0 to 1
+_SMALL_EXTENT = 10  # The grid hardly separates smaller objects, so their share of a full clip falls steeply.
 _MAX_CORNERS = np.array((FRAME_WIDTH, FRAME_HEIGHT) * 2)
 
 
@@ -131,7 +132,8 @@ def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
 def compute_order_rates(emissions: Emissions) -> NDArray[np.float64]:
     """Return the rate of each candidate's exponential time, by which the emitted ones are ordered."""
     motion_weights = 1 - (1 - STILL_WEIGHT) * emissions.stillness
-    return emissions.probabilities * np.exp(emissions.states[:, 2]) * motion_weights + 1e-30
+    extents = np.exp(emissions.states[:, 2])
+    return emissions.probabilities**2 * extents / (1 + (_SMALL_EXTENT / extents) ** 4) * motion_weights + 1e-30
 
 
 def _draw_status(observation: Observation, stillness: NDArray[np.float64]) -> int:

@@ -12,7 +12,7 @@ from dpsplit.privacy.levels import Level, build_levels
 STATUS_INTERVAL = 8
 # The first statuses are ranges of the object count, which start at these counts.
 MIN_OBJECT_COUNTS = (0, 1, 2, 4, 7, 12, 20, 34)
-STILL_WEIGHT = 0.25  # of an object that stands still, in that count and in the order of the clip
+STILL_WEIGHT = 0.125  # of an object that stands still, in that count and in the order of the clip
 COVERED_STATUS = len(MIN_OBJECT_COUNTS)
 MOVED_STATUS = COVERED_STATUS + 1
 STATUS_COUNT = MOVED_STATUS + 1

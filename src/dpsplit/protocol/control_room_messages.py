@@ -23,6 +23,7 @@ AlertKind = Literal[
     "crowded",
     "low_level",
     "low_frame_rate",
+    "weak_tracks",
     "silent",
     "exhausted",
     "closed",

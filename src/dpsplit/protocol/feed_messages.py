@@ -17,7 +17,7 @@ Corners = tuple[float, float, float, float]
 SmallCount = Annotated[int, Meta(ge=0, lt=2**31)]
 # This admits any clock, also a wrong one: a value out of range makes the service refuse the whole report.
 UnixTime = Annotated[float, Meta(gt=-(2**40), lt=2**40)]
-ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate"]
+ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate", "weak_tracks"]
 
 
 class FeedBox(Struct, gc=False):

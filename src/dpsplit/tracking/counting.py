@@ -16,6 +16,9 @@ from dpsplit.tracking.tracks import find_lowest_bit
 # A crossing counts once the object is `_MARGIN` past the line, or its track has ended, and it has come `_MIN_TRAVEL`
 # across the line. A box that jitters on a line does neither. Both are in units of the box's size across the line.
 _MARGIN, _MIN_TRAVEL = 0.2, 0.6
+# A path starts at this score, since a fast object can pass a line before its track is confirmed. Its crossings wait for
+# its first counted box.
+_MIN_STARTING_SCORE = 0.1
 # A path ends when its track has had no counted box for some frames. It continues if the track returns.
 _ENDED_FRAME_COUNT, _MAX_ABSENT_FRAME_COUNT = 4, 120
 # A box is at the border within this fraction of its size and this time, if it moves at least these sizes per second.
@@ -44,6 +47,7 @@ _PATH_DTYPE = build_dtype(
     absent_count=np.int16,
     passed_bits=np.uint16,  # by line: its latest change of side was between the line's ends
     class_index=np.uint8,
+    is_counted=np.bool_,
     # By line, its largest distance on the side that it last clearly was on. It is positive to the right of the line.
     distances=(np.float32, MAX_LINE_COUNT),
 )
@@ -142,7 +146,7 @@ def _extend_to_border(track: Record, picture: Array, direction: int) -> tuple[fl
 def _follow_track(path: Record, layout: Record, track: Record, is_new: bool) -> None:
     if is_new:
         path.x, path.y = _extend_to_border(track, layout.picture, -1)
-        path.passed_bits = 0
+        path.passed_bits, path.is_counted = 0, False
         for index in range(layout.line_count):
             path.distances[index] = _compute_distance(layout.lines[index], path.x, path.y)
     box = track.box
@@ -151,6 +155,7 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool) -> 
     path.width, path.height = box[2] - box[0], box[3] - box[1]
     path.track_id, path.first_sequence, path.class_index = track.track_id, track.first_sequence, track.class_index
     path.absent_count = 0
+    path.is_counted |= track.score >= MIN_COUNTED_SCORE
 
 
 @compile_inline
@@ -162,7 +167,7 @@ def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array
         distance, origin = _compute_distance(line, path.x, path.y), path.distances[index]
         size = math.sqrt((line[3] * path.width) ** 2 + (line[2] * path.height) ** 2)
         is_beyond = distance * origin < 0 and abs(distance) > margin * size
-        if is_beyond and abs(distance - origin) > _MIN_TRAVEL * size:
+        if is_beyond and abs(distance - origin) > _MIN_TRAVEL * size and path.is_counted:
             path.distances[index], row = distance, rows[count]
             row.session_id, row.sequence, row.timestamp_ms = frame.session_id, frame.sequence, frame.timestamp_ms
             row.frame_index, row.first_sequence, row.track_id = frame_index, path.first_sequence, path.track_id
@@ -181,9 +186,9 @@ def _end_path(path: Record, layout: Record, frames: Array, frame_index: int, row
 def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_index: int, rows: Array) -> int:
     frame, count, absent_bits = tracked.frames[frame_index], 0, layout.slot_bits
     for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
-        if track.score >= MIN_COUNTED_SCORE:
-            path, bit = paths[track.slot], 1 << track.slot
-            is_new = not layout.slot_bits & bit or path.track_id != track.track_id
+        path, bit = paths[track.slot], 1 << track.slot
+        is_new = not layout.slot_bits & bit or path.track_id != track.track_id
+        if track.score >= (MIN_COUNTED_SCORE if path.is_counted and not is_new else _MIN_STARTING_SCORE):
             if is_new and layout.slot_bits & bit:
                 count += _end_path(path, layout, tracked.frames, frame_index, rows[count:])
             _follow_track(path, layout, track, is_new)

@@ -71,7 +71,11 @@ def _predict_tracks(
         rate_hz = steps.compute_death_rate(track, tracks, senior_bits, session.picture, settings)
         track.survival = 1 / (1 + rate_hz * frame.interval_s)
         clip_probability = steps.estimate_clip(track, clip_probabilities, frame.interval_s, settings)
+        clip_probability = scene_prior.scale_clip_probability(
+            camera.regions, clip_probability, track.combined[0, 2], settings
+        )
         track.send_probability = clip_probability * (1 - level.dropout_probability)
+        scene_prior.apply_flow(camera.regions, track, frame.interval_s, settings)
         steps.predict_track(track, session.picture, frame, settings)
         smoothing.record_step(
             track, camera.histories[slot, track.last_frame % session.history_length], frame.interval_s
@@ -230,6 +234,7 @@ def _output_frame(
             row.velocity[0], row.velocity[1] = velocity[0], velocity[1]
             store_vector(row.box, box)
             counts[1] += 1
+            status.observe_track(session, row, pending, settings)
     frame.track_count = counts[1] - frame.track_start
     counts[0] += 1
     session.output_count += 1

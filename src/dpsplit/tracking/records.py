@@ -37,6 +37,7 @@ SESSION_DTYPE = build_dtype(
     still_count=np.float32,  # by the tracks
     covered_share=np.float32,
     moved_share=np.float32,
+    score_deficit=np.float32,  # see status.observe_track
     mean_load=np.float32,
     mean_interval_s=np.float32,
     state=np.uint8,

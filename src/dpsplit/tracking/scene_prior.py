@@ -65,6 +65,30 @@ def predict_velocity(regions: Array, mean: Vector, deviations: Vector, settings:
 
 
 @compile_inline
+def scale_clip_probability(regions: Array, probability: float, log_extent: float, settings: Record) -> float:
+    """Convert the `probability` that the clip keeps an average object to that of an object with this extent."""
+    whole = regions[_WHOLE_PICTURE]
+    exponent = min(max(settings.clip_extent_exponent * whole.trust * (log_extent - whole.mean[3]), -3), 3)
+    weight: float = probability * settings.clip_odds_factor * math.exp(exponent)
+    return weight / (weight + max(1 - probability, 0))
+
+
+@compile_inline
+def apply_flow(regions: Array, track: Record, interval_s: float, settings: Record) -> None:
+    """Where a region's objects all move alike, move each velocity of that direction towards their mean."""
+    region = regions[find_region(load_vector(track.combined[0]))]
+    flow = load_vector(region.mean) * create_vector(1, 1, 1, 0)
+    squared_speed = flow[0] ** 2 + flow[1] ** 2
+    mean_squared_speed = squared_speed + region.variance[0] + region.variance[1] + 1e-6
+    coherence = region.trust * (squared_speed / mean_squared_speed) ** 2
+    for index in range(len(track.models)):
+        velocity = load_vector(track.models[index, 1])
+        agreement = min(max(2 * (velocity[0] * flow[0] + velocity[1] * flow[1]) / mean_squared_speed, 0), 1)
+        weight = min(settings.flow_rates_hz[index] * interval_s, 1) * coherence * agreement
+        store_vector(track.models[index, 1], velocity + weight * (flow - velocity))
+
+
+@compile_inline
 def compute_birth_factor(regions: Array, mean: Vector, settings: Record) -> float:
     """Return how much more probable a new object of this position and extent is than on an unknown camera."""
     region = regions[find_region(mean)]

@@ -6,7 +6,7 @@ import numpy as np
 
 from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS, STATUS_COUNT, STILL_WEIGHT
 from dpsplit.tracking.compilation import Record, compile_inline
-from dpsplit.tracking.scene_states import CLEAR, COVERED, CROWDED, LOW_FRAME_RATE, LOW_LEVEL, MOVED
+from dpsplit.tracking.scene_states import CLEAR, COVERED, CROWDED, LOW_FRAME_RATE, LOW_LEVEL, MOVED, WEAK_TRACKS
 
 # The typical object count of each status. A covered or moved camera may have any.
 _STATUS_OBJECT_COUNTS = np.append(
@@ -22,6 +22,14 @@ _MIN_SEND_PROBABILITY_AT_1_HZ = 1.0
 _MIN_FRAME_RATE_HZ = 3.5
 # A level of fewer cells is the cause of such a failure, unless there are more objects than the default cap carries.
 _MIN_CARRYING_CAPACITY, _MAX_CARRIED_COUNT = 3, 14
+# A score deficit is in scores times pixels. Counts are flagged from `_FLAGGED_DEFICIT` on, until it has fallen to
+# `_CLEARED_DEFICIT`. It decays slowly, because a detector that misses everything gives no further evidence.
+_MAX_DEFICIT, _FLAGGED_DEFICIT, _CLEARED_DEFICIT = 100.0, 40.0, 5.0
+_DEFICIT_TIME_CONSTANT_S = 300.0
+_NOISE_SPEED = 0.4  # in extents per second; the jitter gives a standing object up to this speed
+_MAX_SPEED, _MIN_SCORE = 40.0, 0.5  # These limit what one fast or lost track adds. The speed is in pixels per second.
+_DENSE_STILL_COUNT = 7  # Among more parked cars than this, false tracks move from one car to the next.
+_WARM_UP_S = 20.0  # At the start of a session all tracks are new, and many are wrong.
 
 
 @compile_inline
@@ -61,12 +69,29 @@ def compute_send_probabilities(session: Record, capacity: int) -> tuple[float, f
 
 
 @compile_inline
+def observe_track(session: Record, track: Record, frame: Record, settings: Record) -> None:
+    """Add the distance of an output `track` in `frame` to a cumulative test of whether the tracks are reliable.
+
+    The edge cannot see an object that has no track. But where many have none, the others' tracks have gaps.
+    """
+    is_warm = session.output_count * session.mean_interval_s > _WARM_UP_S
+    if is_warm and track.is_confirmed and frame.state in (CLEAR, WEAK_TRACKS):
+        extent = math.sqrt((track.box[2] - track.box[0]) * (track.box[3] - track.box[1]))
+        speed = math.sqrt(track.velocity[0] ** 2 + track.velocity[1] ** 2) - _NOISE_SPEED * extent
+        distance = min(max(speed, 0), _MAX_SPEED) * frame.interval_s
+        distance /= 1 + (session.still_count / _DENSE_STILL_COUNT) ** 4
+        deficit = session.score_deficit + (settings.min_reliable_score - max(track.score, _MIN_SCORE)) * distance
+        session.score_deficit = min(max(deficit, -_MAX_DEFICIT), _MAX_DEFICIT)
+
+
+@compile_inline
 def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     """Return an index into SCENE_STATES. The averages over time keep a short peak from flagging the counts."""
     weight = 1 - math.exp(-interval_s / _LOAD_TIME_CONSTANT_S)
     load = 1 / (compute_send_probabilities(session, level.max_cell_count)[0] * (1 - level.dropout_probability))
     session.mean_load += weight * (load - session.mean_load)
     session.mean_interval_s += weight * (interval_s - session.mean_interval_s)
+    session.score_deficit *= 1 - interval_s / _DEFICIT_TIME_CONSTANT_S
     if session.covered_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == COVERED):
         return COVERED
     if session.moved_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == MOVED):
@@ -76,4 +101,6 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     if session.mean_load * _MIN_SEND_PROBABILITY_AT_1_HZ * math.sqrt(session.mean_interval_s) > 1:
         is_level_low = level.max_cell_count < _MIN_CARRYING_CAPACITY and session.object_count < _MAX_CARRIED_COUNT
         return LOW_LEVEL if is_level_low else CROWDED
+    if session.score_deficit > (_FLAGGED_DEFICIT if session.state == CLEAR else _CLEARED_DEFICIT):
+        return WEAK_TRACKS
     return CLEAR

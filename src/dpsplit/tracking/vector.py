@@ -101,8 +101,3 @@ store_vector: Callable[[Array, Vector], None] = _extending.intrinsic(_define_sto
 @compile_inline
 def sum_lanes(vector: Vector) -> float:
     return (vector[0] + vector[2]) + (vector[1] + vector[3])
-
-
-@compile_inline
-def multiply_lanes(vector: Vector) -> float:
-    return (vector[0] * vector[2]) * (vector[1] * vector[3])
