@@ -234,6 +234,9 @@ def test_parked_cars_leave_a_walker_its_track_and_flag_nothing():
     results = track_observations(observe_trajectories([*park_cars(20, 50), *walkers], 50))
     assert compute_recall(observe_trajectories(walkers, 50), results.get_tracks) > 0.75
     assert not results.tracked.frames["state"][300:].any()
+    tracks = results.tracked.tracks
+    cars = tracks[(tracks["frame_index"] > 450) & (tracks["class_index"] == 2) & (tracks["score"] > 0.25)]
+    assert np.mean(np.hypot(*cars["velocity"].T) > 10) < 0.01
 
 
 def test_parked_cars_keep_their_tracks_at_the_idle_level_and_are_no_activity():

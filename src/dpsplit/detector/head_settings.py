@@ -34,12 +34,12 @@ class HeadSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     min_existence: Fraction = 0.008
     confirmation_log_odds: Magnitude = 6.0
 
-    model_priors: ByMotionModel = (0.18, 0.65, 0.35)
-    model_switch_rate_hz: Magnitude = 0.22
+    model_priors: ByMotionModel = (0.4, 0.65, 0.3)
+    model_switch_rate_hz: Magnitude = 0.25
     initial_speeds: ByMotionModel = (0.077, 0.58, 5.2)
     initial_growth_rates: ByMotionModel = (0.085, 0.12, 1.2)
     damping_rates_hz: ByMotionModel = (0.16, 0.049, 0.035)
-    accelerations: ByMotionModel = (0.6, 0.035, 1.6)
+    accelerations: ByMotionModel = (0.3, 0.035, 1.6)
     speed_accelerations: ByMotionModel = (0.077, 0.092, 0.68)  # relative to the speed
     growth_accelerations: ByMotionModel = (0.0014, 0.0046, 0.45)
     position_drifts: ByMotionModel = (0.034, 0.046, 0.1)
@@ -64,8 +64,9 @@ class HeadSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     # When the device takes an object for still, and gives it a smaller share of the clip.
     still_speed: Magnitude = 0.21
     stillness_time_constant_s: Magnitude = 1.4
+    mobility_exponent: Magnitude = 0.4  # its process noise falls by this power of that share, per still object
     # The odds that the clip keeps a tracked object, relative to an average one, and their power of its relative extent.
-    clip_odds_factor: Magnitude = 4.5
+    clip_odds_factor: Magnitude = 3.0
     clip_extent_exponent: Magnitude = 0.9
 
     hit_rates: tuple[Fraction, Fraction, Fraction] = (0.0036, 0.23, 0.75)  # by visibility

@@ -122,6 +122,7 @@ def start_track(
     )
     track.log_odds, track.peak_score, track.track_id = math.log(weight / (1.001 - weight)), 0, NO_TRACK_ID
     track.is_confirmed, track.stillness, track.hit_count, track.trial_count = False, 0, 1, 1.5
+    track.mobility = 1
     for index in range(CLASS_SLOT_COUNT):
         track.class_votes[index], track.class_indexes[index] = 0, -1
     mean, anchor, track.parent_age_s = load_vector(cell.mean), grid.anchors[cell.anchor_index], 0

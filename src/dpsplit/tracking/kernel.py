@@ -70,7 +70,9 @@ def _predict_tracks(
         track = tracks[slot]
         rate_hz = steps.compute_death_rate(track, tracks, senior_bits, session.picture, settings)
         track.survival = 1 / (1 + rate_hz * frame.interval_s)
-        clip_probability = steps.estimate_clip(track, clip_probabilities, frame.interval_s, settings)
+        clip_probability = steps.estimate_clip(
+            track, clip_probabilities, session.still_count, frame.interval_s, settings
+        )
         clip_probability = scene_prior.scale_clip_probability(
             camera.regions, clip_probability, track.combined[0, 2], settings
         )

@@ -117,7 +117,8 @@ def propagate_gaussian(state: Gaussian, interval_s: float, drift: Vector, noise:
 def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float, settings: Record) -> None:
     """Mix and advance the models, and record their mean process noise. `is_cut`: the box touches the border."""
     combined, extent = load_gaussian(track.combined), math.sqrt(size[0] * size[1])
-    switch_probability = 1 - 1 / (1 + settings.model_switch_rate_hz * interval_s)
+    noise_time_s = interval_s * max(track.mobility, 1e-3)
+    switch_probability = 1 - 1 / (1 + settings.model_switch_rate_hz * noise_time_s)
     speed = math.sqrt(combined.velocity[0] ** 2 + combined.velocity[1] ** 2)
     border_drift = size * (is_cut * settings.border_drift * min(speed / extent, 2)) * create_vector(0.3, 0.3, 0.5, 1)
     mean_drift = mean_noise = create_vector(0, 0, 0, 0)
@@ -131,7 +132,7 @@ def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float,
         drift = size * create_vector(
             position_drift, position_drift, settings.extent_drifts[index], settings.aspect_drifts[index]
         )
-        noise, drift = noise * noise * interval_s, (drift * drift + border_drift * border_drift) * interval_s
+        noise, drift = noise * noise * noise_time_s, (drift * drift + border_drift * border_drift) * noise_time_s
         mean_drift, mean_noise = mean_drift + weight * drift, mean_noise + weight * noise
         mean, factors = advance_mean(state.mean, state.velocity, interval_s, settings)
         factors = factors / (1 + settings.damping_rates_hz[index] * interval_s)

@@ -69,6 +69,7 @@ TRACK_DTYPE = build_dtype(
     peak_score=np.float32,
     survival=np.float32,
     stillness=np.float32,  # an estimate of the device's
+    mobility=np.float32,  # the factor of its process noise
     send_probability=np.float32,
     parent_age_s=np.float32,  # the time from its first cell to its first frame
     miss_weight=np.float32,

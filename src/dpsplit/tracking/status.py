@@ -28,7 +28,6 @@ _MAX_DEFICIT, _FLAGGED_DEFICIT, _CLEARED_DEFICIT = 100.0, 40.0, 5.0
 _DEFICIT_TIME_CONSTANT_S = 300.0
 _NOISE_SPEED = 0.4  # in extents per second; the jitter gives a standing object up to this speed
 _MAX_SPEED, _MIN_SCORE = 40.0, 0.5  # These limit what one fast or lost track adds. The speed is in pixels per second.
-_DENSE_STILL_COUNT = 7  # Among more parked cars than this, false tracks move from one car to the next.
 _WARM_UP_S = 20.0  # At the start of a session all tracks are new, and many are wrong.
 
 
@@ -79,7 +78,6 @@ def observe_track(session: Record, track: Record, frame: Record, settings: Recor
         extent = math.sqrt((track.box[2] - track.box[0]) * (track.box[3] - track.box[1]))
         speed = math.sqrt(track.velocity[0] ** 2 + track.velocity[1] ** 2) - _NOISE_SPEED * extent
         distance = min(max(speed, 0), _MAX_SPEED) * frame.interval_s
-        distance /= 1 + (session.still_count / _DENSE_STILL_COUNT) ** 4
         deficit = session.score_deficit + (settings.min_reliable_score - max(track.score, _MIN_SCORE)) * distance
         session.score_deficit = min(max(deficit, -_MAX_DEFICIT), _MAX_DEFICIT)
 

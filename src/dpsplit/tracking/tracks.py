@@ -92,8 +92,10 @@ def predict_track(track: Record, picture: Array, frame: Record, settings: Record
 
 
 @compile_inline
-def estimate_clip(track: Record, probabilities: tuple[float, float], interval_s: float, settings: Record) -> float:
-    """Update the track's stillness, and return the probability that the clip keeps its cell.
+def estimate_clip(
+    track: Record, probabilities: tuple[float, float], still_count: float, interval_s: float, settings: Record
+) -> float:
+    """Update the track's stillness and mobility, and return the probability that the clip keeps its cell.
 
     `probabilities` are those of a moving and of a still object.
     """
@@ -102,7 +104,10 @@ def estimate_clip(track: Record, probabilities: tuple[float, float], interval_s:
     stillness = 1 / (1 + squared_speed**2)
     rate_hz = _STARTING_RATE_HZ if stillness < track.stillness else 1 / settings.stillness_time_constant_s
     track.stillness += min(rate_hz * interval_s, 1) * (stillness - track.stillness)
-    return probabilities[0] + float(track.stillness) * (probabilities[1] - probabilities[0])
+    probability = probabilities[0] + float(track.stillness) * (probabilities[1] - probabilities[0])
+    # A parked car that started would get more cells. Without this, its track drifts to a neighbour between two cells.
+    track.mobility = ((probability + _TINY) / (probabilities[0] + _TINY)) ** (settings.mobility_exponent * still_count)
+    return probability
 
 
 @compile_inline
