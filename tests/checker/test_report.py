@@ -216,7 +216,7 @@ def test_l6_is_the_share_of_steady_runs_frames_without_a_control_plane(
 
 @pytest.mark.parametrize(
     ("crashes", "lost_seconds", "expected_statuses"),
-    [([], (), ["held"]), (["edge-0 ended"], (), ["violated"]), ([], [1], ["missed"])],
+    [([], (), ["passed"]), (["edge-0 ended"], (), ["violated"]), ([], [1], ["missed"])],
 )
 def test_page_header_is_green_only_without_a_crash_or_a_missed_goal(script, crashes, lost_seconds, expected_statuses):
     script.run_fields["extra"] = {"crashes": crashes}

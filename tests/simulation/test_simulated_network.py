@@ -115,5 +115,7 @@ async def test_hosts_share_values_only_with_the_same_secret_and_scenario():
         await asyncio.gather(first.synchronize_hosts("stage"), second.synchronize_hosts("stage"))
         for other_cipher in (derive_cipher("other", b"scenario"), derive_cipher("secret", b"other")):
             with pytest.raises(InvalidInputError, match="another secret, scenario"):
-                await RemoteRendezvous(session, LOOPBACK_HOST, port, other_cipher).put_value("topic", 0, b"forged")
+                await HostGroup(RemoteRendezvous(session, LOOPBACK_HOST, port, other_cipher), 1, addresses).put_value(
+                    "topic", 0, b"forged"
+                )
         assert await first.wait_for_value("topic") == b"value"

@@ -62,7 +62,7 @@ async def prepare_deployment(
     run_id_path = directory / "run-id"
     run_id = await hosts.broadcast_value("run-id", lambda: secrets.token_bytes(16))
     if not (run_id_path.exists() and run_id_path.read_bytes() == run_id):
-        if hosts.host_index in await hosts.rendezvous.get_values("enrolled", 0):
+        if hosts.host_index in await hosts.get_values("enrolled", 0):
             raise InvalidInputError(f"{directory}: this host joined the run with a data directory that is now missing")
         if model_path := scenario.model.path:
             model = load_model(model_path)

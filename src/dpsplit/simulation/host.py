@@ -111,7 +111,7 @@ class Host:
             self._start_task(
                 monitor.follow_progress(self._table, self._hosts, self._count_online_devices, self._display)
             )
-            if await self._hosts.rendezvous.get_values("start", 0):
+            if await self._hosts.get_values("start", 0):
                 await self._resume_processes()
             else:
                 await self._start_processes()
@@ -149,7 +149,7 @@ class Host:
 
     async def _fetch_start_monotonic_s(self) -> float:
         start_s = decode_message(await self._hosts.wait_for_value("start"), float)
-        return start_s + await self._hosts.rendezvous.measure_clock_offset_s()
+        return start_s + await self._hosts.measure_clock_offset_s()
 
     async def _run_faults(self) -> None:
         self._is_supervising = True
@@ -230,7 +230,7 @@ class Host:
             )
             self._display.print_message(f"crash: a worker of {process.name}")
         elif kind == "leadership_acquired":
-            self._start_task(self._hosts.rendezvous.put_value(f"leader/{process.role}", 0, process.name.encode()))
+            self._start_task(self._hosts.put_value(f"leader/{process.role}", 0, process.name.encode()))
         elif kind == "version_committed" and values["contributor_count"]:
             self._display.print_message("version {version} committed from {contributor_count} devices".format(**values))
         elif kind == VERSION_JUDGED:

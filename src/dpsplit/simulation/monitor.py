@@ -60,7 +60,7 @@ async def follow_progress(
         ]
         await hosts.publish_value("progress", encode_message(counts))
         if hosts.host_index == 0:
-            values = (await hosts.rendezvous.get_values("progress", 0)).values()
+            values = (await hosts.get_values("progress", 0)).values()
             counts = list(map(sum, zip(*(decode_message(value, list[int]) for value in values), strict=True)))
         display.show_progress(Progress(table.get_time_s(), *counts))
         await asyncio.sleep(_PROGRESS_INTERVAL_S)

@@ -10,7 +10,6 @@ import contextlib
 import hashlib
 import time
 from collections.abc import AsyncIterator, Callable
-from typing import Protocol
 
 import aiohttp
 import msgspec
@@ -19,6 +18,7 @@ from cryptography.fernet import Fernet, InvalidToken
 from yarl import URL
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.protocol.codec import decode_message, encode_message
 
 HOST_TIMEOUT_S = 600
@@ -26,37 +26,6 @@ _MAX_MESSAGE_BYTES = 256 * 2**20
 _LONG_POLL_S = 5
 _REQUEST_TIMEOUT_S = 60
 _RETRY_INTERVAL_S = 0.5
-
-
-class Rendezvous(Protocol):
-    async def put_value(self, topic: str, host_index: int, value: bytes) -> None: ...
-
-    async def get_values(self, topic: str, min_count: int) -> dict[int, bytes]:
-        """Return the topic's value of each host, after waiting a few seconds at most for `min_count` of them."""
-
-    async def measure_clock_offset_s(self) -> float:
-        """Return this host's monotonic clock minus the first host's."""
-
-
-class LocalRendezvous:
-    def __init__(self) -> None:
-        self._values_by_topic: dict[str, dict[int, bytes]] = {}
-        self._changed = asyncio.Condition()
-
-    async def put_value(self, topic: str, host_index: int, value: bytes) -> None:
-        async with self._changed:
-            self._values_by_topic.setdefault(topic, {})[host_index] = value
-            self._changed.notify_all()
-
-    async def get_values(self, topic: str, min_count: int) -> dict[int, bytes]:
-        values = self._values_by_topic.setdefault(topic, {})
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_LONG_POLL_S), self._changed:
-                await self._changed.wait_for(lambda: len(values) >= min_count)
-        return dict(values)
-
-    async def measure_clock_offset_s(self) -> float:
-        return 0
 
 
 class _Request(msgspec.Struct, frozen=True):
@@ -71,6 +40,23 @@ class _Response(msgspec.Struct, frozen=True):
     monotonic_s: float
 
 
+class LocalRendezvous:
+    def __init__(self) -> None:
+        self._values_by_topic: dict[str, dict[int, bytes]] = {}
+        self._changed = asyncio.Condition()
+
+    async def send_request(self, request: _Request) -> _Response:
+        """Store the request's value, or else return the topic's values after a short wait for `min_count` of them."""
+        values = self._values_by_topic.setdefault(request.topic, {})
+        async with self._changed:
+            if request.value is None:
+                await wait_with_timeout(self._changed.wait_for(lambda: len(values) >= request.min_count), _LONG_POLL_S)
+                return _Response(dict(values), time.monotonic())
+            values[request.host_index] = request.value
+            self._changed.notify_all()
+        return _Response({}, time.monotonic())
+
+
 def derive_cipher(secret: str, run_description: bytes) -> Fernet:
     """Hosts that disagree on the secret or on `run_description` cannot read each other's messages."""
     key = hashlib.scrypt(secret.encode(), salt=hashlib.sha256(run_description).digest(), n=2**14, r=8, p=1, dklen=32)
@@ -78,7 +64,7 @@ def derive_cipher(secret: str, run_description: bytes) -> Fernet:
 
 
 @contextlib.asynccontextmanager
-async def serve_rendezvous(host: str, port: int, cipher: Fernet) -> AsyncIterator[Rendezvous]:
+async def serve_rendezvous(host: str, port: int, cipher: Fernet) -> AsyncIterator[LocalRendezvous]:
     rendezvous = LocalRendezvous()
 
     async def handle_request(http_request: web.Request) -> web.Response:
@@ -86,12 +72,7 @@ async def serve_rendezvous(host: str, port: int, cipher: Fernet) -> AsyncIterato
             request = decode_message(cipher.decrypt(await http_request.read()), _Request)
         except InvalidToken:
             raise web.HTTPForbidden from None
-        values = {}
-        if request.value is None:
-            values = await rendezvous.get_values(request.topic, request.min_count)
-        else:
-            await rendezvous.put_value(request.topic, request.host_index, request.value)
-        return web.Response(body=cipher.encrypt(encode_message(_Response(values, time.monotonic()))))
+        return web.Response(body=cipher.encrypt(encode_message(await rendezvous.send_request(request))))
 
     application = web.Application(client_max_size=_MAX_MESSAGE_BYTES)
     application.router.add_post("/", handle_request)
@@ -112,23 +93,7 @@ class RemoteRendezvous:
         self._url = URL.build(scheme="http", host=host, port=port, path="/")
         self._cipher = cipher
 
-    async def put_value(self, topic: str, host_index: int, value: bytes) -> None:
-        await self._send_request(_Request(topic, host_index=host_index, value=value))
-
-    async def get_values(self, topic: str, min_count: int) -> dict[int, bytes]:
-        return (await self._send_request(_Request(topic, min_count))).values
-
-    async def measure_clock_offset_s(self) -> float:
-        """Use the fastest of several round trips; the error is at most half of it."""
-        measurements = []
-        for _ in range(5):
-            sent_s = time.monotonic()
-            remote_s = (await self._send_request(_Request(""))).monotonic_s
-            round_trip_s = time.monotonic() - sent_s
-            measurements.append((round_trip_s, sent_s + round_trip_s / 2 - remote_s))
-        return min(measurements)[1]
-
-    async def _send_request(self, request: _Request) -> _Response:
+    async def send_request(self, request: _Request) -> _Response:
         body, deadline_s = self._cipher.encrypt(encode_message(request)), time.monotonic() + HOST_TIMEOUT_S
         timeout = aiohttp.ClientTimeout(sock_connect=_LONG_POLL_S, sock_read=_REQUEST_TIMEOUT_S)
         while True:
@@ -148,16 +113,34 @@ class RemoteRendezvous:
 class HostGroup:
     """One host's view of the shared values. They stay for the whole run, so a restarted host reads them again."""
 
-    def __init__(self, rendezvous: Rendezvous, host_index: int, addresses: tuple[str, ...]) -> None:
-        self.rendezvous = rendezvous
+    def __init__(
+        self, rendezvous: LocalRendezvous | RemoteRendezvous, host_index: int, addresses: tuple[str, ...]
+    ) -> None:
+        self._rendezvous = rendezvous
         self.host_index = host_index
         self._addresses = addresses
 
+    async def put_value(self, topic: str, host_index: int, value: bytes) -> None:
+        await self._rendezvous.send_request(_Request(topic, host_index=host_index, value=value))
+
+    async def get_values(self, topic: str, min_count: int) -> dict[int, bytes]:
+        return (await self._rendezvous.send_request(_Request(topic, min_count))).values
+
+    async def measure_clock_offset_s(self) -> float:
+        """Use the fastest of several round trips; the error is at most half of it."""
+        measurements = []
+        for _ in range(5):
+            sent_s = time.monotonic()
+            remote_s = (await self._rendezvous.send_request(_Request(""))).monotonic_s
+            round_trip_s = time.monotonic() - sent_s
+            measurements.append((round_trip_s, sent_s + round_trip_s / 2 - remote_s))
+        return min(measurements)[1]
+
     async def publish_value(self, topic: str, value: bytes = b"") -> None:
-        await self.rendezvous.put_value(topic, self.host_index, value)
+        await self.put_value(topic, self.host_index, value)
 
     async def wait_for_value(self, topic: str) -> bytes:
-        while not (values := await self.rendezvous.get_values(topic, 1)):
+        while not (values := await self.get_values(topic, 1)):
             pass
         return next(iter(values.values()))
 
@@ -169,7 +152,7 @@ class HostGroup:
 
     async def wait_for_all_values(self, topic: str, timeout_s: float = HOST_TIMEOUT_S) -> dict[int, bytes]:
         deadline_s = time.monotonic() + timeout_s
-        while len(values := await self.rendezvous.get_values(topic, len(self._addresses))) < len(self._addresses):
+        while len(values := await self.get_values(topic, len(self._addresses))) < len(self._addresses):
             if time.monotonic() > deadline_s:
                 addresses = [address for index, address in enumerate(self._addresses) if index not in values]
                 raise DpsplitError(f"the hosts {addresses} did not report {topic!r} within {timeout_s:g} s")

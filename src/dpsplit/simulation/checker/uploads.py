@@ -95,7 +95,10 @@ def _check_upload(
     noise = upload.noised_update - clipped_update
     sigma = build_mechanism(parameters).share_sigma_steps
     quantiles = statistics.draw_quantiles(noise, noise + 1, sigma=sigma, generator=generator)
-    check_quantiles(quantiles, label, "share_quantile_counts", summary)
+    summary.add_total("share_quantile_counts", bin_counts := statistics.count_quantiles(quantiles))
+    check_distribution(bin_counts, label, summary)
+    is_independent = statistics.has_independent_signs(quantiles > 0.5)
+    summary.check_item("P4", is_independent, f"{label}: its noise values depend on each other")
     return quantiles
 
 
@@ -103,15 +106,6 @@ def check_independence(labels: list[str], signs: list[bytes], summary: Summary) 
     summary.add_evidence("P4", len(signs))
     if (pair := statistics.find_correlated_pair(signs)) is not None:
         summary.add_violation("P4", f"the noise of {labels[pair[0]]} is correlated with that of {labels[pair[1]]}")
-
-
-def check_quantiles(quantiles: NDArray[np.float64], label: str, total_name: str, summary: Summary) -> None:
-    bin_counts = statistics.count_quantiles(quantiles)
-    summary.add_total(total_name, bin_counts)
-    check_distribution(bin_counts, label, summary)
-    summary.check_item(
-        "P4", statistics.has_independent_signs(quantiles > 0.5), f"{label}: its noise values depend on each other"
-    )
 
 
 def check_distribution(bin_counts: NDArray[np.int64], label: str, summary: Summary) -> None:

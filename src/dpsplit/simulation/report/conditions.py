@@ -50,9 +50,9 @@ CONDITION_TITLES = {
     "L6": "Offloading outlasts the control plane",
 }
 
-Status = Literal["held", "violated", "met", "missed", "n/a"]
+Status = Literal["passed", "violated", "met", "missed", "n/a"]
 _STYLES: dict[Status, str] = {
-    "held": "green",
+    "passed": "green",
     "met": "green",
     "violated": "bold red",
     "missed": "yellow",
@@ -68,7 +68,7 @@ class Outcome(NamedTuple):
 
 
 def list_outcomes(report: dict[str, Any]) -> list[Outcome]:
-    """A safety condition is held or violated. A metric, which depends on free CPU, is met or missed."""
+    """A safety condition has passed or is violated. A metric, which depends on free CPU, is met or missed."""
     outcomes = []
     for condition, title in CONDITION_TITLES.items():
         status: Status = "n/a"
@@ -78,7 +78,7 @@ def list_outcomes(report: dict[str, Any]) -> list[Outcome]:
         elif metric := report["metrics"].get(condition):
             status, evidence = "met" if metric["is_met"] else "missed", metric["description"]
         elif condition in report["conditions_checked"]:
-            status, evidence = "held", f"{report['evidence_counts'][condition]:,} checks"
+            status, evidence = "passed", f"{report['evidence_counts'][condition]:,} checks"
             if condition == "D2":
                 evidence = f"{report['frames']['late']:,} late results"
         outcomes.append(Outcome(condition, title, status, evidence))
@@ -88,15 +88,15 @@ def list_outcomes(report: dict[str, Any]) -> list[Outcome]:
 def describe_verdict(report: dict[str, Any]) -> list[str]:
     """Return the run's result in sentences: one about safety, then one for each condition that did not hold."""
     outcomes = list_outcomes(report)
-    held_count, violated_count = ([each.status for each in outcomes].count(name) for name in ("held", "violated"))
+    passed_count, violated_count = ([each.status for each in outcomes].count(name) for name in ("passed", "violated"))
     if violated_count:
         sentences = [
-            f"The run failed: it violated {violated_count} of {held_count + violated_count} safety conditions."
+            f"The run failed: it violated {violated_count} of {passed_count + violated_count} safety conditions."
         ]
     elif crashes := report.get("crashes"):
         sentences = [f"The run failed: {len(crashes)} of its processes crashed. No safety condition was violated."]
     else:
-        sentences = [f"The run passed: all {held_count} safety conditions that it checked held."]
+        sentences = [f"The run passed: it violated none of the {passed_count} safety conditions that it checked."]
     for status, label in (("violated", "Violated"), ("missed", "Missed goal")):
         failures = [outcome for outcome in outcomes if outcome.status == status]
         sentences += [f'{label} {each.condition}, "{each.title}": {each.evidence}.' for each in failures]
