@@ -116,11 +116,19 @@ run at about 120 GMAC/s. A warm call is only 8% faster than a cold one.
 | A graph of variable height, which omits the padding | At 16:9, network and motion input: 6.55, 5.72, 5.56 to 5.19, 4.83, 4.95 ms. Mean mAP50 of nine 16:9 cameras: 0.690 to 0.695, at worst 0.011 lower. Nothing at 4:3. | Yes |
 | The warp's gains as uint16, and `take` with `clip` | 1.13, 1.24, 1.22 to 1.03, 1.11, 1.01 ms alone; identical output | Yes |
 | `stack_blocks` by `concatenate` | 305 to 132 microseconds warm, but 440 to 490 cold | No |
-| Repeating the last candidates on every second frame | Mean mAP50 of those frames on 14 cameras: 0.72 to 0.61; `freeway` 0.91 to 0.47 | No |
+| Repeating the last candidates on every second frame | Mean mAP50 of those frames on 14 cameras: 0.72 to 0.62; `freeway` 0.91 to 0.47 | No |
 | Extrapolating them | 0.72 to 0.68; `freeway` 0.81, PETS 0.92 to 0.85. On slow scenes it is up to 0.04 below repeating. | Only under overload |
 
-These accuracies are offline replays of each camera's first 700 frames. The feed's accuracy and the audit's attacks were
+These accuracies are offline replays of each camera's first 700 frames. Their background model saw every frame, whereas an
+overloaded device's sees only the frames with the network. The feed's accuracy and the audit's attacks were
 not measured with extrapolated frames. Their candidates are a continuous function of two earlier frames' candidates.
+
+`benchmarks/real_footage.py`, one run with and one without the padding:
+
+| mAP50 | `car_park` | `overhead` | `hall` | `aisle` |
+| --- | --- | --- | --- | --- |
+| Device | 0.968 to 0.967 | 0.736 to 0.765 | 0.986 to 0.975 | 0.751 to 0.733 |
+| Tracks | 0.884 to 0.904 | 0.696 to 0.743 | 0.905 to 0.944 | 0.608 to 0.607 |
 
 ### Overload
 
