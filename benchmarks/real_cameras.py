@@ -76,7 +76,7 @@ CAMERAS = {
     # Its published trajectories omit more than half of the crossings.
     "tram_stop": RealCamera("seq_hotel.avi", 2, has_boxes=False, lines=_TRAM_LINES, line_counts=((11, 32), (10, 29))),
     "driving": RealCamera("camvid/val.json", min_height=0.25),
-    # These ran once, after the packaged weights were final.
+    # These guided neither the packaged weights nor the head's settings.
     "night_street": RealCamera("ADL-Rundle-8.avi", 2, lines=_MOT_LINES),
     "square": RealCamera("Venice-2.avi", 2, lines=_MOT_LINES),
     "stroller": RealCamera("ETH-Pedcross2.avi", lines=_MOT_LINES),

@@ -11,7 +11,7 @@ ByVisibility = tuple[Magnitude, Magnitude, Magnitude]  # hidden, weak, strong
 
 
 class HeadSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    """The defaults come from benchmarks/tune_head.py. A model file stores only the values that differ from them.
+    """journal/counts.md explains the defaults. A model file stores only the values that differ from them.
 
     Lengths are in units of a box's extent, the square root of its area. Noise is a deviation after one second.
     """
