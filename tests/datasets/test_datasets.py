@@ -166,7 +166,9 @@ def test_classes_are_mapped_by_name(tmp_path):
     assert dataset.sequences[0].load_clip().labels[0] == pytest.approx(EXPECTED_LABELS * [0, 1, 1, 1, 1])
 
 
-@pytest.mark.parametrize(("pattern", "lengths"), [("images/val", [3]), ("val/", [3]), ("gate*", [2, 1])])
+@pytest.mark.parametrize(
+    ("pattern", "lengths"), [("images/val", [3]), ("val/", [3]), ("Images/VAL", [3]), ("gate*", [2, 1])]
+)
 def test_sequence_pattern_for_a_directory_matches_the_images_in_it(tmp_path, pattern, lengths, caplog):
     root = tmp_path / "gates"  # The data set's own directory is no sequence.
     for name in ("gate1", "gate2", "still"):

@@ -12,7 +12,13 @@ import pydantic
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.settings import Settings, load_settings
 from dpsplit.datasets.coco_format import read_coco
-from dpsplit.datasets.labelled_images import LabelledImage, drop_empty_boxes, list_images, read_image
+from dpsplit.datasets.labelled_images import (
+    LabelledImage,
+    drop_empty_boxes,
+    list_images,
+    normalize_file_name,
+    read_image,
+)
 from dpsplit.datasets.yolo_format import read_label_file, read_yolo
 from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Clip, Letterbox, Pixels
 
@@ -119,7 +125,9 @@ def _compute_natural_key(image: LabelledImage) -> list[str | int]:
 
 def _match_pattern(path: Path, pattern: str, root: Path) -> bool:
     """A pattern for a directory matches the files below it, unless the directory is or contains `root`."""
-    return any(part.match(pattern) and not root.is_relative_to(part) for part in (path, *path.parents))
+    pattern = normalize_file_name(pattern)
+    candidates = (part for part in (path, *path.parents) if not root.is_relative_to(part))
+    return any(Path(normalize_file_name(str(part))).match(pattern) for part in candidates)
 
 
 def _group_sequences(images: list[LabelledImage], settings_path: Path) -> list[ImageSequence]:
