@@ -44,6 +44,17 @@ At a load of 90, 30 s of the timing audit showed 0.5 and 0 bit/s in the two cont
 `--watch` signs any weights within its norm, so a hostile coordinator can have withdrawn weights signed again if they are that
 near. A list of withdrawn digests would not help, since the smallest change gives another digest.
 
+## The repeat on the final code
+
+The order of a full clip changed afterwards, so the real footage's cached detections were released and attacked again. With all heads,
+`exact_video` went from 2.0% and 16% (10 s and 5 minutes) to 1.9% and 13%, which is within the error of 400 trials. The plate's 144
+trials vary more: after an hour, `estimated_warp` went from 4.9% to 8.3% and `path` from 5.6% to 6.9%, and the control of `path` from 12%
+to 6%. So that control is still too weak, and the plate is not shown to stay within 5 points of chance.
+
+The network also stopped running on the padding. Only WalkingPeople2 was detected again: 1.5% and 14.5% in 10 s without and with the
+secret, against 1.9% and 15%. The timing audit again found nothing, with controls of 3.0 and 0.5 bit/s. Reading the changes to the device,
+the detector and the accountant showed no new path from pixels to a server.
+
 ## What held
 
 `experiments/privacy_review/check_sampler.py` found all 512 levels of 1 to 128 classes within their cost in 60 digits. In 100,000
