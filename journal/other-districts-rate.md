@@ -44,3 +44,24 @@ Devices now prepare a model in a low-priority thread, and the approver has a low
 | None | 1 | 10% |
 | 90% | 3 | 68%, 83%, 83% |
 | 95% (chosen) | 2 | 91%, 94% |
+
+## The upload burst
+
+Listing each lost frame beside the calls of its second showed the cause. In three schedules, nearly all losses fell in the one or two seconds in which all 270 devices proved their norms (8 ms each) and uploaded. At 1 frame/s, four training frames take half of the round, and the schedule's random delay was then zero.
+
+Four changes went in together, so their separate gains are unknown: the schedule always keeps a random part, a process proves one norm at a time, trainers use `SCHED_IDLE`, and the approver measures in threads. One run each, on 10 cores of a shared machine:
+
+| Seed | L3 before | L3 after | Aborted rounds, before and after | Slowest version, before and after |
+| --- | --- | --- | --- | --- |
+| 100 | 88.8% | 89.0% | 0, 0 | 15.2 s, 11.7 s |
+| 101 | 91.9% | 92.9% | 0, 0 | 10.1 s, 15.4 s |
+| 102 | 96.1% | 96.2% | 0, 3 | 10.8 s, 10.4 s |
+| 103 | 101.0% | 98.6% | 2, 2 | 10.2 s, 8.9 s |
+| 104 | 98.5% | 97.5% | 0, 1 | 10.2 s, 10.4 s |
+| 105 | 97.8% | 100% | 0, 0 | 12.3 s, 9.9 s |
+
+This shows no gain: the window grows only from about 1 s to 2 s. Uploads also leave later on average, which may explain the additional aborts. One executor thread per process was tried first and removed, since uploads then waited to be stored behind every proof; 4 of 5 rounds aborted in both of its runs, on 6 cores.
+
+Seed 114 gives 60% for another reason. Its faults exempt nearly every device, so two timeouts decide the value.
+
+Not tried: collecting the training frames before the round opens, which would let uploads use the whole round.

@@ -51,3 +51,5 @@ A precomputed device now looks up objects that were drawn in advance, and runs t
 | 1 | 0.71 to 0.72 ms |
 
 Shared capture times save CPU, but their frames wait for each other. On 2 cores, the demo's worst district offloaded 81% and 85% with runs of about 12 devices, and 90% without runs. So only fleets of 1,000 or more have runs, of at most 16.
+
+199 precomputed devices at 15 frames/s, without shared capture times or rounds, took 0.94 ms per frame on 6 cores of a busy machine, and offloaded every frame.

@@ -76,3 +76,14 @@ On 2 cores it does help. Side by side, the worst district of 240 processes at 1 
 Rounds and other programs also saturate the cores, and skipped frames then lowered every district's rate without freeing much CPU. Frames are now skipped only while the devices' frame threads use at least 30% of the saturated cores.
 
 A full device takes 15 to 35 ms per frame with the new network, training included. 240 full devices at 1 frame/s offloaded 2% on 2 cores without VNNI, and 88% on 10. Most example scenarios therefore use precomputed devices, and the demo has one full device per two cores.
+
+## Accuracy follows the offloaded share
+
+Eight full devices ran at 15 frames/s by day, once on each row.
+
+| Cores | Offloaded | Reply mAP50 | Tracks mAP50 | Tracks' cyclist recall |
+| --- | --- | --- | --- | --- |
+| 6 | 100% | 0.87 | 0.94 | 0.96 |
+| 2 | 56% | 0.65 | 0.91 | 0.92 |
+
+240 full devices at 1 frame/s offloaded 1% on 2 cores and committed no round. Their pixel work alone, at 7 ms per frame, needs 1.7 cores.

@@ -146,7 +146,8 @@ def build_metrics(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, 
             outcome.state == "aborted" and not (outcome.reason and checked_run.run_record.faults)
             for outcome in outcomes
         )
-        add_metric("L2", value, is_met, f"{len(report['versions'])} committed, {report['aborted_round_count']} aborted")
+        description = f"{len(report['versions'])} committed, {report['aborted_round_count']} aborted"
+        add_metric("L2", value, is_met, description + f", {value:.1f} s to reach the devices" * bool(values))
     if values := collect_values("faults", "other_districts_rate"):
         add_metric("L3", min(values), min(values) >= MIN_RATE_FRACTION, f"{min(values):.1%} of their rate")
     if (wait_s := checked_run.summary.maxima.get("offloading_wait_s")) is not None:
