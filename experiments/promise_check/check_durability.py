@@ -3,6 +3,8 @@
 import collections
 import re
 
+from cluster import EDGES
+
 CALL_PATTERN = re.compile(r"([\d.]+) f(?:data)?sync\(\d+<.*wal>\) += 0 \(DELAYED\) <([\d.]+)>")
 QUORUM_SIZE = 2
 
@@ -44,7 +46,7 @@ def check_durability(history):
         history.check_item("durable version", count_servers("store", start_s, time_s) >= QUORUM_SIZE)
     for time_s, service, _, _, response in history.records["counts"]:
         stored_at_s = find_durable_time_s(service, time_s)
-        reported_at_s = max(find_durable_time_s(name, stored_at_s) for name in intervals if name.startswith("edge"))
+        reported_at_s = max(find_durable_time_s(name, stored_at_s) for name in EDGES)
         count = sum(value or 0 for series in response["series"] for value in series["values"])
         durable_count = sum(row[0] < reported_at_s for row in history.records["crossing"])
         history.check_item("durable count", count <= durable_count, service, count, durable_count)
