@@ -1,5 +1,6 @@
 import contextlib
 import ctypes
+import os
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -19,6 +20,9 @@ settings.register_profile(
 settings.load_profile("seeded")
 # Hypothesis also draws the literals of the modules imported so far, which depend on the worker's earlier tests.
 providers._get_local_constants = lambda: providers._local_constants
+
+# The Hugging Face client passes this timeout to epoll, which overflows above 24 days. Some mirrors set a larger one.
+os.environ["HF_HUB_ETAG_TIMEOUT"] = "600"
 
 
 def pytest_collection_modifyitems(items):
