@@ -62,3 +62,15 @@ core. The head was that of 5523421, and the clips came from the detector before 
 - **A fixed batch interval of 10 ms** was simpler, but it leaves too little time behind a round trip of 100 ms, and too small batches otherwise. The interval again follows the time that the sessions have left, up to 20 ms.
 - **Replaying a recorded release under another sequence number** would decode it with the wrong dither. The generator adds 2^32 per loop, which keeps the dither and the status cells.
 - **Numba's cache** ignores constants of other files, so a change of the datagram layout would have run stale code. Function names include a digest of those files.
+
+## Against the first two versions
+
+Each commit ran its own `edge_capacity.py` with trials of 2 s, alternately, on 12 cores of an otherwise idle AMD EPYC machine. The rates
+were not held for 60 s, and the machine was not the manual's.
+
+| Frames/s per core | Three runs | mosec beside them |
+| --- | --- | --- |
+| 8cda94c | 7,505, 6,960, 5,505 | 4,848, 4,685, 3,962 |
+| 6d69899 | 44,692, 42,896, 40,456 | 17,296, 16,607, 14,360 |
+| 4673525 | No result: its benchmark stopped at mosec, of whose replies it judged 23 to 48% wrong | |
+| 732b8d1, with one search step fewer | 38,949, 41,040, 42,882 | |
