@@ -41,6 +41,9 @@ runs two `dpsplit serve device` processes on a video. A tenth of all charges, up
 | 11ac5ea | `copies` 1 | 29 | No violation |
 | 11ac5ea | `slow_disks` 2 | 0 | No violation |
 | after 058fd58 | `restore` 2 | 32 | No violation; 19 s without offloading. On saturated cores, `revoke` ran for 6.7 s and applied after 5.5 s. |
+| 4b2355e | `mixed` 3 | 105 | 8 rounds, no violation. 540 results were late, on six cores that it shared with the next run. |
+| 4b2355e | `copies` 3 | 29 | No violation |
+| 4b2355e | `statements` 3 | 12 | No violation |
 
 The runs with seed 1 at ee3650a did not record the edges' crossings, so only their totals were compared with the walks.
 The first form of that check gave a false alarm: one edge finds about one walk in 500 twice, without any fault.
@@ -85,6 +88,7 @@ checkout that changes that file meanwhile would give such a report. That is an e
 | 0409b51 | 100 to 112 | 10 | No violation | Met in 3 of 13; lowest 82% |
 | 0409b51 | 113 to 149 | 10, shared with the runs above | Findings 2 and 6 | No evidence: down to 0% |
 | a969f34 | 100 to 112, 114, 117, 146 | 9 | No violation | Met in 9 of 16; the others 60% and 88 to 95% |
+| 4b2355e | 200 and 201, of 50 that were planned | 8 | No violation | 82% and 97% |
 
 **L3 is not met.** fc794fe spreads the uploads and lowers the trainers' priority, and changes neither the check nor the
 scenario. L2 was missed in all of the first 13 schedules, and in 11 of the 16.
