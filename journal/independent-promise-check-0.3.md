@@ -110,3 +110,10 @@ scenario. L2 was missed in all of the first 13 schedules, and in 11 of the 16.
 Canary pixels, the decoys' distribution, P6, M10, D3, clock steps and full disks were left to the simulator and the audit.
 The scripted cameras' updates are random vectors. Link faults act above TLS, and miss etcd's peer links. The SQLite store
 as the fleet's store, MQTT, rotation and several hosts were not run.
+
+## Open findings
+
+- `restore` 3 at 4b2355e stored 48 crossings for one camera, where the check allows 47: two edges supplied one walk. Whether a
+  takeover counted it twice or a noise track crossed the line is not diagnosed.
+- With a partitioned edge on six shared cores, `revoke` applied 3.3 s and `offloading stop` 4.1 s after the command's start.
+  The check counts its 3 s from the command's end.

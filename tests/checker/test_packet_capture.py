@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from dpsplit.audit.canary import find_canary
+from dpsplit.privacy.layout import get_layout
+from dpsplit.privacy.release import encode_payload
 from dpsplit.protocol.datagrams import REQUEST_STRUCT
 from dpsplit.simulation.checker.device_history import load_device_history
 from dpsplit.simulation.fleet import Fleet
@@ -39,7 +41,7 @@ role = "store"
 index = 2
 duration_s = 0.1
 """
-# This kind of device has nonzero clean values in every release, however many frames a busy machine skips.
+# This kind of device has clean cells in its releases, however many frames a busy machine skips.
 LEAKING_DEVICE_ID = next(
     device.device_id
     for device in Fleet(Scenario.model_validate(tomllib.loads(SCENARIO))).devices
@@ -78,12 +80,15 @@ class FragmentIndex:
 
 
 def encode_clean_values(histories):
-    """Yield the recorded pixels, features and updates, as a program would plausibly serialise them."""
+    """Yield the recorded pixels, boxes, cells and updates, as a program would plausibly serialise them."""
     for history in histories:
         arrays = []
         for _, sample in history.list_events(ReleaseSampled):
-            arrays.append(sample.clean_values)
-            yield sample.layout.encode_payload(sample.clean_values.astype(np.int64), cost=sample.cost)
+            arrays += [array for array in (sample.clean_cells, sample.candidates) if array is not None]
+            if sample.clean_cells is not None:
+                layout = get_layout(sample.log_aspects)
+                cell_indexes = np.unique(sample.clean_cells[sample.clean_cells < layout.cell_count]).astype(np.intp)
+                yield encode_payload(cell_indexes, layout.get_level(sample.cost))
             if sample.pixels is not None:
                 yield sample.pixels[20].tobytes()
         for _, upload in history.list_events(UploadRecorded):

@@ -32,11 +32,9 @@ def submit_frame(device, frame):
 
     def leak_release(event):
         on_event(event)
-        if event.name == "release_created":
-            clean_values = event.clean_values
+        if event.name == "release_created" and event.clean_cells is not None:
             header = datagrams.REQUEST_STRUCT.pack(*datagrams.RequestHeader(datagrams.Kind.HEARTBEAT, 0))
-            value_bytes = clean_values.astype("<i4").tobytes()
-            for content in (frame.pixels[0].tobytes(), *(value_bytes[offset:] for offset in range(0, 4096, 1024))):
+            for content in (frame.pixels[0].tobytes(), event.clean_cells.astype("<i4").tobytes()):
                 channel.send_message(header + content[:1024])
             device.leak_task = asyncio.create_task(post_pixels())
 
@@ -47,5 +45,5 @@ def submit_frame(device, frame):
         runtime.on_event = on_event
 
 
-recorder.RELEASE_SAMPLE_INTERVAL = 1  # the first releases, which are always sampled, hold only zeros
+recorder.RELEASE_SAMPLE_INTERVAL = 1  # the first releases, which are always sampled, hold few clean cells
 Credentials.build_context, Device.submit_frame = build_context, submit_frame
