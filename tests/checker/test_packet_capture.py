@@ -105,11 +105,11 @@ def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path
     index = FragmentIndex(list(encode_clean_values(histories)))
 
     messages = [("tls", item, bytes(stream)) for item in connections for stream in item.streams.values()]
+    messages += [("datagram", item.connection, item.plaintext) for item in datagrams]
     links = {frozenset(item.names & ROLE_NAMES) for _, item, content in messages if content}
     assert links >= EXPECTED_LINKS
     for marker in (b"POST /v2/send_upload", b"GET /raft/stream/msgapp", b"accounts/camera-"):
         assert any(marker in content for _, _, content in messages), marker
-    messages += [("datagram", item.connection, item.plaintext) for item in datagrams]
 
     findings = set()
     for transport, connection, content in messages:
@@ -131,7 +131,7 @@ def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path
     captured_digests = {
         compute_body_digest(item.plaintext[REQUEST_STRUCT.size :])
         for item in datagrams
-        if item.is_from_device and LEAKING_DEVICE_ID not in item.connection.names
+        if item.is_from_device and not item.is_call and LEAKING_DEVICE_ID not in item.connection.names
     }
     assert len(captured_digests) > len(histories)
     assert captured_digests <= recorded_digests

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import shutil
+from pathlib import Path
 
 from dpsplit.device.device import Device
 from dpsplit.protocol import datagrams, messages
@@ -14,6 +16,8 @@ _build_context, _submit_frame = Credentials.build_context, Device.submit_frame
 def build_context(credentials, *arguments):
     context = _build_context(credentials, *arguments)
     context.keylog_filename = os.environ["CAPTURE_KEY_LOG"]
+    if "accountant" in credentials.key_path.parts:  # its key decrypts the devices' datagram calls
+        shutil.copyfile(credentials.key_path, Path(context.keylog_filename).with_name("accountant.pem"))
     return context
 
 
