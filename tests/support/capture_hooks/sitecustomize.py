@@ -5,10 +5,14 @@ import os
 import shutil
 from pathlib import Path
 
+import aiohttp
+
+from dpsplit.common.errors import DpsplitError
 from dpsplit.device.device import Device
 from dpsplit.protocol import datagrams, messages
 from dpsplit.simulation import recorder
 from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.rpc_client import _Call
 
 _build_context, _submit_frame = Credentials.build_context, Device.submit_frame
 
@@ -30,8 +34,8 @@ def submit_frame(device, frame):
 
     async def post_pixels():
         try:
-            await runtime.client._post_request(edge, messages.GET_MODEL, frame.pixels[:2].tobytes())
-        except Exception:
+            await runtime.client._post_request(edge, messages.GET_MODEL, frame.pixels[:2].tobytes(), _Call(False))
+        except (DpsplitError, OSError, aiohttp.ClientError):
             return
 
     def leak_release(event):
