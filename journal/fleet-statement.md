@@ -43,7 +43,7 @@ A key that was not yet revoked could sign 2^63 - 1, after which no statement cou
 | Bound the number by the receiver's clock | Rejected on paper: a board without a clock starts in 1970. |
 | Bound it by the expiry of the signer's certificate, 2^28 numbers per second | Chosen. Only the authority sets an expiry, no clock is read, and no format changes. `enroll renew` needs no server, and gives room above any earlier certificate. |
 
-The same key can still revoke every other operator first. Closing that needs the authority's signature on the revocation of an operator, which is not built.
+The same key can still revoke every other operator first. That locked the fleet's owner out for good, as did a lost key, because `enroll sign` logs each certificate with an existing operator's key. `enroll operator` therefore needs only the authority, and logs with the new key. A thief who watches the log can still race the next `revoke`, or revoke the servers. Closing that needs the authority's signature on such revocations, which is not built.
 
 ## A revoked etcd member's peer port
 

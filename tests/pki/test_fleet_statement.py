@@ -102,6 +102,17 @@ async def test_revoked_operator_cannot_sign_a_later_statement(fleet):
             await stolen.client.call_method(endpoint, PUSH_STATEMENT, signed)
 
 
+async def test_authority_recovers_after_a_stolen_key_has_revoked_every_other_operator(fleet):
+    stolen = fleet.deployment.build_runtime(Role.OPERATOR, "stolen")
+    await fleet.run_command("revoke", "operator", "--role", "operator", "--operator", "stolen")
+    assert "revoked" in await fleet.run_command("revoke", "stolen", "--role", "operator", expected_status=1)
+    assert "revoked" in await fleet.run_command("enroll", "operator", "operator", expected_status=1)
+    await fleet.run_command("enroll", "operator", "successor")
+    await fleet.run_command("revoke", "stolen", "--role", "operator", "--operator", "successor")
+    for endpoint in fleet.endpoints:
+        assert (await read_statement(fleet, endpoint.name)).is_revoked(stolen.credentials.identity)
+
+
 async def test_operator_key_that_signs_its_highest_number_can_be_revoked(fleet):
     stolen = fleet.deployment.build_runtime(Role.OPERATOR, "stolen")
     max_number = fleet_statement.compute_max_number(stolen.credentials.certificate_der)

@@ -198,6 +198,28 @@ def enroll_devices_locally(
     print_changes("enrolled", changed_ids, len(plans), as_json=as_json)
 
 
+@app.command("operator")
+def create_operator(
+    name: str,
+    reason: ReasonOption = "",
+    authority_directory: AuthorityOption = None,
+    configuration_path: ConfigurationOption = Path(),
+    as_json: JsonOption = False,
+) -> None:
+    """With the authority alone: create an operator on this machine, after every other is lost or revoked."""
+    from dpsplit.configuration.deployment import load_configuration
+    from dpsplit.pki.enrollment import check_name, log_certificates
+    from dpsplit.protocol.identity import Role, read_identity
+
+    directory = load_configuration(configuration_path).get_credentials_directory(Role.OPERATOR, check_name(name))
+    authority = open_authority(configuration_path, authority_directory)
+    identity = read_identity(authority.issue_credentials(directory, Role.OPERATOR, name))
+    runtime = build_operator_runtime(configuration_path, name)
+    run_with_client(runtime, lambda client: log_certificates(client, [identity], reason), allows_rollback=True)
+    print_changes("enrolled", [name], 1, as_json=as_json)
+    stderr_console.print(f"next: pass --operator {name}, and revoke each lost or stolen key", soft_wrap=True)
+
+
 @app.command("helper")
 @add_option_groups(runtime=build_operator_runtime)
 def replace_helper(
