@@ -36,6 +36,13 @@ def test_start_error_reaches_the_caller(tmp_path):
         pass
 
 
+def test_calibration_beside_the_configuration_is_read_without_an_argument(tmp_path):
+    (tmp_path / "calibration.toml").symlink_to(tmp_path / "unmounted" / "masks.toml")
+    with pytest.raises(InvalidInputError, match=r"calibration\.toml"):
+        Detector(configuration_path=tmp_path)
+    Detector(CALIBRATION, configuration_path=tmp_path)
+
+
 def test_slow_caller_is_not_charged_for_the_ticks_between_its_calls():
     image, sequences = np.zeros((360, 640, 3), np.uint8), []
 

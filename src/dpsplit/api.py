@@ -11,7 +11,7 @@ from typing import Any, Self, TypeVar
 
 import numpy as np
 
-from dpsplit.camera.calibration import Calibration, Mask, build_calibration, load_calibration
+from dpsplit.camera.calibration import Calibration, Mask, build_calibration, find_calibration, load_calibration
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
 from dpsplit.device.camera_device import CameraDevice
@@ -42,7 +42,8 @@ class Detector:
     this machine with the given `profile` and `model_path`. Entry waits up to 20 s for the device to come online;
     results are labelled `local` for as long as it is not. `fps` is the rate of the calls, by default `fleet.fps`.
 
-    Without a `calibration`, the first image sets the size, and the first call waits for the device instead of entry.
+    `calibration` defaults to `calibration.toml` beside the configuration. Without either, the first image sets the
+    size, and the first call waits for the device instead of entry.
     """
 
     def __init__(
@@ -59,8 +60,11 @@ class Detector:
     ) -> None:
         self._requested_fps = fps
         self._edge_name, self._min_score = edge_name, min_score
+        configuration_path = None if configuration_path is None else Path(configuration_path)
+        if calibration is None and (calibration_path := find_calibration(configuration_path)):
+            calibration = load_calibration(calibration_path)
         self._runtime_context = open_device_runtime(
-            None if configuration_path is None else Path(configuration_path),
+            configuration_path,
             device_id,
             profile=profile,
             fps=fps,

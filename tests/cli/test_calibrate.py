@@ -21,3 +21,11 @@ def test_calibration_is_saved_only_after_confirmation_and_leaves_no_raw_frame(tm
     assert not preview_path.exists()
     calibration = load_calibration(tmp_path / "calibration.toml")
     assert (calibration.format_version, calibration.source_width, len(calibration.masks)) == (3, 320, 1)
+
+
+def test_replacing_a_calibration_names_each_removed_mask_before_the_prompt(tmp_path):
+    arguments = ("calibrate", write_test_pattern(tmp_path / "street.mp4"), "--mask", "0,0,9,9")
+    assert "removes" not in run_command(*arguments, "--mask", "20,0,5,5", "--yes", cwd=tmp_path).stderr
+    message = run_command(*arguments, input="n\n", cwd=tmp_path, expected_status=1).stderr
+    assert message.count("removes the mask") == 1 and "x=20" in message
+    assert len(load_calibration(tmp_path / "calibration.toml").masks) == 2

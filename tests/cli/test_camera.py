@@ -66,9 +66,11 @@ def test_detect_refuses_unsafe_arguments_and_keeps_existing_files(tmp_path):
     assert (video_path.read_bytes(), output_path.read_text()) == (content, "earlier results")
 
 
-def test_service_uses_the_calibration_beside_its_configuration_without_an_option(tmp_path):
+@pytest.mark.parametrize("command", [("serve", "device"), ("detect",)])
+def test_device_uses_the_calibration_beside_its_configuration_without_an_option(tmp_path, command):
     (tmp_path / "calibration.toml").write_text("source_width = 160\nsource_height = 90\n")
-    arguments = ("serve", "device", write_test_pattern(tmp_path / "street.mp4"), "--config", tmp_path)
+    options = ("--config", tmp_path, "--output", tmp_path / "results.jsonl")
+    arguments = (*command, write_test_pattern(tmp_path / "street.mp4"), *options)
     assert "started with 160 x 90" in run_command(*arguments, expected_status=2).stderr
 
 

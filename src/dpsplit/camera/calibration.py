@@ -13,6 +13,7 @@ from pydantic import Field
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
+from dpsplit.configuration.deployment import get_deployment_directory
 from dpsplit.configuration.settings import Settings, describe_validation_error, load_settings
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.view import CameraView, Rectangle
@@ -99,6 +100,12 @@ def parse_mask(text: str) -> Mask:
         return Mask.model_validate(dict(zip(Mask.model_fields, text.split(","), strict=True)))
     except ValueError:
         raise InvalidInputError(f"a mask is X,Y,WIDTH,HEIGHT in whole source pixels, got {text!r}") from None
+
+
+def find_calibration(configuration_path: Path | None) -> Path | None:
+    """Return the file beside a deployment's configuration, whose masks apply unless the caller names another."""
+    path = configuration_path and get_deployment_directory(configuration_path) / "calibration.toml"
+    return path if path and os.path.lexists(path) else None
 
 
 def load_calibration(path: str | os.PathLike[str]) -> Calibration:

@@ -1,5 +1,6 @@
 """`dpsplit calibrate`."""
 
+import contextlib
 from pathlib import Path
 from typing import Annotated
 
@@ -13,7 +14,7 @@ from dpsplit.cli.source_options import (
     check_outputs,
     parse_source_argument,
 )
-from dpsplit.common.errors import DpsplitError
+from dpsplit.common.errors import DpsplitError, InvalidInputError
 
 
 def calibrate_camera(
@@ -31,7 +32,7 @@ def calibrate_camera(
 ) -> None:
     """Record the parts of a camera's picture that the detector must not read. Other cameras need no calibration."""
     source = parse_source_argument(source_text)
-    from dpsplit.camera.calibration import build_calibration, parse_mask, save_calibration
+    from dpsplit.camera.calibration import build_calibration, load_calibration, parse_mask, save_calibration
     from dpsplit.camera.preview import draw_preview
     from dpsplit.camera.video import read_first_image
     from dpsplit.detector.frames import encode_png
@@ -41,6 +42,12 @@ def calibrate_camera(
     parsed_masks = tuple(map(parse_mask, masks or ()))
     image, letterbox = read_first_image(source)
     calibration = build_calibration(letterbox, parsed_masks)
+    with contextlib.suppress(InvalidInputError):  # `output_path` holds no calibration
+        for mask in load_calibration(output_path).masks:
+            if mask not in parsed_masks:
+                typer.echo(
+                    f"this removes the mask {mask} from {output_path}; repeat it with --mask to keep it", err=True
+                )
     if not is_confirmed:
         _confirm_preview(preview_path, encode_png(draw_preview(image, calibration)))
     save_calibration(output_path, calibration)

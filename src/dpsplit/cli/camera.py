@@ -26,7 +26,10 @@ if TYPE_CHECKING:
     from dpsplit.device.video_pipeline import VideoJob
     from dpsplit.launcher.device_runtime import DeviceRuntime
 
-CalibrationOption = Annotated[Path | None, typer.Option("--calibration", help="Masks, from `dpsplit calibrate`.")]
+CalibrationOption = Annotated[
+    Path | None,
+    typer.Option("--calibration", help="Masks. [default: calibration.toml beside the configuration, if it exists]"),
+]
 DeviceOption = Annotated[
     str | None, typer.Option("--name", help="The device. [default: the one whose credentials are on this machine]")
 ]
@@ -76,9 +79,11 @@ def detect_objects(
     source = parse_source_argument(source_text)
     from rich.progress import MofNCompleteColumn, Progress
 
+    from dpsplit.camera.calibration import find_calibration
     from dpsplit.device.video_pipeline import VideoJob, open_source
     from dpsplit.launcher.device_runtime import open_device_runtime
 
+    calibration_path = calibration_path or find_calibration(configuration_path)
     check_outputs([output_path, video_path, feed_path], [Path(source.address), calibration_path, model_path])
     job = VideoJob(
         *open_source(source, calibration_path),
@@ -125,10 +130,7 @@ def serve_device(
     configuration_path: ConfigurationOption = Path(),
     face_size_texts: FaceSizesOption = None,
     is_fixed: CameraTypeOption = None,
-    calibration_path: Annotated[
-        Path | None,
-        typer.Option("--calibration", help="Masks. [default: calibration.toml beside the configuration, if it exists]"),
-    ] = None,
+    calibration_path: CalibrationOption = None,
     device_id: DeviceOption = None,
     edge_name: EdgeOption = None,
     output_path: Annotated[
@@ -147,13 +149,11 @@ def serve_device(
 ) -> None:
     """Run an enrolled camera: detect, offload and take part in rounds."""
     source = parse_source_argument(source_text)
+    from dpsplit.camera.calibration import find_calibration
     from dpsplit.device.video_pipeline import VideoJob, open_source
     from dpsplit.launcher.device_runtime import open_device_runtime
 
-    default_path = (
-        configuration_path if configuration_path.is_dir() else configuration_path.parent
-    ) / "calibration.toml"
-    calibration_path = calibration_path or (default_path if default_path.exists() else None)
+    calibration_path = calibration_path or find_calibration(configuration_path)
     check_outputs([output_path, feed_path], [Path(source.address), calibration_path])
     job = VideoJob(
         *open_source(source, calibration_path),
