@@ -193,6 +193,7 @@ class Trainer:
             # The frames are spread over the interval, since consecutive ones give nearly equal gradients.
             start_s, interval_s = time.monotonic(), schedule.capture_s / frame_count
             self._frame_times_s[:] = [start_s + index * interval_s for index in range(frame_count)]
+            await asyncio.sleep(schedule.capture_s)
             # This counts ticks, not encoded frames, so it does not depend on pixel work.
             while self._frame_times_s and time.monotonic() < capture_timeout_at_s:  # noqa: ASYNC110
                 await asyncio.sleep(_POLL_INTERVAL_S)
