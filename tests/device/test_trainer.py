@@ -11,7 +11,7 @@ from dpsplit.accountant.server import run_accountant
 from dpsplit.aggregation.masking import build_mechanism
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import trainer as trainer_module
-from dpsplit.device.link_messages import ComputeUpdate, UpdateComputed
+from dpsplit.device.link_messages import ComputeUpdate, DiscardTrainingFrames, UpdateComputed
 from dpsplit.device.trainer import UPLOAD_FILE_NAME, Schedule, Trainer, draw_schedule
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.privacy.accounting import compute_update_cost
@@ -36,6 +36,7 @@ class TrainerHarness(Network):
         self.deployment = deployment
         self.edges = {}
         self.edge_index = 0
+        self.fps = 15
         self.sent_uploads = []
         self.events = collections.defaultdict(list)
         self.blocked_method_name = None
@@ -81,7 +82,7 @@ class TrainerHarness(Network):
         frame_times_s = []
         trainer = Trainer(
             self.deployment.build_runtime(Role.DEVICE, DEVICE_ID, network=self, on_event=record_event),
-            fps=15,
+            fps=self.fps,
             send_message=self.events["messages"].append,
             take_update=take_update,
             frame_times_s=frame_times_s,
@@ -180,6 +181,33 @@ async def test_capture_is_extended_until_the_training_frames_are_complete(harnes
     async with harness.run_trainer(tick_interval_s=0.25):
         await wait_until(lambda: harness.sent_uploads)
     assert len(harness.events["training_ticks"]) == 4
+
+
+async def test_slow_camera_captures_the_next_rounds_frames_ahead_and_uses_each_frame_once(harness, monkeypatch):
+    def record_schedule(remaining_s, *, frame_count, **_):
+        missing_counts.append(frame_count)
+        return Schedule(0, 0.1, 0.2)
+
+    missing_counts, harness.fps = [], 0.01
+    monkeypatch.setattr(trainer_module, "draw_schedule", record_schedule)
+    async with harness.run_trainer() as trainer:
+        await wait_until(lambda: harness.sent_uploads and len(harness.events["training_ticks"]) == 8)
+        await harness.announce_round(2)
+        trainer.observe_invitation(2)
+        await wait_until(lambda: len(harness.sent_uploads) == 2 and len(harness.events["training_ticks"]) == 12)
+    assert missing_counts == [4, 0]
+    assert [type(message) for message in harness.events["messages"]] == [ComputeUpdate, DiscardTrainingFrames] * 2
+    assert await harness.read_spend() == 2 * UPDATE_COST
+
+
+async def test_frames_captured_ahead_are_discarded_if_no_round_follows(harness, monkeypatch):
+    monkeypatch.setattr(trainer_module, "_MIN_RESEND_TIME_S", 0)
+    harness.fps = 0.01
+    await harness.announce_round(2, remaining_s=2)
+    async with harness.run_trainer() as trainer:
+        trainer.observe_invitation(2)
+        await wait_until(lambda: harness.events["messages"].count(DiscardTrainingFrames()) == 2)
+    assert len(harness.events["training_ticks"]) > 4
 
 
 async def test_device_without_training_frames_is_not_charged(harness, caplog):

@@ -34,6 +34,7 @@ _CHILD_START_UP_S = 15.0  # a new interpreter and its imports, on a slow and bus
 # An upload is charged this long after its update was due, however long its noise and its proof took.
 _MAX_BUILD_TIME_S = 1.0
 _MIN_FRAME_COUNT = 3  # the network's background is the median of the training frames
+_MAX_CAPTURE_FRACTION = 0.2  # of a round, unless the frame rate is too low for that
 _POLL_INTERVAL_S = 0.1
 _MAX_COMPUTE_TIME_S = 120
 _MAX_TRANSFER_TIME_S = 0.5  # of an update, from the camera's process to the link process
@@ -58,7 +59,7 @@ class Schedule(NamedTuple):
 def draw_schedule(remaining_s: float, *, frame_count: int, fps: float, start_up_s: float = 0) -> Schedule:
     """Spread a fleet's work over the first 80% of the remaining time. No frame's content enters the schedule."""
     compute_s = min(_MAX_COMPUTE_TIME_S, 0.15 * remaining_s + start_up_s, 0.6 * remaining_s)
-    capture_s = min(max(2 * frame_count / fps, 0.05 * remaining_s), 0.2 * remaining_s)
+    capture_s = min(max(2 * frame_count / fps, 0.05 * remaining_s), _MAX_CAPTURE_FRACTION * remaining_s)
     capture_s = min(max(capture_s, frame_count / fps), 0.8 * remaining_s - compute_s)
     offset_s = random.SystemRandom().uniform(0, 0.8 * remaining_s - capture_s - compute_s)
     reserve_s = min(offset_s, capture_s)
@@ -85,6 +86,7 @@ class Trainer:
         self._take_update = take_update
         self._fps = fps
         self._frame_times_s = frame_times_s  # the state machine removes a time when it assigns a tick to it
+        self._has_requested_frames = False
         self._fetch_parent = fetch_parent
         self._get_edge = get_edge
         self._accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
@@ -147,6 +149,8 @@ class Trainer:
             _logger.warning("this device leaves round %d: %s", round_number, error)
         with contextlib.suppress(OSError):
             await asyncio.to_thread(self._path.unlink)
+        await asyncio.sleep(closes_at_s - time.monotonic() + _MIN_RESEND_TIME_S)  # the next round cancels this
+        self._discard_frames()
 
     def _read_upload(self, parameters: Signed) -> StoredUpload | None:
         """If the file is lost, the accountant's receipt still keeps a second upload from being sent."""
@@ -185,14 +189,14 @@ class Trainer:
     ) -> NDArray[np.int64]:
         """Return the clipped update at the scheduled time. It is zero if its computation fails or is late."""
         frame_count = self._settings.training_frame_count
-        schedule = draw_schedule(remaining_s, frame_count=frame_count, fps=self._fps, start_up_s=self.start_up_s)
+        missing_count = len(self._frame_times_s) if self._has_requested_frames else frame_count
+        schedule = draw_schedule(remaining_s, frame_count=missing_count, fps=self._fps, start_up_s=self.start_up_s)
         capture_timeout_at_s = time.monotonic() + 0.8 * remaining_s - schedule.compute_s
         ends_at_s = time.monotonic() + sum(schedule)
         await asyncio.sleep(schedule.delay_s)
         try:
-            # The frames are spread over the interval, since consecutive ones give nearly equal gradients.
-            start_s, interval_s = time.monotonic(), schedule.capture_s / frame_count
-            self._frame_times_s[:] = [start_s + index * interval_s for index in range(frame_count)]
+            if not self._has_requested_frames:
+                self._request_frames(schedule.capture_s)
             await asyncio.sleep(schedule.capture_s)
             # This counts ticks, not encoded frames, so it does not depend on pixel work.
             while self._frame_times_s and time.monotonic() < capture_timeout_at_s:  # noqa: ASYNC110
@@ -203,14 +207,27 @@ class Trainer:
             due_at_s = ends_at_s - min(schedule.compute_s / 8, _MAX_TRANSFER_TIME_S)
             self._send_message(ComputeUpdate(model, verified_round.mechanism, due_at_s))
         finally:
-            self._frame_times_s.clear()
-            self._send_message(DiscardTrainingFrames())
+            self._discard_frames()
+            # A capture that takes much of a round would leave the whole fleet the same few seconds for its uploads.
+            if frame_count / self._fps > _MAX_CAPTURE_FRACTION * remaining_s:
+                self._request_frames(0)  # for the next round
         await asyncio.sleep(ends_at_s - time.monotonic())
         if (update := self._take_update()) is None or update.due_at_s != due_at_s:
             # Whether a device sends must not depend on its frames or labels.
             _logger.warning("the update of round %d is zero: none was computed in time", verified_round.round_number)
             return np.zeros(verified_round.value_count, np.int64)
         return update.clipped_update
+
+    def _request_frames(self, capture_s: float) -> None:
+        """The frames are spread over `capture_s`, since consecutive ones give nearly equal gradients."""
+        start_s, frame_count = time.monotonic(), self._settings.training_frame_count
+        self._frame_times_s[:] = [start_s + capture_s * index / frame_count for index in range(frame_count)]
+        self._has_requested_frames = True
+
+    def _discard_frames(self) -> None:
+        self._frame_times_s.clear()
+        self._has_requested_frames = False
+        self._send_message(DiscardTrainingFrames())
 
     async def _charge_upload(self, stored: StoredUpload, round_number: int) -> Upload:
         """Pay only while an edge shows the invitation, so that an aborted round or a lost link costs nothing."""
