@@ -75,13 +75,12 @@ def multiply_elements(first: Elements, second: Elements) -> Elements:
 
 def multiply_matrices(first: Elements, second: Elements) -> Elements:
     """Multiply 16-bit limbs in float64, which is exact for an inner dimension of up to 2^19."""
-    limb_products = (_split_limbs(first)[:, None] @ _split_limbs(second)).astype(np.uint64)
-    coefficients = np.zeros((2 * _LIMB_COUNT - 1, *limb_products.shape[2:]), np.uint64)
-    for limb_index, products in enumerate(limb_products):
-        coefficients[limb_index : limb_index + _LIMB_COUNT] += products
-    total = coefficients[-1] % PRIME
-    for coefficient in coefficients[-2::-1]:
-        total = ((total << _LIMB_BIT_COUNT) % PRIME + coefficient) % PRIME
+    first_limbs, second_limbs = _split_limbs(first), _split_limbs(second)
+    total = np.zeros((len(first), second.shape[1]), np.uint64)
+    for degree in reversed(range(2 * _LIMB_COUNT - 1)):  # One degree at a time keeps the temporary arrays small.
+        indexes = (index for index in range(_LIMB_COUNT) if 0 <= degree - index < _LIMB_COUNT)
+        coefficient = sum(first_limbs[index] @ second_limbs[degree - index] for index in indexes)
+        total = ((total << _LIMB_BIT_COUNT) % PRIME + np.asarray(coefficient, np.uint64)) % PRIME
     return total.astype(np.int64)
 
 

@@ -36,7 +36,7 @@ from dpsplit.transport.runtime import Runtime
 _REPETITION_COUNT = 12
 # After these events, the buffers of a model download or of an upload are free.
 RELEASE_EVENTS = ("model_activated", "upload_sent")
-_M_ARENA_MAX = -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 _c_library = ctypes.CDLL(None, use_errno=True)
 _is_glibc = hasattr(_c_library, "malloc_trim")
@@ -86,6 +86,8 @@ def limit_threads() -> None:
     os.environ["UV_THREADPOOL_SIZE"] = "1"  # libuv would start four threads for the first address look-up.
     if _is_glibc:
         _c_library.mallopt(_M_ARENA_MAX, 1)  # `malloc_trim` cannot shrink the heaps of other threads.
+        for parameter in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD):  # Page faults would double the cost of a norm proof.
+            _c_library.mallopt(parameter, 2**25)
 
 
 def release_free_memory() -> None:
