@@ -7,12 +7,14 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from dpsplit.approval import DEFAULT_MAX_LOSS
 from dpsplit.audit.appearances import Appearance
-from dpsplit.audit.copies import AuditTarget, detect_entries
+from dpsplit.audit.copies import AuditTarget, detect_frames, observe_entries
 from dpsplit.audit.evidence import compute_separation
 from dpsplit.audit.footage import collect_appearances
-from dpsplit.audit.galleries import Subject, render_faces, render_plates
+from dpsplit.audit.galleries import Gallery, Subject, render_faces, render_plates
 from dpsplit.common.parallel import map_in_threads
 from dpsplit.datasets.dataset import Dataset, map_box_classes
 from dpsplit.detector.boxes import compute_local_boxes
@@ -53,7 +55,34 @@ class _ScoredFrame(NamedTuple):
     ignore_regions: Boxes
 
 
-def measure_separations(graphs: Graphs, model: Model, appearances: Sequence[Appearance]) -> dict[Subject, float]:
+class _CachedAppearance:
+    """The network's inputs for each entry, which all models share. They are stored as changes to the first entry's."""
+
+    def __init__(self, target: AuditTarget, appearance: Appearance) -> None:
+        self.appearance = appearance
+        entries = [list(frames) for frames in observe_entries(target, appearance, "camera", range(_ENTRY_COUNT))]
+        self._first_frames = entries[0]
+        self._changes = [
+            [
+                {name: (indexes := np.flatnonzero(x != first[name]), x.take(indexes)) for name, x in inputs.items()}
+                for (_, inputs), (_, first) in zip(frames, entries[0], strict=True)
+            ]
+            for frames in entries
+        ]
+
+    def detect_entries(self, graphs: Graphs, model: Model) -> list[list[Boxes]]:
+        network = Network(graphs, model, self.appearance.letterbox.content_size[1])
+        return [detect_frames(network, self._restore_frames(index)) for index in range(_ENTRY_COUNT)]
+
+    def _restore_frames(self, entry_index: int) -> Iterator[tuple[float, Arrays]]:
+        for (timestamp_s, first_inputs), changes in zip(self._first_frames, self._changes[entry_index], strict=True):
+            inputs = {name: array.copy() for name, array in first_inputs.items()}
+            for name, (indexes, values) in changes.items():
+                inputs[name].put(indexes, values)
+            yield timestamp_s, inputs
+
+
+def measure_separations(graphs: Graphs, model: Model, appearances: list[_CachedAppearance]) -> dict[Subject, float]:
     """Return how far another face or plate moves 10 s of releases, in deviations of their noise.
 
     That distance decides the success of the attacker who knows every other pixel and the device's secret. Among 100
@@ -61,10 +90,9 @@ def measure_separations(graphs: Graphs, model: Model, appearances: Sequence[Appe
     of the weights can multiply one appearance's distance by four.
     """
     profile, layout = get_profile(DEFAULT_PROFILE_NAME), model.spec.layout
-    target = AuditTarget(graphs, model, profile, {"face": render_faces(_ENTRY_COUNT), "plate": render_plates()}, seed=0)
     squares: dict[Subject, list[float]] = {}
-    detections = map_in_threads(lambda each: detect_entries(target, each, "camera", range(_ENTRY_COUNT)), appearances)
-    for appearance, candidates in zip(appearances, detections, strict=True):
+    detections = map_in_threads(lambda each: each.detect_entries(graphs, model), appearances)
+    for appearance, candidates in zip((each.appearance for each in appearances), detections, strict=True):
         repeat_count = APPEARANCE_DURATION_S * appearance.fps / len(candidates[0])
         separation = compute_separation(candidates, layout, layout.get_level(profile.cap))
         squares.setdefault(appearance.subject, []).append(repeat_count * separation * _ENTRY_COUNT / (_ENTRY_COUNT - 1))
@@ -97,6 +125,7 @@ class Inspector:
         self._appearances = collect_appearances(
             video_paths, seed=0, appearance_count=appearance_count, duration_s=_APPEARANCE_DURATION_S
         )
+        self._cached_appearances: list[_CachedAppearance] = []
         self._frames: list[_ScoredFrame] = []
         self.measure_model = functools.lru_cache(maxsize=3)(self._measure_model)
 
@@ -127,7 +156,11 @@ class Inspector:
 
     def _measure_model(self, model: Model) -> Measurement:
         network = Network(self._graphs, model)
-        self._frames = self._frames or self._observe_frames(network)
+        if not self._frames:
+            galleries: dict[Subject, Gallery] = {"face": render_faces(_ENTRY_COUNT), "plate": render_plates()}
+            target = AuditTarget(self._graphs, model, get_profile(DEFAULT_PROFILE_NAME), galleries, seed=0)
+            self._cached_appearances = map_in_threads(functools.partial(_CachedAppearance, target), self._appearances)
+            self._frames = self._observe_frames(network)
         detections = map_in_threads(
             lambda frame: compute_local_boxes(network.detect_objects(frame.inputs)), self._frames
         )
@@ -141,7 +174,7 @@ class Inspector:
             for index, name in enumerate(model.class_names)
             if (value := compute_class_ap50(detections, labels, ignore_regions, index)) is not None
         }
-        separations = measure_separations(self._graphs, model, self._appearances)
+        separations = measure_separations(self._graphs, model, self._cached_appearances)
         return Measurement(ap50, sum(map(len, detections)) / len(detections), separations)
 
     def _observe_frames(self, network: Network) -> list[_ScoredFrame]:

@@ -2,6 +2,7 @@
 
 import hashlib
 import io
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal, TypeAlias, get_args
 
@@ -14,6 +15,7 @@ from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
+from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.privacy.emission import MIN_CANDIDATE_SCORE
@@ -56,19 +58,35 @@ def blur_frame(frame: Pixels, generator: np.random.Generator) -> Pixels:
 
 def detect_entries(target: AuditTarget, appearance: Appearance, copy: Copy, indexes: range) -> list[list[Boxes]]:
     """Return the candidates by gallery entry and by released frame. A seventh column is their stillness."""
+    network = Network(target.graphs, target.model, appearance.letterbox.content_size[1])
+    return [detect_frames(network, frames) for frames in observe_entries(target, appearance, copy, indexes)]
+
+
+def observe_entries(
+    target: AuditTarget, appearance: Appearance, copy: Copy, indexes: range
+) -> Iterator[Iterator[tuple[float, Arrays]]]:
+    """Yield each entry's released frames, as timestamps and network inputs. No weight enters them."""
     frames, regions, gain = list(map(expand_frame, appearance.frames)), appearance.regions, 1.0
     if copy == "blurred":
         generator = np.random.default_rng(0)
         frames, regions, gain = [blur_frame(frame, generator) for frame in frames], regions + _ENTRY_SHIFT, _ENTRY_GAIN
-    gallery, entries = target.galleries[appearance.subject], []
-    for index in indexes:
-        detector, monitor, candidates = target.build_detector(appearance, copy), StillnessMonitor(), []
+    gallery, detector = target.galleries[appearance.subject], target.build_detector(appearance, copy)
+
+    def observe_entry(index: int) -> Iterator[tuple[float, Arrays]]:
+        """The step back to timestamp 0 restarts the motion state, so read the entries one after another."""
         for frame, region, timestamp_s in zip(frames, regions, appearance.timestamps_s, strict=True):
             pixels = detector.build_input(gallery.paste_entry(frame, index, region, gain=gain))
             inputs = detector.network.observe_frame(pixels, timestamp_s - appearance.timestamps_s[0])
             if timestamp_s >= 0:
-                rows = detector.network.detect_objects(inputs)
-                rows = np.column_stack([rows, monitor.measure_candidates(rows, timestamp_s)])
-                candidates.append(rows[rows[:, 4] > MIN_CANDIDATE_SCORE])
-        entries.append(candidates)
-    return entries
+                yield timestamp_s, inputs
+
+    return map(observe_entry, indexes)
+
+
+def detect_frames(network: Network, frames: Iterable[tuple[float, Arrays]]) -> list[Boxes]:
+    monitor, candidates = StillnessMonitor(), []
+    for timestamp_s, inputs in frames:
+        rows = network.detect_objects(inputs)
+        rows = np.column_stack([rows, monitor.measure_candidates(rows, timestamp_s)])
+        candidates.append(rows[rows[:, 4] > MIN_CANDIDATE_SCORE])
+    return candidates
