@@ -19,7 +19,7 @@ from dpsplit.protocol.messages import GetModelRequest, GetModelResponse, ModelVe
 from dpsplit.protocol.signatures import Signed
 from dpsplit.transport.runtime import Runtime
 
-MODEL_POLL_INTERVAL_S = 2.0
+_MAX_POLL_INTERVAL_S = 2.0
 _MODEL_FETCH_INTERVAL_S = 0.1
 _MAX_REQUESTED_MODEL_COUNT = 8
 _REQUESTED_LOAD_INTERVAL_S = 0.2  # any device can ask for a load
@@ -80,6 +80,7 @@ class ModelCache:
 
     async def follow_registry(self) -> None:
         """Poll for the serving version. Hints and requests shorten the wait, to at most 10 passes a second."""
+        poll_interval_s = min(self._runtime.configuration.rounds.interval_s / 20, _MAX_POLL_INTERVAL_S)
         while True:
             self._is_outdated.clear()
             try:
@@ -95,7 +96,7 @@ class ModelCache:
                 await self._load_requested_model(self._requested_prefixes.pop())
             await asyncio.sleep(_MODEL_FETCH_INTERVAL_S)
             if self.dependency.has_answered and not self._requested_prefixes:
-                await wait_with_timeout(self._is_outdated.wait(), MODEL_POLL_INTERVAL_S)
+                await wait_with_timeout(self._is_outdated.wait(), poll_interval_s)
 
     async def _load_serving_model(self) -> None:
         serving = await self._registry.get_serving_version()
