@@ -139,6 +139,12 @@ def test_l3_exempts_only_a_device_under_its_own_fault(script, other_fault, expec
     assert report["faults"][0]["other_districts_rate"] == expected_rate
 
 
+def test_l3_is_missed_by_a_district_that_loses_frames_throughout_the_run(script):
+    script.faults.append(EDGE_KILL)
+    metric = record_devices(script, [(), range(30), (), ()])["metrics"]["L3"]
+    assert (metric["is_met"], metric["value"]) == (False, 0.5 / 0.99)
+
+
 DEVICE_PARTITION = FaultRecord("partition", "device", ["camera-1"], 8, 10, 1)
 
 

@@ -67,8 +67,9 @@ class Timeline:
             is_measured = bin_index < RECOVERY_BIN_COUNT
             description["failover_p95_s"] = round((bin_index + 1) * RECOVERY_BIN_S, 1) if is_measured else None
         if fault.district is not None:
+            # A baseline below D5's goal is raised to it, or a run that collapsed throughout would meet L3.
             ratios = [
-                during / self._baselines[district]
+                during / max(self._baselines[district], MIN_OFFLOADED_FRACTION)
                 for district in range(len(self.eligible))
                 if district != fault.district
                 and (during := self._compute_unaffected_fraction(district, seconds)) is not None
