@@ -6,19 +6,25 @@ from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdat
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.feed.live_frames import MAX_WATCHED_COUNT
 from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS
+from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.feed_messages import FramePart
 from tests.support.feed import FIXED_CAMERA, FPS, LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes, build_payload
 
 START_MINUTE = 30_000_000
+# A vehicle that appears at the left border, where it has just passed a line.
+ENTRY = [build_boxes([])] * 2 * FPS + [
+    np.array([[max(0, x - 70), 80, x, 120, 0.9, 2]], np.float32) for x in (*range(50, 70, 4), *range(70, 175, 3))
+]
+ENTRY_LAYOUT = CameraLayout((Line("gate", ((0.06, 1), (0.06, 0))),))
 
 
 class Harness:
     """One watched camera on a simulated clock."""
 
-    def __init__(self, **options):
+    def __init__(self, layout=LAYOUT, **options):
         self.time_s, self.frames, self.crossings, self.summaries = 0.01, [], [], []
-        self.pictures = []
+        self.pictures, self.layout = [], encode_message(layout)
         self.worker = ScriptedWorker(get_time_s=lambda: self.time_s, **options)
         self.collect_output()
 
@@ -30,7 +36,7 @@ class Harness:
 
     def collect_output(self, delay_s=0):
         self.time_s += delay_s
-        command = FeedCommand(60 * START_MINUTE, [LayoutUpdate("camera", 7, encode_message(LAYOUT))], ["camera"])
+        command = FeedCommand(60 * START_MINUTE, [LayoutUpdate("camera", 7, self.layout)], ["camera"])
         output = decode_message(self.worker.feed.run_command(command), FeedOutput)
         for content in output.frame_parts:
             part = decode_message(content, FramePart)
@@ -96,21 +102,24 @@ def test_a_standby_reports_nothing():
     assert not harness.frames + harness.crossings + harness.summaries
 
 
-def test_no_takeover_counts_a_crossing_twice_or_misses_one_outside_a_second():
+@pytest.mark.parametrize(
+    ("frames", "layout", "max_missed_s"), [(WALK, LAYOUT, 1), (ENTRY, ENTRY_LAYOUT, 2)], ids=["middle", "border"]
+)
+def test_no_takeover_counts_a_crossing_twice_or_misses_one_outside_a_short_interval(frames, layout, max_missed_s):
     """The first edge runs on after the takeover, and the second has run the preceding releases as hedges."""
     crossing_counts = []
     for takeover_index in range(5, 40):
-        first, second = Harness(), Harness(epoch=0)
-        first.add_frames(WALK[:takeover_index])
-        second.add_frames(WALK[:takeover_index], is_counted=False)
+        first, second = Harness(layout), Harness(layout, epoch=0)
+        first.add_frames(frames[:takeover_index])
+        second.add_frames(frames[:takeover_index], is_counted=False)
         second.worker.feed.start_stream(0, 2)
-        second.add_frames(WALK[takeover_index:])
+        second.add_frames(frames[takeover_index:])
         for harness in (first, second):
             harness.collect_output(delay_s=3)
-        assert [frame.sequence for frame in first.frames + second.frames] == list(range(1001, 1001 + len(WALK)))
+        assert [frame.sequence for frame in first.frames + second.frames] == list(range(1001, 1001 + len(frames)))
         assert all(item.session_epoch == 2 and item.first_sequence > 1000 + takeover_index for item in second.crossings)
         crossing_counts.append(len(first.crossings + second.crossings))
-    assert max(crossing_counts) == 1 and crossing_counts.count(0) <= FPS
+    assert max(crossing_counts) == 1 and crossing_counts.count(0) <= max_missed_s * FPS
 
 
 @pytest.mark.parametrize("step_s", [-60 * START_MINUTE - 1000, -61, 10**10])

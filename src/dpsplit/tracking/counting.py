@@ -23,10 +23,13 @@ _MIN_STARTING_SCORE = 0.1
 _ENDED_FRAME_COUNT, _MAX_ABSENT_FRAME_COUNT = 4, 120
 # A box is at the border within this fraction of its size and this time, if it moves at least these sizes per second.
 _BORDER_MARGIN, _BORDER_TIME_S, _MIN_BORDER_SPEED = 0.25, 0.2, 0.3
+# An object that appears in these first frames may have entered earlier, when another session or layout counted it.
+_INITIAL_FRAME_COUNT = 5
 # Boxes are clipped to the picture, so a position can lie exactly on its border. Points on the border move outwards.
 _OUTSIDE_FRACTIONS = {0.0: -0.002, 1.0: 1.002}
 
 _LAYOUT_DTYPE = build_dtype(
+    frame_count=np.int64,  # since the paths were discarded
     line_count=np.int64,
     side_count=np.int64,
     slot_bits=np.int64,  # the slots that hold a path
@@ -74,6 +77,7 @@ class TrackCounter:
     def set_layout(self, session_id: int, layout: CameraLayout, letterbox: Letterbox) -> None:
         """Replace the session's lines and zones, and forget the sides on which its tracks were."""
         record, sides = self._layouts[session_id], []
+        record["frame_count"] = 0
         for index, line in enumerate(layout.lines):
             (x0, y0), (x1, y1) = _map_points(line.points, letterbox)
             length = math.hypot(x1 - x0, y1 - y0) + 1e-9
@@ -129,7 +133,7 @@ def _move_path(path: Record, layout: Record, x: float, y: float) -> None:
 def _extend_to_border(track: Record, picture: Array, direction: int) -> tuple[float, float]:
     """Return the position at which a box at the border leaves the picture, or (`direction` -1) at which it entered.
 
-    The detector misses an object that is mostly outside. For any other box, return its position.
+    The detector misses an object that is mostly outside. For any other box, or `direction` 0, return its position.
     """
     box, velocity = track.box, (direction * track.velocity[0], direction * track.velocity[1])
     position, speed, time_s = ((box[0] + box[2]) / 2, box[3] * 1.0), math.hypot(velocity[0], velocity[1]), math.inf
@@ -145,7 +149,9 @@ def _extend_to_border(track: Record, picture: Array, direction: int) -> tuple[fl
 @compile_inline
 def _follow_track(path: Record, layout: Record, track: Record, is_new: bool) -> None:
     if is_new:
-        path.x, path.y = _extend_to_border(track, layout.picture, -1)
+        path.x, path.y = _extend_to_border(
+            track, layout.picture, -1 if layout.frame_count > _INITIAL_FRAME_COUNT else 0
+        )
         path.passed_bits, path.is_counted = 0, False
         for index in range(layout.line_count):
             path.distances[index] = _compute_distance(layout.lines[index], path.x, path.y)
@@ -227,8 +233,9 @@ def _count_frames(
         frame = tracked.frames[frame_index]
         layout = layouts[frame.session_id]
         if frame.state in (MOVED, COVERED):
-            layout.slot_bits = 0
+            layout.slot_bits = layout.frame_count = 0
             continue
+        layout.frame_count += 1
         if layout.line_count:
             rows = output.crossings[crossing_count:]
             crossing_count += _find_crossings(layout, paths[frame.session_id], tracked, frame_index, rows)
