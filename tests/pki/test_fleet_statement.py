@@ -8,6 +8,7 @@ import pytest
 import tomli_w
 from msgspec.structs import replace
 
+from dpsplit.administration import statement_publisher
 from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.settings import read_toml_file
@@ -221,6 +222,36 @@ async def test_stop_and_revocation_reach_the_edges_without_an_accountant(fleet):
     for edge in fleet.configuration.edges:
         assert "revoked" in await find_refusal(device, edge)
         assert (await read_statement(fleet, edge.name)).statement.is_offloading_stopped
+
+
+def delay_operator_polls(monkeypatch, server_name, delay_s):
+    """Return the list of the servers whose polls have ended. No timeout ends a poll but that of a minority."""
+    polled_names = []
+
+    async def poll_with_delay(runtime, endpoints):
+        await asyncio.sleep(delay_s if endpoints[0].name == server_name else 0)
+        polled_names.append(endpoints[0].name)
+        return await poll_servers(runtime, endpoints)
+
+    monkeypatch.setattr(statement_publisher, "poll_servers", poll_with_delay)
+    monkeypatch.setattr(statement_publisher, "_POLL_TIMEOUT_S", 3600)
+    return polled_names
+
+
+async def test_revocation_does_not_wait_for_a_silent_edge(fleet, monkeypatch):
+    device = await fleet.enroll_device()
+    polled_names = delay_operator_polls(monkeypatch, "edge-1", 60)
+    async with fleet.open_operator() as operator:
+        await operator.revoke_devices(["camera"])
+    assert "edge-0" in polled_names and "edge-1" not in polled_names
+    assert "revoked" in await find_refusal(device, fleet.configuration.edges[0])
+
+
+async def test_first_statement_after_a_restore_waits_for_a_slow_edge(fleet, monkeypatch):
+    await fleet.enroll_device()
+    polled_names = delay_operator_polls(monkeypatch, "edge-1", 1)
+    await statement_publisher.poll_highest_statement(fleet.deployment.build_runtime(Role.OPERATOR), restore_version=2)
+    assert "edge-1" in polled_names
 
 
 async def test_restarted_edge_answers_only_after_a_current_server_has_replied(tmp_path):

@@ -21,11 +21,12 @@ from dpsplit.administration.statement_publisher import (
     StatementChange,
     StoredStatement,
     list_servers,
+    poll_highest_statement,
     read_stored_statement,
     sign_successor,
 )
 from dpsplit.common.errors import ConflictError, InvalidInputError
-from dpsplit.common.tasks import run_concurrently, wait_with_timeout
+from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
@@ -36,10 +37,9 @@ from dpsplit.store.rollback import describe_rollback
 from dpsplit.store.statement_records import HEADER_KEY, encode_statement
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
-from dpsplit.transport.statement_relay import poll_servers, push_statement
+from dpsplit.transport.statement_relay import push_statement
 
 _CONFLICT_TIMEOUT_S = 60
-_STATEMENT_POLL_TIMEOUT_S = 2.0  # for which a compromised server can delay its own revocation
 _CONCURRENT_BATCH_COUNT = 32
 _MIN_SCAN_DEVICE_COUNT = 500
 _MAX_SHOWN_ERROR_COUNT = 5
@@ -111,7 +111,7 @@ class OperatorClient:
 
         No single one is believed: the store may have been restored, and any server may be compromised.
         """
-        await wait_with_timeout(poll_servers(self.runtime, list_servers(self.runtime)), _STATEMENT_POLL_TIMEOUT_S)
+        await poll_highest_statement(self.runtime, restore_version=self.restore_version)
         return await retry_unavailable(
             lambda: read_stored_statement(self.runtime, self.store, accepts_unverified=accepts_unverified)
         )

@@ -1,5 +1,7 @@
 """An operator's side of the fleet statement: reading the stored one, and signing its successor."""
 
+import asyncio
+import contextlib
 import hashlib
 import logging
 from collections.abc import Collection
@@ -24,10 +26,12 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store import statement_records
 from dpsplit.store.interface import ABSENT_REVISION, Store
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import poll_servers
 
 # A restore raises the store's `restore_version`. Numbers then jump past any statement that the restore has lost.
 _NUMBERS_PER_RESTORE_VERSION = 1_000_000
 _MAX_RESTORE_VERSION = 2**36  # so that no server can make an operator use up the numbers
+_POLL_TIMEOUT_S, _MINORITY_TIMEOUT_S = 2.0, 0.2
 
 _logger = logging.getLogger(__name__)
 
@@ -59,6 +63,24 @@ def list_configured_addresses(configuration: Configuration) -> tuple[ServerAddre
         for role in Role
         for endpoint in configuration.get_endpoints(role)
     )
+
+
+async def poll_highest_statement(runtime: Runtime, *, restore_version: int) -> None:
+    """Adopt the servers' highest statement. Once a majority holds it, silent servers delay a change only briefly.
+
+    A statement from before the last restore gets the whole timeout, since a single server may hold a later one.
+    """
+    servers, numbers = list_servers(runtime), list[int]()
+
+    async def poll_server(server: Endpoint) -> None:
+        numbers.extend((await poll_servers(runtime, [server])).values())
+        number = runtime.fleet.statement.number
+        if number > _compute_min_number(restore_version) and 2 * numbers.count(number) > len(servers):
+            timeout.reschedule(min(timeout.when() or 0, asyncio.get_running_loop().time() + _MINORITY_TIMEOUT_S))
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_POLL_TIMEOUT_S) as timeout:
+            await asyncio.gather(*map(poll_server, servers))
 
 
 async def read_stored_statement(runtime: Runtime, store: Store, *, accepts_unverified: bool = False) -> StoredStatement:
@@ -110,7 +132,7 @@ def sign_successor(
         is_offloading_stopped=_choose_value(change.is_offloading_stopped, previous.is_offloading_stopped),
         is_training_paused=_choose_value(change.is_training_paused, previous.is_training_paused),
     )
-    min_number = min(restore_version, _MAX_RESTORE_VERSION) * _NUMBERS_PER_RESTORE_VERSION
+    min_number = _compute_min_number(restore_version)
     is_stored = stored.signed == fleet.signed and previous.number > min_number
     if statement == previous and is_stored and not change.is_forced:
         return None
@@ -125,6 +147,10 @@ def sign_successor(
     concerns_devices = device_view != previous or not is_stored
     statement = replace(statement, number=number, device_number=number if concerns_devices else previous.device_number)
     return sign_fleet_statement(statement, revoked_devices, credentials.private_key, credentials.certificate_der)
+
+
+def _compute_min_number(restore_version: int) -> int:
+    return min(restore_version, _MAX_RESTORE_VERSION) * _NUMBERS_PER_RESTORE_VERSION
 
 
 def _choose_value(value: bool | None, default: bool) -> bool:
