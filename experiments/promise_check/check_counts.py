@@ -44,8 +44,8 @@ def check_counts(history):
     final = [flatten_answer(row[-1]) for row in history.records["counts"] if row[3] > history.final_read_s]
     history.check_item("F2 equal services", final[0] == final[1], final[0] - final[1], final[1] - final[0])
     found = collections.defaultdict(list)
-    for _, name, edge_run, incarnation, sequence in history.records["crossing"]:
-        found[name].append((edge_run, (incarnation, sequence)))
+    for _, name, _, crossing in history.records["crossing"]:
+        found[name].append(crossing)
     totals = collections.Counter()
     for name in sorted({key[0] for key in final[0]}):
         count, observed_s = (
@@ -54,11 +54,16 @@ def check_counts(history):
         )
         times_s = {(item.incarnation, item.sequence): item.time_s for item in history.transmissions[name]}
         positions = {key: (time_s + get_phase_s(name)) / CROSSING_INTERVAL_S for key, time_s in times_s.items()}
-        # Noise can give one edge a second track of a walk. Only two edges that both supply a walk count it twice.
-        found_walks = collections.Counter()
-        for edge_run in {run for run, _ in found[name]}:
-            walks = (round(positions[key] - 0.2) for run, key in found[name] if run == edge_run)
-            found_walks |= collections.Counter(walks)
+        # Noise can give one session a second track of a walk. Two sessions that both supply a walk count it twice.
+        found_walks, crossings_by_walk = collections.Counter(), collections.defaultdict(list)
+        for item in found[name]:
+            position = positions[item.incarnation, item.sequence]
+            walk = round(position - 0.2)
+            crossings_by_walk[walk].append((round((position - walk) * CROSSING_INTERVAL_S, 2), item))
+        for walk, items in crossings_by_walk.items():
+            found_walks[walk] = max(collections.Counter(item.stream_id for _, item in items).values())
+            if len(items) > 1:
+                print("several crossings in one walk, with their seconds after it:", *items, sep="\n  ")
         seconds = {int(time_s) + offset for time_s in times_s.values() for offset in (0, 1)}
         history.check_item("F2 once", count <= found_walks.total(), name, count, found_walks.total())
         history.check_item("F2 observed time", observed_s <= len(seconds) + 2, name, observed_s, len(seconds))

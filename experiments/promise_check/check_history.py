@@ -221,7 +221,7 @@ def check_results(history):
 
 
 def check_statements(history):
-    """No edge answers a release that left `STATEMENT_LIMIT_S` after the command ended. Times count from its start."""
+    """No edge answers a release that left `STATEMENT_LIMIT_S` after the command's start."""
     for words in (("revoke",), ("offloading", "stop")):
         for start_s, end_s, arguments in history.list_commands(*words):
             is_stop, resumes = "stop" in words, history.list_commands("offloading", "resume")
@@ -230,7 +230,7 @@ def check_statements(history):
             last_s = max(reply.time_s for reply in replies if not reply.status and reply.time_s < resumed_at_s)
             print(f"{arguments}: ran {end_s - start_s:.1f} s; last served release after {last_s - start_s:.1f} s")
             history.check_item(
-                "statement", last_s < end_s + STATEMENT_LIMIT_S, arguments, history.describe_time(last_s)
+                "statement", last_s < start_s + STATEMENT_LIMIT_S, arguments, history.describe_time(last_s)
             )
 
 

@@ -132,7 +132,7 @@ def initialize_runtime(runtime, *arguments, **options):
 
 
 def add_crossing(builder, crossing, *arguments):
-    append_record(crossing.device_id, "crossing", crossing.incarnation, crossing.sequence)
+    append_record(crossing.device_id, "crossing", crossing)
     _add_crossing(builder, crossing, *arguments)
 
 
