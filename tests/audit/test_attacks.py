@@ -113,6 +113,7 @@ def test_heads_in_a_video_are_found_where_they_were_drawn(tmp_path):
     centers = (appearance.released_regions[:, :2] + appearance.released_regions[:, 2:]) / 2
     is_covered = ((found.released_regions[:, :2] <= centers) & (centers <= found.released_regions[:, 2:])).all(1)
     assert (found.subject, is_covered.mean() > 0.5) == ("face", True)
+    assert np.median(np.abs(found.released_regions - appearance.released_regions).max(1)) <= 12
     write_video(tmp_path / "empty.mkv", np.full((20, 192, 256, 3), 100, np.uint8))
     with pytest.raises(InvalidInputError, match="no person or parked vehicle"):
         extract_appearances(tmp_path / "empty.mkv", appearance_count=1, duration_s=10)
