@@ -5,6 +5,7 @@ import functools
 import hashlib
 import logging
 import random
+import threading
 import weakref
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -37,6 +38,7 @@ _MAX_REFUSAL_DELAY_S = 60  # between two downloads of a version that this device
 _logger = logging.getLogger(__name__)
 # The devices of one process share each version's weights.
 _models_by_digest: weakref.WeakValueDictionary[bytes, Model] = weakref.WeakValueDictionary()
+_models_lock = threading.Lock()
 
 
 @dataclass(frozen=True)
@@ -77,10 +79,13 @@ def _verify_serving_model(
 
 
 def _verify_content(digest: bytes, build_content: Callable[[], bytes]) -> Model:
-    if (model := _models_by_digest.get(digest)) is None:
-        if hashlib.sha256(content := build_content()).digest() != digest:
-            raise InvalidInputError(f"the content of the model {digest.hex()[:12]} does not have that signed digest")
-        model = _models_by_digest[digest] = parse_model(content)
+    with _models_lock:
+        if (model := _models_by_digest.get(digest)) is None:
+            if hashlib.sha256(content := build_content()).digest() != digest:
+                raise InvalidInputError(
+                    f"the content of the model {digest.hex()[:12]} does not have that signed digest"
+                )
+            model = _models_by_digest[digest] = parse_model(content)
     return model
 
 
@@ -165,7 +170,7 @@ class ModelUpdater:
             assert response is not None
             try:
                 build_content = functools.partial(_build_content, base, response)
-                self._newest_model = _verify_content(parameters.parent_digest, build_content)
+                self._newest_model = await asyncio.to_thread(_verify_content, parameters.parent_digest, build_content)
             except InvalidInputError as error:
                 self._problems.log_problem(f"no parent for round {parameters.round_number}: {error}")
                 await asyncio.sleep(_MAX_REFUSAL_DELAY_S)

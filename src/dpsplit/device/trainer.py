@@ -80,7 +80,7 @@ class Trainer:
     ) -> None:
         self._runtime = runtime
         self._settings = runtime.configuration.rounds
-        self._spread_s = min(self._settings.interval_s / 20, _MAX_SPREAD_S)
+        self._spread_s = min(self._settings.interval_s / 10, _MAX_SPREAD_S)
         self.start_up_s = _CHILD_START_UP_S  # the part of a computation's time that precedes its arithmetic
         self._send_message = send_message
         self._take_update = take_update
