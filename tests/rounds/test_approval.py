@@ -1,6 +1,7 @@
 """Condition P7: what a device accepts, what the approver signs, and what the coordinator serves."""
 
 import asyncio
+import dataclasses
 import hashlib
 import types
 
@@ -11,7 +12,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.approval.approver import STATE_FILE_NAME, Approver, ApproverState, list_unattended_faults
-from dpsplit.approval.inspection import Inspector
+from dpsplit.approval.inspection import Inspector, _CachedAppearance
+from dpsplit.audit.appearances import render_appearance
+from dpsplit.audit.copies import AuditTarget, detect_entries
+from dpsplit.audit.galleries import render_faces
 from dpsplit.clients.approval_policy import compute_graph_digest
 from dpsplit.clients.model_file import StoredModel, write_model_file
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
@@ -21,6 +25,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_packaged_model
 from dpsplit.device.models import HeldModel, ModelUpdater, load_first_model
 from dpsplit.pki.approval_key import format_public_key, load_approval_key
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.protocol.approval import Approval, sign_approval
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
@@ -136,6 +141,18 @@ async def test_parent_of_a_round_is_fetched_and_never_loaded(edge):
     edge.response = replace(edge.response, content=TRAINED.content)
     parent = await edge.updater.fetch_parent(RoundParameters(1, 2, TRAINED.digest, 1, 1, 2, 200))
     assert (parent.digest, edge.loaded_digests, edge.updater.held.model) == (TRAINED.digest, [], PACKAGED)
+
+
+def test_cached_inputs_give_another_model_the_candidates_of_a_new_detector():
+    target = AuditTarget(load_graphs(), PACKAGED, get_profile(DEFAULT_PROFILE_NAME), {"face": render_faces(6)}, seed=0)
+    appearance = render_appearance(0, "near", 0, 3)
+    entries = _CachedAppearance(target, appearance).detect_entries(target.graphs, TRAINED)
+    assert not np.array_equal(entries[0][-1], entries[1][-1])
+    for index, frames in enumerate(entries):
+        [expected_frames] = detect_entries(
+            dataclasses.replace(target, model=TRAINED), appearance, "camera", range(index, index + 1)
+        )
+        assert [rows.tolist() for rows in frames] == [rows.tolist() for rows in expected_frames]
 
 
 def test_inspection_names_what_is_worse(inspector, monkeypatch):
