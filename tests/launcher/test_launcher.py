@@ -88,3 +88,12 @@ async def test_no_process_outlives_the_launcher(tmp_path, signal_number):
     caller.send_signal(signal_number)
     await caller.wait()
     await wait_until(lambda: not any(map(is_running, process_ids)))
+
+
+async def test_process_starts_with_the_niceness_of_its_role(tmp_path):
+    async with Launcher(ExampleProgram, [], tmp_path) as launcher:
+        launcher.niceness_by_role[Role.COORDINATOR] = 10
+        for role, increment in ((Role.EDGE, 0), (Role.DEVICE, 5), (Role.COORDINATOR, 10)):
+            process = await launcher.start_process(role, "example")
+            await process.wait_until_ready()
+            assert psutil.Process(process.process_id).nice() == min(psutil.Process().nice() + increment, 19)

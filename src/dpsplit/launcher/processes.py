@@ -112,6 +112,7 @@ class Launcher:
         on_notification: Callable[[Process, str, dict[str, Any]], None] | None = None,
     ) -> None:
         self.processes: dict[tuple[Role, str], Process] = {}  # the latest run of each name
+        self.niceness_by_role = dict.fromkeys(Role, 0) | {Role.DEVICE: _DEVICE_NICENESS}
         self._program_arguments = [f"{program_type.__module__}:{program_type.__qualname__}", *arguments]
         self._log_directory = log_directory
         self.on_notification = on_notification
@@ -141,7 +142,7 @@ class Launcher:
         """Fork the process, and return it before it is ready. An earlier run of that name must have exited."""
         is_device = role is Role.DEVICE
         process = Process(role, name, self._log_directory / ("devices.log" if is_device else f"{role}-{name}.log"))
-        request = StartRequest(next(self._tokens), role, name, str(process.log_path), is_device * _DEVICE_NICENESS)
+        request = StartRequest(next(self._tokens), role, name, str(process.log_path), self.niceness_by_role[role])
         if not self._reader_task.done():
             self.processes[role, name] = self._processes_by_token[request.token] = process
             self._server.send_message(request)

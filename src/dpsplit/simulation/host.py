@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from dpsplit.common.errors import DpsplitError
+from dpsplit.common.parallel import count_cores
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.launcher import fork_server
 from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME, OPERATOR_NAME
@@ -45,6 +46,10 @@ _DEVICE_STOP_TIMEOUT_S = 120
 _LAST_RESULT_DELAY_S = 0.5
 _STATE_INTERVAL_S = 2
 _LEADER_POLL_INTERVAL_S = 0.2
+# In a deployment, these servers take no core from a frame. Here they yield to the frames, unless those alone could
+# fill the host and starve them (journal/other-districts-rate.md).
+_NICENESS_BY_ROLE = {Role.STORE: 5, Role.ACCOUNTANT: 5, Role.FEED: 5, Role.COORDINATOR: 10, Role.AGGREGATION_HELPER: 10}
+_MAX_FRAMES_PER_CORE_S = 50
 
 
 class Host:
@@ -84,6 +89,8 @@ class Host:
             self._names_by_process[Role.OPERATOR, APPROVER_NAME] = []
         arguments = [str(layout.output_directory), str(layout.data_directory), str(len(self._devices))]
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
+        if 0 < sum(device.fps for device in self._devices) <= _MAX_FRAMES_PER_CORE_S * count_cores():
+            self._launcher.niceness_by_role |= _NICENESS_BY_ROLE
         self._controllers = {
             (role, name): ProcessController(
                 self._launcher, role, name, [configuration.get_data_directory(role, each) for each in member_names]
