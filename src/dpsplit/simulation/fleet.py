@@ -3,15 +3,14 @@
 import itertools
 import math
 import random
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.scenario import Fault, Scenario
 
-# A process of precomputed devices uses about a third of a core. A district has enough for a fault to select a fraction.
-_FRAMES_PER_PROCESS_S, _MAX_DEVICES_PER_PROCESS, _MIN_PROCESS_COUNT = 600, 100, 10
-# Devices share a capture time only in a fleet that would otherwise have more than `_MAX_PHASE_COUNT` of them.
-_MAX_RUN_DEVICE_COUNT, _MAX_PHASE_COUNT = 16, 1000
+# A denser process has warmer caches. Its frames and its rounds together use under half of a core.
+_FRAMES_PER_PROCESS_S, _FRAMES_PER_ROUND, _MAX_DEVICES_PER_PROCESS = 1500, 300, 100
+_MIN_FAULT_PROCESS_COUNT = 10  # of a district in which a fault selects a fraction of the processes
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,20 +35,15 @@ class DeviceProcessPlan:
     devices: tuple[DevicePlan, ...]
 
 
-def _group_precomputed_devices(plans: list[DevicePlan], fps: float) -> list[DeviceProcessPlan]:
-    """Assign runs of devices with one phase, so that each wake-up of a process repeats one step with warm caches."""
-    process_count = max(
-        math.ceil(len(plans) / min(_FRAMES_PER_PROCESS_S / fps, _MAX_DEVICES_PER_PROCESS)), _MIN_PROCESS_COUNT
-    )
-    groups: list[list[DevicePlan]] = [[] for _ in range(process_count)]
-    run_device_count = min(1 + len(plans) // _MAX_PHASE_COUNT, _MAX_RUN_DEVICE_COUNT)
-    run_count = min(process_count * math.ceil(len(plans) / process_count / run_device_count), len(plans))
-    run_phases_s: dict[int, float] = {}
-    for rank, plan in enumerate(sorted(plans, key=lambda plan: plan.phase_s)):
-        run_index = rank * run_count // len(plans)
-        phase_s = run_phases_s.setdefault(run_index, plan.phase_s)
-        groups[run_index % process_count].append(replace(plan, phase_s=phase_s))
-    return [DeviceProcessPlan(group[0].device_id, tuple(group)) for group in groups if group]
+def _group_precomputed_devices(plans: list[DevicePlan], scenario: Scenario, district: int) -> list[DeviceProcessPlan]:
+    """Assign the devices in turn by phase, so that each process's captures are spread evenly."""
+    frame_rate = sum(plan.fps + _FRAMES_PER_ROUND / scenario.cluster.round_interval_s for plan in plans)
+    process_count = math.ceil(max(frame_rate / _FRAMES_PER_PROCESS_S, len(plans) / _MAX_DEVICES_PER_PROCESS))
+    if any(fault.district == district for fault in scenario.faults):
+        process_count = max(process_count, _MIN_FAULT_PROCESS_COUNT)
+    plans = sorted(plans, key=lambda plan: plan.phase_s)
+    groups = (tuple(plans[index::process_count]) for index in range(process_count))
+    return [DeviceProcessPlan(group[0].device_id, group) for group in groups if group]
 
 
 class Fleet:
@@ -82,14 +76,12 @@ class Fleet:
             for index, district in enumerate(districts)
         ]
         self.processes: list[DeviceProcessPlan] = []
-        for _, district_devices in itertools.groupby(self.devices, lambda device: device.district):
+        for district, district_devices in itertools.groupby(self.devices, lambda device: device.district):
             plans = list(district_devices)
             full_plans = (plan for plan in plans if not plan.is_precomputed)
             while devices := tuple(itertools.islice(full_plans, settings.devices_per_process)):
                 self.processes.append(DeviceProcessPlan(devices[0].device_id, devices))
-            self.processes += _group_precomputed_devices(
-                [plan for plan in plans if plan.is_precomputed], precomputed_fps
-            )
+            self.processes += _group_precomputed_devices([plan for plan in plans if plan.is_precomputed], scenario, district)
         # Hosts get processes in turn, so this order gives each the same share of both kinds.
         self.processes.sort(key=lambda process: process.devices[0].is_precomputed)
 
