@@ -10,7 +10,7 @@ from dpsplit.detector.graphs import Graphs, load_graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.camera_state import CameraStateMachine, FrameDetector, SourceKind
-from dpsplit.device.driver import Driver, lock_device_key
+from dpsplit.device.driver import CallLater, Driver, lock_device_key
 from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.model_work import ModelWork, UpdateRunner
 from dpsplit.device.models import load_first_model
@@ -35,12 +35,15 @@ class Device:
         graphs: Graphs | None = None,
         run_update: UpdateRunner | None = None,
         create_detector: Callable[[Graphs, Model, CameraView], FrameDetector] = CameraDetector,
+        call_later: CallLater | None = None,
     ) -> None:
         graphs = graphs or load_graphs(runtime.configuration.model.graph_directory)
         held, self.detector = load_first_model(runtime, lambda model: create_detector(graphs, model, camera.view))
         self._runtime = runtime
         self._tick_s = 0.0
-        self.driver = Driver(runtime, camera, held, home_edge=home_edge, send_message=self._send_to_camera)
+        self.driver = Driver(
+            runtime, camera, held, home_edge=home_edge, send_message=self._send_to_camera, call_later=call_later
+        )
         self.camera = CameraStateMachine(
             self.detector,
             runtime.configuration.privacy.build_profile(),

@@ -7,6 +7,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterator
+from typing import Protocol
 
 from dpsplit.common.errors import ConflictError, DpsplitError, FencedError
 from dpsplit.common.events import Event, Ready
@@ -28,6 +29,13 @@ _POLL_INTERVAL_S, _MODEL_POLL_INTERVAL_S = 0.02, 0.5
 _LOCAL_MESSAGE_DELAY_S = 3.0
 
 _logger = logging.getLogger(__name__)
+
+
+class Cancellable(Protocol):
+    def cancel(self) -> None: ...
+
+
+CallLater = Callable[[float, Callable[[], None]], Cancellable]
 
 
 @contextlib.contextmanager
@@ -63,14 +71,15 @@ class Driver:
         home_edge: str,
         send_message: Callable[[object], None],
         read_messages: Callable[[], None] = lambda: None,
+        call_later: CallLater | None = None,
     ) -> None:
         self._runtime = runtime
         self._send_message = send_message
         self._read_messages = read_messages
         self._model_check: link_messages.ModelChecked | None = None
         self._update: link_messages.UpdateComputed | None = None
-        self._loop = asyncio.get_running_loop()
-        self._timer: asyncio.TimerHandle | None = None
+        self._call_later: CallLater = call_later or asyncio.get_running_loop().call_later
+        self._timer: Cancellable | None = None
         self._timer_s = math.inf
         self._offloaded_at_s = time.monotonic()
         self._logged_reasons: set[Reason] = set()
@@ -152,7 +161,7 @@ class Driver:
                 self._timer.cancel()
             self._timer_s = timer_s
             if timer_s < math.inf:
-                self._timer = self._loop.call_later(timer_s - time.monotonic(), self._expire_timer)
+                self._timer = self._call_later(timer_s - time.monotonic(), self._expire_timer)
 
     def handle_message(self, message: object) -> None:
         match message:

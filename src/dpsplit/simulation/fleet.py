@@ -81,7 +81,9 @@ class Fleet:
             full_plans = (plan for plan in plans if not plan.is_precomputed)
             while devices := tuple(itertools.islice(full_plans, settings.devices_per_process)):
                 self.processes.append(DeviceProcessPlan(devices[0].device_id, devices))
-            self.processes += _group_precomputed_devices([plan for plan in plans if plan.is_precomputed], scenario, district)
+            self.processes += _group_precomputed_devices(
+                [plan for plan in plans if plan.is_precomputed], scenario, district
+            )
         # Hosts get processes in turn, so this order gives each the same share of both kinds.
         self.processes.sort(key=lambda process: process.devices[0].is_precomputed)
 

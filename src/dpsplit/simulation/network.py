@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.device.driver import CallLater
 from dpsplit.protocol.messages import SessionTicket
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.scenario import NetworkSettings
@@ -24,30 +25,6 @@ async def wait_until_linked(table: FaultTable, row: int, peer_row: int) -> None:
         await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
 
 
-class _DelayLine:
-    """Delays the datagrams of one pass of the event loop by one drawn round trip, so that they share a timer."""
-
-    def __init__(self, loop: asyncio.AbstractEventLoop, round_trip_s: float, jitter_s: float) -> None:
-        self._loop, self._round_trip_s, self._jitter_s = loop, round_trip_s, jitter_s
-        self._batch: list[tuple[Callable[[bytes], None], bytes]] = []
-
-    def delay_message(self, transmit: Callable[[bytes], None], plaintext: bytes) -> None:
-        if not self._batch:
-            self._loop.call_soon(self._start_timer)
-        self._batch.append((transmit, plaintext))
-
-    def _start_timer(self) -> None:
-        def transmit_batch() -> None:
-            for transmit, plaintext in batch:
-                transmit(plaintext)
-
-        batch, self._batch = self._batch, []
-        self._loop.call_later(_draw_delay_s(self._round_trip_s, self._jitter_s), transmit_batch)
-
-
-_get_delay_line = functools.lru_cache(maxsize=1)(_DelayLine)  # the devices of a process share it
-
-
 def _draw_delay_s(round_trip_s: float, jitter_s: float) -> float:
     return round_trip_s + jitter_s * random.random()
 
@@ -59,9 +36,15 @@ class SimulatedNetwork(Network):
     """
 
     def __init__(
-        self, table: FaultTable, row: int, server_rows: Mapping[str, int], latency: NetworkSettings | None
+        self,
+        table: FaultTable,
+        row: int,
+        server_rows: Mapping[str, int],
+        latency: NetworkSettings | None,
+        call_later: CallLater | None = None,
     ) -> None:
         self._table = table
+        self.call_later = call_later
         self._row = row
         self._server_rows = server_rows
         self._is_device = latency is not None
@@ -145,19 +128,18 @@ class _DelayedChannel:
         self._network = network
         self._server_row = server_row
         self._channel = channel
-        self._loop = asyncio.get_running_loop()
-        self._delay_line = _get_delay_line(self._loop, *network.delays_s) if any(network.delays_s) else None
+        self._call_later: CallLater = network.call_later or asyncio.get_running_loop().call_later
         self._is_closed = False
 
     def send_message(self, plaintext: bytes) -> None:
         network = self._network
-        if delay_s := network.queue_bytes(
+        queue_s = network.queue_bytes(
             self._server_row, len(plaintext), is_request=True, max_delay_s=_MAX_DATAGRAM_QUEUE_S
-        ):
-            if delay_s <= _MAX_DATAGRAM_QUEUE_S:
-                self._loop.call_later(delay_s + _draw_delay_s(*network.delays_s), self._transmit_message, plaintext)
-        elif self._delay_line is not None:
-            self._delay_line.delay_message(self._transmit_message, plaintext)
+        )
+        if queue_s > _MAX_DATAGRAM_QUEUE_S:
+            return
+        if delay_s := queue_s + _draw_delay_s(*network.delays_s):
+            self._call_later(delay_s, functools.partial(self._transmit_message, plaintext))
         else:
             self._transmit_message(plaintext)
 

@@ -41,6 +41,7 @@ from dpsplit.simulation.precomputed import PrecomputedDetector, observe_clip
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
+from dpsplit.simulation.timer_wheel import MIN_RESOLUTION_S, TimerWheel
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
 from dpsplit.transport.runtime import Runtime
 
@@ -48,6 +49,7 @@ FAULT_TRIGGERED = "fault_triggered"
 START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
+_PRECOMPUTED_RESOLUTION_S = 0.005
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
 _CONTROLLER_EVENT_TYPES = (CostChosen, ScoresObserved, StatusObserved)  # recorded only for a few full devices
 # The events that the runner follows, with the values that it needs of each.
@@ -107,6 +109,7 @@ class SimulationProgram:
             return
         device_memory.limit_threads()
         plans = self._devices_by_process[name]
+        self._timers = TimerWheel(_PRECOMPUTED_RESOLUTION_S if plans[0].is_precomputed else MIN_RESOLUTION_S)
         online_barrier = asyncio.Barrier(len(plans))
         await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
 
@@ -151,7 +154,8 @@ class SimulationProgram:
                     os.killpg(0, signal.SIGSTOP if fault.action is Action.PAUSE else signal.SIGKILL)
 
         latency = self._scenario.network if role is Role.DEVICE else None
-        network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, latency))
+        call_later = self._timers.call_later if is_precomputed else None
+        network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, latency, call_later))
         get_wall_time_s = functools.partial(self._table.get_wall_time_s, row, self._scenario.duration_s)
         return Runtime(self._configuration, role, name, network, get_wall_time_s, on_event=on_event), recorder
 
@@ -191,6 +195,7 @@ class SimulationProgram:
             create_detector=CameraDetector
             if clip_index is None
             else functools.partial(PrecomputedDetector, self._clip_draws[clip_index], scene),
+            call_later=self._timers.call_later if plan.is_precomputed else None,
         )
 
         if self._scenario.fleet.has_steady_grants:
@@ -208,7 +213,7 @@ class SimulationProgram:
         async def capture_frames() -> None:
             while math.isinf(self._table.header.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
                 await asyncio.sleep(START_POLL_INTERVAL_S)
-            camera = SimulatedCamera(scene, recorder, submit_frame, self._shedder, phase_s=plan.phase_s, fps=fps)
+            camera = SimulatedCamera(scene, recorder, submit_frame, self._shedder, self._timers, plan.phase_s, fps)
             await camera.capture_frames(self._table.header.start_monotonic_s, self._scenario.duration_s)
 
         with contextlib.suppress(asyncio.CancelledError):

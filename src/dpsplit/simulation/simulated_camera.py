@@ -15,9 +15,8 @@ from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import BankCamera
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import NetworkSettings
+from dpsplit.simulation.timer_wheel import TimerWheel
 
-# The event loop rounds a delay to whole milliseconds, and a frame must not be handed over before its capture time.
-_TIMER_RESOLUTION_S = 0.001
 # Shedding starts when over a tenth of the captures wait for a quarter of the slack: a frame waits about four times.
 _ONSET_SLACK_FRACTION, _ONSET_CAPTURE_FRACTION = 1 / 4, 0.1
 # It then holds the mean wait at this share of the slack.
@@ -78,6 +77,7 @@ class SimulatedCamera:
     recorder: Recorder
     submit_frame: Callable[[Frame], None]
     shedder: LoadShedder
+    timers: TimerWheel
     phase_s: float
     fps: float
 
@@ -90,28 +90,45 @@ class SimulatedCamera:
                 self.recorder.record_skipped_frames(index, skipped_count)
             return skipped_count
 
+        def schedule_capture() -> None:
+            if index < frame_count:
+                delay_s = start_monotonic_s + self.phase_s + index / self.fps - time.monotonic()
+                self.timers.call_later(delay_s, capture_frame)
+            else:
+                completion.set_result(None)
+
+        def capture_frame() -> None:
+            nonlocal index
+            if completion.done():
+                return
+            try:
+                now_s = time.monotonic()
+                is_shed = self.shedder.decide_skip(now_s - self.timers.due_at_s)
+                is_expired = now_s > start_monotonic_s + self.phase_s + index / self.fps + DEADLINE_MS / 1000
+                if not (skipped_count := skip_expired_frames() if is_expired else 0):
+                    if is_shed:
+                        self.recorder.record_skipped_frames(index, 1)
+                    else:
+                        self._submit_frame(index, start_monotonic_s)
+                index += skipped_count or 1
+                schedule_capture()
+            except Exception as error:
+                completion.set_exception(error)
+
         index, frame_count = map(self._count_frames_before, (time.monotonic() - start_monotonic_s, duration_s))
+        completion = asyncio.get_running_loop().create_future()
         try:
-            while index < frame_count:
-                timestamp_s = self.phase_s + index / self.fps
-                captured_at_s = start_monotonic_s + timestamp_s
-                await asyncio.sleep(captured_at_s - time.monotonic() + _TIMER_RESOLUTION_S)
-                if (delay_s := time.monotonic() - captured_at_s) < 0:
-                    continue
-                is_shed = self.shedder.decide_skip(delay_s)
-                if delay_s > DEADLINE_MS / 1000 and (skipped_count := skip_expired_frames()):
-                    index += skipped_count
-                    continue
-                if is_shed:
-                    self.recorder.record_skipped_frames(index, 1)
-                else:
-                    clip, position = self.scene.clip, self.scene.locate_frame(get_scene_index(timestamp_s))
-                    frame = Frame(index, timestamp_s, captured_at_s, clip.frames[position], clip.labels[position])
-                    self.recorder.record_capture(frame, clip.ignore_regions[position])
-                    self.submit_frame(frame)
-                index += 1
+            schedule_capture()
+            await completion
         finally:
             skip_expired_frames()
+
+    def _submit_frame(self, index: int, start_monotonic_s: float) -> None:
+        timestamp_s = self.phase_s + index / self.fps
+        clip, position = self.scene.clip, self.scene.locate_frame(get_scene_index(timestamp_s))
+        frame = Frame(index, timestamp_s, start_monotonic_s + timestamp_s, clip.frames[position], clip.labels[position])
+        self.recorder.record_capture(frame, clip.ignore_regions[position])
+        self.submit_frame(frame)
 
     def _count_frames_before(self, time_s: float) -> int:
         return max(0, math.ceil((time_s - self.phase_s) * self.fps))
