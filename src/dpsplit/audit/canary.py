@@ -6,7 +6,6 @@ with probability below 1e-60 per position.
 """
 
 import base64
-import collections
 import io
 import re
 import zlib
@@ -58,9 +57,8 @@ def _may_contain_array(data: bytes) -> bool:
     if len(data) > _MAX_DATAGRAM_SIZE_BYTES:
         return True
     words = memoryview(data)[: len(data) // 8 * 8].cast("Q").tolist()
-    if len(set(words)) > len(words) - 2:
-        return False
-    return sum(count > 1 for count in collections.Counter(words).values()) > 1
+    repetition_count = len(words) - len(set(words))
+    return repetition_count > 1 and repetition_count >= words.count(words[-1])  # the last word may be padding
 
 
 def _find_pixel_stride(data: bytes) -> int | None:

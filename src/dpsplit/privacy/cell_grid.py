@@ -38,8 +38,11 @@ def compute_sizes(log_shapes: NDArray[np.floating]) -> NDArray[np.floating]:
 
 def compute_dither(sequence: int | NDArray[np.uint64]) -> NDArray[np.float64]:
     """Return the grid's public offset in cells, along a last axis. It decorrelates the frames' quantisation errors."""
-    fractions = (np.asarray(sequence, np.uint64)[..., None] * _DITHER_INCREMENTS).astype(np.uint32)
-    return fractions.astype(np.float64) * 2.0**-32
+    return (np.asarray(sequence, np.uint64)[..., None] * _DITHER_INCREMENTS).astype(np.uint32) * 2.0**-32
+
+
+def _clip(value: float, max_value: float) -> float:
+    return (value if value < max_value else max_value) if value > 0 else 0
 
 
 class CellGrid:
@@ -49,24 +52,34 @@ class CellGrid:
         if not log_aspects or not all(abs(value) <= MAX_LOG_ASPECT for value in log_aspects):
             raise ValueError(f"log_aspects must have one value within {MAX_LOG_ASPECT} per class, got {log_aspects}")
         self.class_count = len(log_aspects)
-        self._min_shapes = np.array([(_MIN_LOG_EXTENT, value - SHAPE_STEPS[1]) for value in log_aspects])
+        min_shapes = np.array([(_MIN_LOG_EXTENT, value - SHAPE_STEPS[1]) for value in log_aspects])
         self.class_indexes, *shape_indexes = np.indices((self.class_count, *_SHAPE_COUNTS)).reshape(3, -1)
-        self.shapes = self._min_shapes[self.class_indexes] + np.column_stack(shape_indexes) * SHAPE_STEPS
+        self.shapes = min_shapes[self.class_indexes] + np.column_stack(shape_indexes) * SHAPE_STEPS
         self.strides = np.maximum(_RELATIVE_STRIDE * compute_sizes(self.shapes), _MIN_STRIDE)
         self.position_counts = np.ceil(FRAME_SIZE / self.strides).astype(np.intp) + 1  # columns and rows
         cell_counts = self.position_counts.prod(1)
         self.start_indexes, self.cell_count = np.cumsum(cell_counts) - cell_counts, int(cell_counts.sum())
+        self._min_shapes: list[list[float]] = min_shapes.tolist()
+        columns = self.start_indexes, self.position_counts[:, 0], *self.strides.T
+        self._anchor_rows = list(zip(*(column.tolist() for column in columns), strict=True))
 
     def encode_states(self, states: States, class_indexes: NDArray[np.intp], sequence: int) -> NDArray[np.intp]:
-        """Return the cell of each finite state. A state beyond the grid gets the nearest cell."""
-        dither = compute_dither(sequence)
-        shape_steps = (states[:, 2:] - self._min_shapes[class_indexes]) / SHAPE_STEPS + dither[2:]
-        anchors = np.ravel_multi_index(
-            (class_indexes, *shape_steps.astype(np.intp).T), (self.class_count, *_SHAPE_COUNTS), "clip"
-        )
-        positions = np.minimum(np.maximum(states[:, :2], 0), FRAME_SIZE)
-        columns, rows = (positions / self.strides[anchors] + dither[:2]).astype(np.intp).T
-        return self.start_indexes[anchors] + rows * self.position_counts[anchors, 0] + columns
+        """Return the cell of each state. A state beyond the grid gets the nearest cell, and NaN the first one.
+
+        For the few objects of one frame, this loop takes a third of the time of NumPy's operations.
+        """
+        x_dither, y_dither, extent_dither, aspect_dither = compute_dither(sequence).tolist()
+        (extent_step, aspect_step), (extent_count, aspect_count), cells = SHAPE_STEPS.tolist(), _SHAPE_COUNTS, []
+        for (x, y, log_extent, log_aspect), class_index in zip(states.tolist(), class_indexes.tolist(), strict=True):
+            class_index = int(_clip(class_index, self.class_count - 1))
+            min_extent, min_aspect = self._min_shapes[class_index]
+            extent_index = int(_clip((log_extent - min_extent) / extent_step + extent_dither, extent_count - 1))
+            aspect_index = int(_clip((log_aspect - min_aspect) / aspect_step + aspect_dither, aspect_count - 1))
+            anchor = (class_index * extent_count + extent_index) * aspect_count + aspect_index
+            start_index, column_count, x_stride, y_stride = self._anchor_rows[anchor]
+            row = int(_clip(y, FRAME_HEIGHT) / y_stride + y_dither)
+            cells.append(start_index + row * column_count + int(_clip(x, FRAME_WIDTH) / x_stride + x_dither))
+        return np.array(cells, np.intp)
 
     def decode_cells(self, cell_indexes: NDArray[np.intp], sequence: int) -> tuple[States, NDArray[np.intp]]:
         """Return the state at the middle of each cell, and its anchor."""

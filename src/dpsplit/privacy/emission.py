@@ -34,6 +34,7 @@ MAX_CANDIDATE_COUNT = 160
 SCORE_RANGE = (0.25, 0.65)  # the emission probability rises from 0 to 1
 OVERLAP_RANGE = (0.45, 0.7)  # the probability that two candidates compete rises from 0 to 1
 _SMALL_EXTENT = 10  # The grid hardly separates smaller objects, so their share of a full clip falls steeply.
+_NO_CELLS = np.full(MAX_CELL_COUNT, NO_CELL, np.int32)
 _MAX_CORNERS = np.array((FRAME_WIDTH, FRAME_HEIGHT) * 2)
 
 
@@ -106,12 +107,13 @@ def draw_objects(observation: Observation) -> EmittedObjects:
 
 
 def encode_objects(objects: EmittedObjects, *, layout: ReleaseLayout, sequence: int) -> CleanCells:
-    cells, start = np.full(MAX_CELL_COUNT, NO_CELL, np.int32), int(sequence % STATUS_INTERVAL == 0)
+    cells, start = _NO_CELLS.copy(), int(sequence % STATUS_INTERVAL == 0)
     if start:
         cells[0] = layout.grid.cell_count + objects.status
     if count := min(len(objects.states), MAX_CELL_COUNT - start):
-        class_indexes = np.minimum(objects.class_indexes[:count], layout.grid.class_count - 1)
-        cells[start : start + count] = layout.grid.encode_states(objects.states[:count], class_indexes, sequence)
+        cells[start : start + count] = layout.grid.encode_states(objects.states, objects.class_indexes, sequence)[
+            :count
+        ]
     return cells
 
 

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.privacy.cell_grid import CellGrid
-from dpsplit.privacy.levels import Level, build_levels
+from dpsplit.privacy.levels import MAX_CELL_COUNT, Level, build_levels
 
 # A release whose sequence number is a multiple of this has one status cell, inside the same clip as its boxes.
 STATUS_INTERVAL = 8
@@ -28,6 +28,7 @@ class ReleaseLayout:
         self.log_aspects = log_aspects
         self.grid = CellGrid(log_aspects)
         self.cell_count = self.grid.cell_count + STATUS_COUNT
+        self.missed_cells = np.full(MAX_CELL_COUNT, self.cell_count, np.int32)
         self.levels = build_levels(self.cell_count + 1)
         self.max_payload_size_bytes = max(level.payload_size_bytes for level in self.levels.values())
         self.index_dtype = self.levels[min(self.levels)].index_dtype

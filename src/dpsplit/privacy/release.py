@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.privacy.layout import ReleaseLayout
-from dpsplit.privacy.levels import MAX_CELL_COUNT, Level
+from dpsplit.privacy.levels import Level
 from dpsplit.privacy.randomness import draw_bytes, draw_uniforms
 
 # `MAX_CELL_COUNT` cell indexes, of which the clip keeps the first ones. An index outside the grid is no cell.
@@ -36,10 +36,11 @@ def create_release(clean_cells: CleanCells | None, *, cost: int, layout: Release
 
     None stands for a missed tick, whose payload holds decoys only. It takes the same operations.
     """
-    level, missed_cells = layout.get_level(cost), np.full(MAX_CELL_COUNT, layout.cell_count, np.int32)
+    level, missed_cells = layout.get_level(cost), layout.missed_cells
     cell_indexes = sample_cells(missed_cells if clean_cells is None else clean_cells, level)
-    is_sent = cell_indexes < layout.cell_count
-    return Release(encode_payload(cell_indexes[is_sent], level), cost, not is_sent.all(), _CONSTRUCTION_TOKEN)
+    sent_indexes = cell_indexes[cell_indexes < layout.cell_count]
+    reports_miss = len(sent_indexes) < len(cell_indexes)
+    return Release(encode_payload(sent_indexes, level), cost, reports_miss, _CONSTRUCTION_TOKEN)
 
 
 def sample_cells(clean_cells: CleanCells, level: Level) -> NDArray[np.intp]:
@@ -60,6 +61,4 @@ def encode_payload(cell_indexes: NDArray[np.intp], level: Level) -> bytes:
     """Fill the level's slots. About one release in 200 has more cells than slots, and keeps a random subset."""
     if len(cell_indexes) > level.slot_count:
         cell_indexes = np.sort(cell_indexes[draw_uniforms(len(cell_indexes)).argsort()[: level.slot_count]])
-    slots = np.full(level.slot_count, -1)
-    slots[: len(cell_indexes)] = cell_indexes
-    return slots.astype(level.index_dtype).tobytes()
+    return cell_indexes.astype(level.index_dtype).tobytes().ljust(level.payload_size_bytes, b"\xff")
