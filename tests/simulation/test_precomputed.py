@@ -20,7 +20,8 @@ def test_precomputed_devices_share_processes_and_a_fault_selects_its_fraction_of
     assert [len(plan.devices) for plan in fleet.processes if not all(d.is_precomputed for d in plan.devices)] == [
         1
     ] * 100
-    assert len(fleet.processes) - 100 in (98, 99)  # 3,900 devices in two districts, up to 40 per process
+    assert len(fleet.processes) - 100 in (41, 42)  # 3,900 devices in two districts, up to 96 per process
+    assert len({device.phase_s for process in fleet.processes for device in process.devices}) == 4000
     targets = [device for process in fleet.select_processes(scenario.faults[0], 0) for device in process.devices]
     assert len(targets) == pytest.approx(600, rel=0.1)
     assert sum(not device.is_precomputed for device in targets) == pytest.approx(15, abs=4)

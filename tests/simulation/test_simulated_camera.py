@@ -10,6 +10,7 @@ from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.monitor import follow_idle_time
 from dpsplit.simulation.scenario import NetworkSettings
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera
+from dpsplit.simulation.timer_wheel import TimerWheel
 
 HOST_FRAME_RATE = 1000
 
@@ -70,7 +71,7 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
         if len(frames) == 1:
             time.sleep(1)
 
-    camera = SimulatedCamera(scene, recorder, submit_frame, shedder, phase_s=0.1, fps=5)
+    camera = SimulatedCamera(scene, recorder, submit_frame, shedder, TimerWheel(0.005), phase_s=0.1, fps=5)
     start_s = time.monotonic() + 0.5
     await camera.capture_frames(start_s, 2)
     assert recorder.skipped_indexes
@@ -78,3 +79,30 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
     for frame in frames:
         assert frame.captured_at_s == pytest.approx(start_s + 0.1 + frame.index / 5, abs=1e-6)
         assert np.array_equal(frame.pixels, scene.get_frame(round(frame.timestamp_s * 15)))
+
+
+async def test_error_in_a_frame_ends_the_capture(shedder):
+    def submit_frame(frame):
+        raise ValueError("invalid frame")
+
+    scene = build_frame_bank([CameraKind()], seed=0, frame_count=2)[0]
+    camera = SimulatedCamera(scene, ListRecorder(), submit_frame, shedder, TimerWheel(0.005), phase_s=0, fps=10)
+    with pytest.raises(ValueError, match="invalid frame"):
+        await camera.capture_frames(time.monotonic(), 60)
+
+
+async def test_timer_wheel_runs_each_uncancelled_timer_once_and_never_early():
+    wheel, expiries, has_finished = TimerWheel(0.005), [], asyncio.Event()
+    for index in range(200):
+        due_at_s = time.monotonic() + index / 5000
+        timer = wheel.call_later(
+            index / 5000, lambda args=(index, due_at_s): expiries.append((*args, time.monotonic()))
+        )
+        if index % 2:
+            timer.cancel()
+        if index == 100:
+            wheel.call_later(index / 5000, lambda: 1 / 0)
+    wheel.call_later(0.1, has_finished.set)
+    await has_finished.wait()
+    assert sorted(index for index, _, _ in expiries) == list(range(0, 200, 2))
+    assert all(time_s >= due_at_s for _, due_at_s, time_s in expiries)

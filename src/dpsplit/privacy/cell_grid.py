@@ -38,7 +38,8 @@ def compute_sizes(log_shapes: NDArray[np.floating]) -> NDArray[np.floating]:
 
 def compute_dither(sequence: int | NDArray[np.uint64]) -> NDArray[np.float64]:
     """Return the grid's public offset in cells, along a last axis. It decorrelates the frames' quantisation errors."""
-    return (np.asarray(sequence, np.uint64)[..., None] * _DITHER_INCREMENTS).astype(np.uint32) * 2.0**-32
+    fractions = (np.asarray(sequence, np.uint64)[..., None] * _DITHER_INCREMENTS).astype(np.uint32)
+    return fractions.astype(np.float64) * 2.0**-32
 
 
 def _clip(value: float, max_value: float) -> float:

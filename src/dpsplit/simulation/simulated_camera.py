@@ -83,6 +83,8 @@ class SimulatedCamera:
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
+        index, frame_count = map(self._count_frames_before, (time.monotonic() - start_monotonic_s, duration_s))
+        completion = asyncio.get_running_loop().create_future()
 
         def skip_expired_frames() -> int:
             expired_count = self._count_frames_before(time.monotonic() - start_monotonic_s - DEADLINE_MS / 1000)
@@ -115,8 +117,6 @@ class SimulatedCamera:
             except Exception as error:
                 completion.set_exception(error)
 
-        index, frame_count = map(self._count_frames_before, (time.monotonic() - start_monotonic_s, duration_s))
-        completion = asyncio.get_running_loop().create_future()
         try:
             schedule_capture()
             await completion
