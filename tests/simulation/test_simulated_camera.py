@@ -81,6 +81,21 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
         assert np.array_equal(frame.pixels, scene.get_frame(round(frame.timestamp_s * 15)))
 
 
+async def test_only_captures_count_as_cpu_time_of_frames(tmp_path, monkeypatch):
+    table, cpu_times_s = FaultTable.create(tmp_path / "table", [Role.DEVICE]), []
+    monkeypatch.setattr(time, "thread_time", lambda: sum(cpu_times_s))
+    recorder, shedder = ListRecorder(), LoadShedder(table, HOST_FRAME_RATE, NetworkSettings())
+
+    def submit_frame(frame):
+        cpu_times_s.append(1)
+        asyncio.get_running_loop().call_soon(cpu_times_s.append, 100)
+
+    scene = build_frame_bank([CameraKind()], seed=0, frame_count=2)[0]
+    camera = SimulatedCamera(scene, recorder, submit_frame, shedder, TimerWheel(0.005), phase_s=0.1, fps=10)
+    await camera.capture_frames(time.monotonic(), 0.6)
+    assert table.header.frame_cpu_s == cpu_times_s.count(1)
+
+
 async def test_error_in_a_frame_ends_the_capture(shedder):
     def submit_frame(frame):
         raise ValueError("invalid frame")

@@ -21,7 +21,7 @@ class _Header(ctypes.Structure):
     _fields_ = (
         ("start_monotonic_s", ctypes.c_double),  # time 0 on this host's clock; infinite until every process is ready
         ("overload_level", ctypes.c_double),  # the state of `LoadShedder`, which all cameras of the host share
-        ("frame_cpu_s", ctypes.c_double),  # of all devices' event loops; a concurrent addition may be lost
+        ("frame_cpu_s", ctypes.c_double),  # of all devices' captures; a concurrent addition may be lost
         ("can_skipping_help", ctypes.c_bool),  # the cores were recently saturated, to a large part by frames
     )
 

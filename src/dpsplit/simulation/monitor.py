@@ -24,7 +24,7 @@ from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX
 _PROGRESS_INTERVAL_S = 1
 _IDLE_INTERVAL_S = 0.2
 # Skipping frames shortens no wait while cores are idle, or while other programs or the servers are what fills them.
-_MAX_IDLE_FRACTION, _MIN_FRAME_CPU_FRACTION = 0.15, 0.3
+_MAX_IDLE_FRACTION, _MIN_FRAME_CPU_FRACTION = 0.15, 0.2
 _SAMPLE_INTERVAL_S = 10
 # Reading one process's PSS walks its page tables, so a sample covers evenly spaced devices and not all.
 _MAX_SAMPLED_PROCESS_COUNT = 48

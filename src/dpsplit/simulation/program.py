@@ -49,7 +49,7 @@ FAULT_TRIGGERED = "fault_triggered"
 START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
-_PRECOMPUTED_RESOLUTION_S = 0.005
+_PRECOMPUTED_RESOLUTION_S = 0.005  # of the timers; a coarser one saves no more CPU time
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
 _CONTROLLER_EVENT_TYPES = (CostChosen, ScoresObserved, StatusObserved)  # recorded only for a few full devices
 # The events that the runner follows, with the values that it needs of each.

@@ -21,7 +21,6 @@ from dpsplit.simulation.timer_wheel import TimerWheel
 _ONSET_SLACK_FRACTION, _ONSET_CAPTURE_FRACTION = 1 / 4, 0.1
 # It then holds the mean wait at this share of the slack.
 _TARGET_SLACK_FRACTION = 1 / 18
-_CPU_SAMPLE_INTERVAL_S = 0.05
 _MIN_SLACK_S = 0.06
 _MAX_EXCESS = 3
 _LEVEL_CHANGE_PER_S = 0.5
@@ -45,15 +44,10 @@ class LoadShedder:
         slack_s = REPLY_TIMEOUT_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
         self._slack_s = max(slack_s, _MIN_SLACK_S)
         self._table = table
-        self._cpu_s = self._sampled_at_s = 0.0  # of this process
         self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
 
     def decide_skip(self, delay_s: float) -> bool:
         """Take the delay of one capture. An update that another process overwrites is merely lost."""
-        if (now_s := time.monotonic()) > self._sampled_at_s + _CPU_SAMPLE_INTERVAL_S:
-            cpu_s = time.thread_time()
-            self._table.header.frame_cpu_s += cpu_s - self._cpu_s if self._sampled_at_s else 0
-            self._cpu_s, self._sampled_at_s = cpu_s, now_s
         level, slack_fraction = self._table.header.overload_level, delay_s / self._slack_s
         if not self._table.header.can_skipping_help:
             excess = -1.0
@@ -64,6 +58,10 @@ class LoadShedder:
         level = min(max(level + self._gain * excess, _MIN_LEVEL), _MAX_LEVEL)
         self._table.header.overload_level = level
         return random.random() < level
+
+    def record_cpu_time(self, cpu_time_s: float) -> None:
+        """Take the CPU time of one capture. Heartbeats and rounds do not count, since a skip saves none of them."""
+        self._table.header.frame_cpu_s += cpu_time_s
 
 
 @dataclass(frozen=True)
@@ -128,7 +126,9 @@ class SimulatedCamera:
         clip, position = self.scene.clip, self.scene.locate_frame(get_scene_index(timestamp_s))
         frame = Frame(index, timestamp_s, start_monotonic_s + timestamp_s, clip.frames[position], clip.labels[position])
         self.recorder.record_capture(frame, clip.ignore_regions[position])
+        start_cpu_time_s = time.thread_time()
         self.submit_frame(frame)
+        self.shedder.record_cpu_time(time.thread_time() - start_cpu_time_s)
 
     def _count_frames_before(self, time_s: float) -> int:
         return max(0, math.ceil((time_s - self.phase_s) * self.fps))
