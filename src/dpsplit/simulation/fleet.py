@@ -8,9 +8,11 @@ from dataclasses import dataclass
 from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.scenario import Fault, Scenario
 
-# A denser process has warmer caches. Its frames and its rounds together use under half of a core.
-_FRAMES_PER_PROCESS_S, _FRAMES_PER_ROUND, _MAX_DEVICES_PER_PROCESS = 1500, 300, 100
-_MIN_FAULT_PROCESS_COUNT = 10  # of a district in which a fault selects a fraction of the processes
+# A denser process has warmer caches. At these limits, its frames use under half of a core.
+_FRAMES_PER_PROCESS_S, _MAX_DEVICES_PER_PROCESS = 1500, 100
+# A district has this many processes if a fault selects a fraction of them, and up to as many if rounds are short:
+# a process that builds more than one upload per `_MIN_UPLOAD_INTERVAL_S` delays its frames on a saturated host.
+_SPARSE_PROCESS_COUNT, _MIN_UPLOAD_INTERVAL_S = 10, 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,10 +39,11 @@ class DeviceProcessPlan:
 
 def _group_precomputed_devices(plans: list[DevicePlan], scenario: Scenario, district: int) -> list[DeviceProcessPlan]:
     """Assign the devices in turn by phase, so that each process's captures are spread evenly."""
-    frame_rate = sum(plan.fps + _FRAMES_PER_ROUND / scenario.cluster.round_interval_s for plan in plans)
-    process_count = math.ceil(max(frame_rate / _FRAMES_PER_PROCESS_S, len(plans) / _MAX_DEVICES_PER_PROCESS))
-    if any(fault.district == district for fault in scenario.faults):
-        process_count = max(process_count, _MIN_FAULT_PROCESS_COUNT)
+    has_fault = any(fault.district == district for fault in scenario.faults)
+    round_process_count = len(plans) * _MIN_UPLOAD_INTERVAL_S / scenario.cluster.round_interval_s
+    min_process_count = _SPARSE_PROCESS_COUNT if has_fault else min(round_process_count, _SPARSE_PROCESS_COUNT)
+    frame_process_count = sum(plan.fps for plan in plans) / _FRAMES_PER_PROCESS_S
+    process_count = math.ceil(max(min_process_count, frame_process_count, len(plans) / _MAX_DEVICES_PER_PROCESS))
     plans = sorted(plans, key=lambda plan: plan.phase_s)
     groups = (tuple(plans[index::process_count]) for index in range(process_count))
     return [DeviceProcessPlan(group[0].device_id, group) for group in groups if group]
