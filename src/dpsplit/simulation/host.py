@@ -48,7 +48,7 @@ _STATE_INTERVAL_S = 2
 _LEADER_POLL_INTERVAL_S = 0.2
 # In a deployment, these servers take no core from a frame. Here they yield to the frames, unless those alone could
 # fill the host and starve them (journal/other-districts-rate.md).
-_NICENESS_BY_ROLE = {Role.STORE: 5, Role.ACCOUNTANT: 5, Role.FEED: 5, Role.COORDINATOR: 10, Role.AGGREGATION_HELPER: 10}
+_NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 5) | {Role.EDGE: 0, Role.DEVICE: 0}
 _MAX_FRAMES_PER_CORE_S = 50
 
 
