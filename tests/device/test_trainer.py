@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -154,6 +155,13 @@ async def test_crash_before_the_charge_sends_the_stored_bytes_later(harness):
         [(_, request)] = await wait_until(lambda: harness.sent_uploads)
     [event] = harness.events["upload_created"]
     assert event["values"] in request
+
+
+async def test_charge_leaves_a_silent_accountant_within_the_last_fifth_of_the_round(harness):
+    async with harness.run_trainer() as trainer:
+        call = trainer._accountants.call_method = AsyncMock(wraps=trainer._accountants.call_method)
+        await wait_until(lambda: harness.sent_uploads)
+    assert call.call_args.kwargs["timeout_s"] < 0.2 * harness.deployment.configuration.rounds.interval_s
 
 
 async def test_device_that_lost_its_disk_sends_no_second_upload_and_joins_the_next_round(harness):

@@ -26,7 +26,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD, Upload
 from dpsplit.protocol.signatures import Signed
-from dpsplit.transport.rpc_client import ReplicaClient, generate_backoff_delays
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, ReplicaClient, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 UPLOAD_FILE_NAME = "upload.msgpack"
@@ -234,7 +234,9 @@ class Trainer:
         while self._invited_round != round_number or self._get_edge() is None:  # noqa: ASYNC110
             await asyncio.sleep(_POLL_INTERVAL_S)
         request = ChargeUpdateRequest(stored.parameters, stored.upload_digest)
-        return stored.attach_receipt(await self._accountants.call_until_answered(CHARGE_UPDATE, request))
+        timeout_s = min(self._settings.interval_s / 6, DEFAULT_TIMEOUT_S)  # a failover fits the round's last fifth
+        receipt = await self._accountants.call_until_answered(CHARGE_UPDATE, request, timeout_s=timeout_s)
+        return stored.attach_receipt(receipt)
 
     async def _send_upload(self, upload: Upload) -> None:
         """Send once in each session, to whichever edge is current, until one answers that the round has ended."""
