@@ -125,6 +125,7 @@ async def test_upload_holds_the_update_of_the_requested_frames(harness):
         [(_, request)] = await wait_until(lambda: harness.sent_uploads)
     [event] = harness.events["upload_created"]
     assert len(harness.events["training_ticks"]) == 4
+    assert [type(message) for message in harness.events["messages"]] == [ComputeUpdate, DiscardTrainingFrames]
     assert np.array_equal(event["clipped_update"], UPDATE)
     assert event["values"] in request
 
@@ -231,7 +232,7 @@ async def test_noise_multiplier_that_would_exceed_the_profiles_limit_is_refused(
     async with harness.run_trainer() as trainer:
         trainer.observe_invitation(2)
         await wait_until(lambda: "more than the profile's limit" in caplog.text)
-    assert harness.events["training_ticks"] == harness.events["upload_created"] == []
+    assert harness.events["training_ticks"] == harness.events["messages"] == harness.events["upload_created"] == []
 
 
 @pytest.mark.parametrize("update", [None, UpdateComputed(0, UPDATE)], ids=["absent", "of an earlier request"])
