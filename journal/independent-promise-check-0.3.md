@@ -44,10 +44,17 @@ runs two `dpsplit serve device` processes on a video. A tenth of all charges, up
 | 4b2355e | `mixed` 3 | 105 | 8 rounds, no violation. 540 results were late, on six cores that it shared with the next run. |
 | 4b2355e | `copies` 3 | 29 | No violation |
 | 4b2355e | `statements` 3 | 12 | No violation |
+| 4b2355e | `restore` 3 | | 48 crossings for one camera, where 47 are allowed. See [Takeovers](#takeovers). The record is lost. |
+| da61cc2 | `restore` 3 | 28 | No violation of F2. On four cores that also ran tests, `revoke` applied after 5.8 s, which violates the 3 s. |
+| e3ebde9 | `statements` 4 | 12 | No violation. The last release was served 0.9 to 2.4 s after a command's start. It shared six cores with the next run. |
+| e3ebde9 | `feed` 4 | 17 | No violation. 833 crossings stored of 850 walks, across 82 takeovers. |
+| 0fc21a3 | `restore` 4 | 23 | No violation. `revoke` applied after 1.3 s. |
+| 0fc21a3 | `mixed` 4 | 100 | 7 rounds, no violation. 675 crossings stored of 711 walks; 22 results were late. |
 
 The runs with seed 1 at ee3650a did not record the edges' crossings, so only their totals were compared with the walks.
 The first form of that check gave a false alarm: one edge finds about one walk in 500 twice, without any fault.
-It now requires that two edges never both supply a walk.
+It now requires that two sessions never both supply a walk, even on one edge. From the second run of `restore` 3 on, the 3 s of
+a statement count from the command's start, and no longer from its end.
 
 **Power loss.** `slow_disks` delays each `fsync` by 25 ms under strace, and requires a whole call between a write and its
 acknowledgement: on two etcd members for 1,401 charges and one version, at the helper for two answers, and at an edge and
@@ -71,6 +78,8 @@ Each has a regression test.
 | 5 | After such a refusal, a camera ignored a new version for up to 60 s. | A new version ends the backoff. |
 | 6 | M4 failed in seed 114: a device downloaded the version that it held. A move to a lagging edge during a retry reproduces that. | The retry ends. |
 | 7 | From reading: the simulator joined two attempts at one download, which would violate M4 falsely. | It starts over too. |
+| 8 | After a takeover, a line near the border at which objects enter could count one object twice. | See [Takeovers](#takeovers). |
+| 9 | One unreachable server delayed each statement by 1 s, before any other server was told. | See [Silent servers](#silent-servers). |
 
 **F2's excuse was too lax.** With a change of service, any one edge fault passed, even a clock step; any two lost disks
 passed for ever. It now needs both the returning service's copy and an edge's to be cut off. On 37 recorded schedules,
@@ -78,6 +87,47 @@ the stricter rule failed only seed 117, where it showed finding 3.
 
 **The earlier P7 report** did not recur. The simulator reads the packaged model's digest at the end of a run, so a
 checkout that changes that file meanwhile would give such a report. That is an explanation, and not a reproduction.
+
+## Takeovers
+
+The feed service cannot have added the 48th crossing: copies and backups are merged by their maximum. It cannot remove one either,
+because its claims compare ranges of sequences, which two sessions never share. So `sweep_takeovers.py` runs only the real
+mechanism and two workers' heads and counters. Each figure is from 4,000 walks, with 32,000 takeovers within 2 s of the crossing.
+
+| Scene | Counted by both sessions, before and after the fix | Takeover times that lose the crossing, before and after |
+| --- | --- | --- |
+| A car enters past a line 25 pixels from the border | 18, 0 | 0.43 s, 1.03 s |
+| A person enters past a line 10 pixels from it | 6, 0 | 0.33 s, 0.90 s |
+| A faint person enters past a line 20 pixels from it | 0, 0 | 0.70 s, 0.79 s |
+| The recorded scene, with the line in the middle | 1, 0 | 0.57 s, 0.58 s |
+
+The first two figures before the fix are from an earlier form of the script, which did not separate the directions. With 400 walks
+each, slow objects, a pause past the line, exits and epsilon 16 gave no double count in 24,000 takeovers. At 5 frames/s there was
+one in 12,000, and the uninterrupted worker counted one walk twice as well.
+
+**A real double count.** A new path at the border is extended back to where its object entered. A session that had just taken over
+did that for an object that was already in the picture. Paths that start in the first five counted frames are no longer extended,
+which also covers a changed layout. Limiting the extension to the time since counting began gave the same figures with more code.
+The fix loses far more crossings than it saves from doubling, but F2 forbids a double count and allows a gap.
+
+**The recorded violation was probably something else.** In the scripted scene, a person vanishes in mid-picture, and the next one
+appears 1.5 s later, 105 pixels back. The old track sometimes moves to the new person, and crosses the line backwards about 3 s after
+the walk. That was 8 of the 9 extra crossings in the five runs that recorded directions; the other was a second track of one session.
+In the sweep, 0.65% of the takeovers put the true crossing in one session and such a false one in the next. The check ignores
+directions, so it reports that as one walk from two sessions. It stays that strict, and prints the crossings.
+
+## Silent servers
+
+A command asked every server for its statement before it signed, and a silent one took the whole timeout of 1 s. Signing first is
+wrong: after a restore, one edge may hold the only copy of a revocation, which the new statement would undo. The command now waits
+0.2 s for the rest once a majority confirms the highest statement, and for the whole timeout if that statement precedes a restore.
+
+| The last served release after the command's start, with an unreachable server | Six commands of one run |
+| --- | --- |
+| Before, on four cores (`statements` 3) | 1.8, 1.9, 2.0, 2.1, 2.1 and 2.3 s |
+| After, on six cores that a second deployment shared (`statements` 4) | 1.4, 1.5, 1.5, 1.6, 2.0 and 2.4 s |
+
+About 1 s of each is Python's start. The two runs had different loads, so they do not measure the gain of 0.8 s exactly.
 
 ## Random schedules
 
@@ -104,6 +154,10 @@ scenario. L2 was missed in all of the first 13 schedules, and in 11 of the 16.
 | `benchmarks/edge_load` stopped comparing at a gap | Weaker. It now replays the edge's flush. Under overload, about 510 of 46,201 replies differ without the flush, and none with it, which confirms the suspected cause. |
 | The checker and its tests, dcc17b2 to 4b2355e | Moves and renames only, apart from F2 above. The scenario and the schedules' generator are unchanged. |
 | The two tests of a slow recording | The same limits. "Exactly one slowdown" went with the design. |
+| The audit's test of heads in a video (e7fd6d9, c0a145f) | Weaker twice: a pedestrian replaced a cyclist, and a covered centre replaced a median error under 12 pixels, which any large region passes. Both conditions now apply, but the error is exactly 12, so the bound includes it. |
+| `test_trainer.py` (0395949) | Weaker in two points, both restored: the frames' discarding after an update, and a gradient that raises (`test_model_work.py`). The case of an earlier request's update is new. |
+| `test_packet_capture.py` (13a4d5e, 3320bff, da61cc2) | As strict, by reading: the same links and control findings, with every release sampled. The accountant's datagram calls are decrypted and scanned; like its TLS calls before, they are not compared with the recorder. A frame with only a few clean cells gives no fragment to search for. |
+| The removed `test_device_memory.py` (b88e963) | Nothing is lost. It tested `create_memory_file`, which went with the frame bank's file. |
 
 ## Not covered
 
@@ -113,7 +167,12 @@ as the fleet's store, MQTT, rotation and several hosts were not run.
 
 ## Open findings
 
-- `restore` 3 at 4b2355e stored 48 crossings for one camera, where the check allows 47: two edges supplied one walk. Whether a
-  takeover counted it twice or a noise track crossed the line is not diagnosed.
-- With a partitioned edge on six shared cores, `revoke` applied 3.3 s and `offloading stop` 4.1 s after the command's start.
-  The check counts its 3 s from the command's end.
+- A track can move to another object that appears 105 pixels away after 1.5 s, and cross a line on the way. In the scripted scene, that
+  gives a false backward crossing in 0.1 to 0.4% of the recorded walks, and in 1 to 1.5% of the sweep's, without any fault.
+- No rule excludes a double count at a takeover. It rests on the counter's margin and the delay of 0.25 s, and the sweep found one in
+  64,000 takeovers of the recorded scene, to which the fix does not apply. An uninterrupted worker counted one of those 8,000 walks twice.
+- A takeover cost about 1 s of crossings on average in `feed` 4. A single one can cost over 2 s, by addition: a killed edge loses the
+  smoother's 0.55 s and up to 1 s that it has not reported, the takeover takes 0.3 s, and a slow or entering object needs up to 1 s.
+- A statement takes over 3 s if the operator's command gets no CPU: 5.8 s on four saturated cores, before finding 9 was fixed.
+- In a video, the audit places a head at the top centre of a person's box. Of six rendered people, that region covered the face's centre
+  in 73% of the frames for the tested pedestrian, and in 0 to 35% for the other five.
