@@ -45,7 +45,7 @@ runs two `dpsplit serve device` processes on a video. A tenth of all charges, up
 | 4b2355e | `copies` 3 | 29 | No violation |
 | 4b2355e | `statements` 3 | 12 | No violation |
 | 4b2355e | `restore` 3 | | 48 crossings for one camera, where 47 are allowed. See [Takeovers](#takeovers). The record is lost. |
-| da61cc2 | `restore` 3 | 28 | No violation of F2. On four cores that also ran tests, `revoke` applied after 5.8 s, which violates the 3 s. |
+| 94a7115 | `restore` 3 | 28 | No violation of F2. On four cores that also ran tests, `revoke` applied after 5.8 s, which violates the 3 s. |
 | e3ebde9 | `statements` 4 | 12 | No violation. The last release was served 0.9 to 2.4 s after a command's start. It shared six cores with the next run. |
 | e3ebde9 | `feed` 4 | 17 | No violation. 833 crossings stored of 850 walks, across 82 takeovers. |
 | 0fc21a3 | `restore` 4 | 23 | No violation. `revoke` applied after 1.3 s. |
@@ -169,8 +169,10 @@ as the fleet's store, MQTT, rotation and several hosts were not run.
 
 - A track can move to another object that appears 105 pixels away after 1.5 s, and cross a line on the way. In the scripted scene, that
   gives a false backward crossing in 0.1 to 0.4% of the recorded walks, and in 1 to 1.5% of the sweep's, without any fault.
-- No rule excludes a double count at a takeover. It rests on the counter's margin and the delay of 0.25 s, and the sweep found one in
-  64,000 takeovers of the recorded scene, to which the fix does not apply. An uninterrupted worker counted one of those 8,000 walks twice.
+- **F2 is not absolute.** It rests on the counter's margin and the delay of 0.25 s. A person who stops for 1.5 s exactly at that margin
+  (`sweep_takeovers.py 10 pause`) was counted by both sessions in 6 of 96,000 takeovers at 138bc7d, and the recorded scene in 1 of 64,000.
+  An uninterrupted worker counted 12 of those 12,000 pauses twice, but other ones. Requiring a new session's first paths to start a margin
+  before the line is untried; it would lose more crossings.
 - A takeover cost about 1 s of crossings on average in `feed` 4. A single one can cost over 2 s, by addition: a killed edge loses the
   smoother's 0.55 s and up to 1 s that it has not reported, the takeover takes 0.3 s, and a slow or entering object needs up to 1 s.
 - A statement takes over 3 s if the operator's command gets no CPU: 5.8 s on four saturated cores, before finding 9 was fixed.
