@@ -6,6 +6,7 @@ import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
@@ -25,8 +26,9 @@ async def wait_until_linked(table: FaultTable, row: int, peer_row: int) -> None:
         await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
 
 
-def _draw_delay_s(round_trip_s: float, jitter_s: float) -> float:
-    return round_trip_s + jitter_s * random.random()
+class _SimulatedChannel(NamedTuple):
+    send_message: Callable[[bytes], None]
+    close: Callable[[], None]
 
 
 class SimulatedNetwork(Network):
@@ -44,27 +46,27 @@ class SimulatedNetwork(Network):
         call_later: CallLater | None = None,
     ) -> None:
         self._table = table
-        self.call_later = call_later
+        self._call_later = call_later
         self._row = row
         self._server_rows = server_rows
         self._is_device = latency is not None
-        self.delays_s = (latency.round_trip_ms / 1000, latency.jitter_ms / 1000) if latency else (0, 0)
+        self._latency = latency or NetworkSettings()
         self._idle_times_s: dict[tuple[int, bool], float] = {}
 
     async def exchange(
         self, endpoint: Endpoint, method_name: str, request: bytes, send: Callable[[], Awaitable[bytes]]
     ) -> bytes:
         server_row = self._server_rows[endpoint.name]
-        if delay_s := _draw_delay_s(*self.delays_s) + self.queue_bytes(server_row, len(request), is_request=True):
+        if delay_s := self._draw_delay_s() + self._queue_bytes(server_row, len(request), is_request=True):
             await asyncio.sleep(delay_s)
-        while self._is_request_dropped(server_row):  # noqa: ASYNC110 (another process writes the table)
+        while self._is_dropped(self._table.request_drop_counts, server_row):  # noqa: ASYNC110 (a shared table)
             await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
         try:
             response = await send()
         except DpsplitError:
             await self._wait_for_reply(server_row)
             raise
-        if delay_s := self.queue_bytes(server_row, len(response), is_request=False):
+        if delay_s := self._queue_bytes(server_row, len(response), is_request=False):
             await asyncio.sleep(delay_s)
         await self._wait_for_reply(server_row)
         return response
@@ -79,12 +81,28 @@ class SimulatedNetwork(Network):
         server_row = self._server_rows[endpoint.name]
 
         def deliver_message(plaintext: bytes) -> None:
-            if not (self._is_datagram_path_cut(server_row) or self._is_reply_dropped(server_row)):
+            if not self._is_datagram_dropped(self._table.drop_counts, server_row):
                 on_message(plaintext)
 
-        return _DelayedChannel(self, server_row, super().open_channel(endpoint, ticket, deliver_message, on_broken))
+        def transmit_message(plaintext: bytes) -> None:
+            if not self._is_datagram_dropped(self._table.request_drop_counts, server_row):
+                channel.send_message(plaintext)
 
-    def queue_bytes(
+        def send_message(plaintext: bytes) -> None:
+            queue_s = self._queue_bytes(server_row, len(plaintext), is_request=True, max_delay_s=_MAX_DATAGRAM_QUEUE_S)
+            if not (delay_s := queue_s + self._draw_delay_s()):
+                transmit_message(plaintext)
+            elif queue_s <= _MAX_DATAGRAM_QUEUE_S:
+                call_later(delay_s, functools.partial(transmit_message, plaintext))
+
+        call_later: CallLater = self._call_later or asyncio.get_running_loop().call_later
+        channel = super().open_channel(endpoint, ticket, deliver_message, on_broken)
+        return _SimulatedChannel(send_message, channel.close)
+
+    def _draw_delay_s(self) -> float:
+        return (self._latency.round_trip_ms + self._latency.jitter_ms * random.random()) / 1000
+
+    def _queue_bytes(
         self, server_row: int, size_bytes: int, *, is_request: bool, max_delay_s: float = math.inf
     ) -> float:
         """Return the time until `size_bytes` have passed the link to a server. Each direction has one queue.
@@ -99,54 +117,19 @@ class SimulatedNetwork(Network):
             self._idle_times_s[key] = now_s + delay_s
         return delay_s
 
-    def is_datagram_dropped(self, server_row: int) -> bool:
-        return self._is_datagram_path_cut(server_row) or self._is_request_dropped(server_row)
+    def _is_datagram_dropped(self, drop_counts: "memoryview[float]", server_row: int) -> bool:
+        """`drop_counts` is the table's column for the datagram's direction."""
+        is_udp_dropped = self._has_fault(self._table.datagram_drop_counts, server_row)
+        return is_udp_dropped or self._is_dropped(drop_counts, server_row)
 
-    def _is_datagram_path_cut(self, server_row: int) -> bool:
-        drop_counts = self._table.datagram_drop_counts
-        return bool(drop_counts[server_row] or drop_counts[self._row]) or self._table.is_link_cut(self._row, server_row)
+    def _is_dropped(self, drop_counts: "memoryview[float]", server_row: int) -> bool:
+        return self._has_fault(drop_counts, server_row) or self._table.is_link_cut(self._row, server_row)
 
-    def _is_request_dropped(self, server_row: int) -> bool:
-        """A server loses the requests addressed to it, and a device those that it sends."""
-        drop_counts = self._table.request_drop_counts
-        is_dropped = drop_counts[server_row] or (self._is_device and drop_counts[self._row])
-        return bool(is_dropped and server_row != self._row) or self._table.is_link_cut(self._row, server_row)
-
-    def _is_reply_dropped(self, server_row: int) -> bool:
-        """A server loses the replies that it sends. A device sends none, and loses those addressed to it."""
-        drop_counts = self._table.drop_counts
-        return bool(drop_counts[server_row] or (self._is_device and drop_counts[self._row]))
+    def _has_fault(self, counts: "memoryview[float]", server_row: int) -> bool:
+        """A server's fault affects the calls to it, and a device's fault the calls that it makes."""
+        return server_row != self._row and bool(counts[server_row] or (self._is_device and counts[self._row]))
 
     async def _wait_for_reply(self, server_row: int) -> None:
-        if server_row != self._row and self._is_reply_dropped(server_row):
+        if self._has_fault(self._table.drop_counts, server_row):
             await asyncio.Future()  # The caller's timeout cancels it.
         await wait_until_linked(self._table, self._row, server_row)
-
-
-class _DelayedChannel:
-    def __init__(self, network: SimulatedNetwork, server_row: int, channel: Channel) -> None:
-        self._network = network
-        self._server_row = server_row
-        self._channel = channel
-        self._call_later: CallLater = network.call_later or asyncio.get_running_loop().call_later
-        self._is_closed = False
-
-    def send_message(self, plaintext: bytes) -> None:
-        network = self._network
-        queue_s = network.queue_bytes(
-            self._server_row, len(plaintext), is_request=True, max_delay_s=_MAX_DATAGRAM_QUEUE_S
-        )
-        if queue_s > _MAX_DATAGRAM_QUEUE_S:
-            return
-        if delay_s := queue_s + _draw_delay_s(*network.delays_s):
-            self._call_later(delay_s, functools.partial(self._transmit_message, plaintext))
-        else:
-            self._transmit_message(plaintext)
-
-    def close(self) -> None:
-        self._is_closed = True
-        self._channel.close()
-
-    def _transmit_message(self, plaintext: bytes) -> None:
-        if not (self._is_closed or self._network.is_datagram_dropped(self._server_row)):
-            self._channel.send_message(plaintext)

@@ -84,9 +84,9 @@ class SimulatedCamera:
         index, frame_count = map(self._count_frames_before, (time.monotonic() - start_monotonic_s, duration_s))
         completion = asyncio.get_running_loop().create_future()
 
-        def skip_expired_frames() -> int:
+        def skip_expired_frames(min_count: int = 0) -> int:
             expired_count = self._count_frames_before(time.monotonic() - start_monotonic_s - DEADLINE_MS / 1000)
-            if skipped_count := max(0, min(expired_count, frame_count) - index):
+            if skipped_count := max(min_count, min(expired_count, frame_count) - index):
                 self.recorder.record_skipped_frames(index, skipped_count)
             return skipped_count
 
@@ -102,14 +102,9 @@ class SimulatedCamera:
             if completion.done():
                 return
             try:
-                now_s = time.monotonic()
-                is_shed = self.shedder.decide_skip(now_s - self.timers.due_at_s)
-                is_expired = now_s > start_monotonic_s + self.phase_s + index / self.fps + DEADLINE_MS / 1000
-                if not (skipped_count := skip_expired_frames() if is_expired else 0):
-                    if is_shed:
-                        self.recorder.record_skipped_frames(index, 1)
-                    else:
-                        self._submit_frame(index, start_monotonic_s)
+                is_shed = self.shedder.decide_skip(time.monotonic() - self.timers.due_at_s)
+                if not (skipped_count := skip_expired_frames(min_count=int(is_shed))):
+                    self._submit_frame(index, start_monotonic_s)
                 index += skipped_count or 1
                 schedule_capture()
             except Exception as error:
