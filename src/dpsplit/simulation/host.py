@@ -49,7 +49,7 @@ _LEADER_POLL_INTERVAL_S = 0.2
 # In a deployment, these servers take no core from a frame. Here they yield to the frames, unless those alone could
 # fill the host and starve them (journal/other-districts-rate.md).
 _NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 5) | {Role.EDGE: 0, Role.DEVICE: 0}
-_MAX_FRAMES_PER_CORE_S = 50
+_MAX_FRAMES_PER_CORE_S, _PRECOMPUTED_FRAME_WEIGHT = 50, 0.2
 
 
 class Host:
@@ -89,7 +89,8 @@ class Host:
             self._names_by_process[Role.OPERATOR, APPROVER_NAME] = []
         arguments = [str(layout.output_directory), str(layout.data_directory), str(len(self._devices))]
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
-        if 0 < sum(device.fps for device in self._devices) <= _MAX_FRAMES_PER_CORE_S * count_cores():
+        frame_rate = sum(each.fps * (_PRECOMPUTED_FRAME_WEIGHT if each.is_precomputed else 1) for each in self._devices)
+        if 0 < frame_rate <= _MAX_FRAMES_PER_CORE_S * count_cores():
             self._launcher.niceness_by_role |= _NICENESS_BY_ROLE
         self._controllers = {
             (role, name): ProcessController(
