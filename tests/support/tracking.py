@@ -35,6 +35,11 @@ def build_trajectory(*waypoints: tuple[float, float, float], **box_options) -> T
     )
 
 
+def park_cars(car_count, duration_s):
+    centers = [(18 + 36 * (index % 7), 25 + 30 * (index // 7)) for index in range(car_count)]
+    return [build_trajectory((0, *center), (duration_s, *center), class_index=2, size=(32, 22)) for center in centers]
+
+
 def observe_trajectories(trajectories: Sequence[Trajectory], duration_s, *, fps=15, letterbox=FULL_PICTURE):
     """Return exact detections, clipped to the picture, of the objects of which a third is in view."""
     low, monitor, observations = np.tile(letterbox.offset, 2), StillnessMonitor(), []

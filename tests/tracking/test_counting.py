@@ -7,7 +7,7 @@ from dpsplit.protocol.camera_layout import DIRECTIONS, CameraLayout, Line, Zone
 from dpsplit.tracking.counting import TrackCounter
 from dpsplit.tracking.scene_states import CLEAR
 from tests.support.noise import seed_noise
-from tests.support.tracking import FULL_PICTURE, build_trajectory, observe_trajectories, track_observations
+from tests.support.tracking import FULL_PICTURE, build_trajectory, observe_trajectories, park_cars, track_observations
 
 UPWARD_LINE = Line("upward", ((0.5, 0.75), (0.5, 0.25)))  # from (128, 144) to (128, 48); feet are 14 below a centre
 OSCILLATION = [(4 + index / 2, 127 + 2 * (index % 2), 90) for index in range(10)]
@@ -111,3 +111,23 @@ def test_crossing_of_an_uncertain_track_counts_only_if_its_score_rises_later(fin
     tracks = tracked.tracks
     tracks["score"] = np.minimum(tracks["score"], np.where(tracks["box"][:, 0] < 160, 0.2, final_score))
     assert len(counter.count_frames(tracked).crossings) == expected_count
+
+
+def count_after_takeover(observations):
+    """Return the crossings of three lines between parked cars, in a session that starts 5 s after its device."""
+    counter, lines = TrackCounter(1), [Line(f"line {x}", ((x / 256, 0), (x / 256, 1))) for x in (72, 108, 180)]
+    counter.set_layout(0, CameraLayout(tuple(lines)), FULL_PICTURE)
+    return counter.count_frames(track_observations(observations[75:]).tracked).crossings
+
+
+@pytest.mark.parametrize("car_count", [20, 28])
+def test_new_session_does_not_count_its_tracks_as_they_settle_on_parked_cars(car_count):
+    observations = observe_trajectories(park_cars(car_count, 35), 35)
+    assert np.mean([len(count_after_takeover(observations)) for _ in range(20)]) < 4  # without the ambiguity, over 50
+
+
+def test_new_session_counts_the_people_who_pass_parked_cars_from_its_second_second_on():
+    walkers = [build_trajectory((start_s, 40, 150), (start_s + 8, 220, 150)) for start_s in (5, 8, 11)]
+    observations = observe_trajectories([*park_cars(14, 22), *walkers], 22)
+    crossings = np.concatenate([count_after_takeover(observations) for _ in range(20)])
+    assert np.sum(crossings["class_index"] == 0) > 0.9 * 20 * 3 * len(walkers)

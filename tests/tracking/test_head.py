@@ -23,6 +23,7 @@ from tests.support.tracking import (
     build_boxes,
     build_trajectory,
     observe_trajectories,
+    park_cars,
     track_observations,
 )
 
@@ -222,11 +223,6 @@ def test_scene_state_follows_the_status_cells(observation, options, expected):
     assert set(states[270:450]) == {expected}
     if "fps" not in options:
         assert set(states[:150]) == set(states[620:]) == {"clear"}
-
-
-def park_cars(car_count, duration_s):
-    centers = [(18 + 36 * (index % 7), 25 + 30 * (index // 7)) for index in range(car_count)]
-    return [build_trajectory((0, *center), (duration_s, *center), class_index=2, size=(32, 22)) for center in centers]
 
 
 def test_parked_cars_leave_a_walker_its_track_and_flag_nothing():

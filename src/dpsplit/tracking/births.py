@@ -32,7 +32,9 @@ def start_densities(
     settings: Record,
 ) -> None:
     session = camera.sessions[0]
-    birth_rate_hz = settings.birth_rate_hz + settings.birth_rate_per_object_hz * session.object_count
+    birth_rate_hz = settings.birth_rate_hz + settings.birth_rate_per_object_hz * (
+        session.object_count + session.excess_count
+    )
     # Every object of a session's first frames is new.
     birth_count = birth_rate_hz * frame.interval_s + session.object_count / (1 + session.frame_count) ** 2
     false_count = settings.false_cells_per_object * session.object_count * send_probability
@@ -122,7 +124,7 @@ def start_track(
     )
     track.log_odds, track.peak_score, track.track_id = math.log(weight / (1.001 - weight)), 0, NO_TRACK_ID
     track.is_confirmed, track.stillness, track.hit_count, track.trial_count = False, 0, 1, 1.5
-    track.mobility = 1
+    track.mobility, track.ambiguity = 1, 0
     for index in range(CLASS_SLOT_COUNT):
         track.class_votes[index], track.class_indexes[index] = 0, -1
     mean, anchor, track.parent_age_s = load_vector(cell.mean), grid.anchors[cell.anchor_index], 0

@@ -153,6 +153,7 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool) -> 
             track, layout.picture, -1 if layout.frame_count > _INITIAL_FRAME_COUNT else 0
         )
         path.passed_bits, path.is_counted = 0, False
+    if is_new or track.is_ambiguous:
         for index in range(layout.line_count):
             path.distances[index] = _compute_distance(layout.lines[index], path.x, path.y)
     box = track.box

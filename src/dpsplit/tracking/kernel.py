@@ -11,6 +11,7 @@ from dpsplit.tracking.cells import GridTables, decode_payload, index_cells
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
 from dpsplit.tracking.motion import compute_size
 from dpsplit.tracking.records import MIN_COUNTED_SCORE, NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
+from dpsplit.tracking.scene_states import COVERED
 from dpsplit.tracking.tracks import find_lowest_bit
 from dpsplit.tracking.vector import Vector, load_vector, store_vector
 
@@ -19,6 +20,7 @@ _MAX_GAP_S = 3.0  # a longer gap, or a step back in time, ends every track
 _MIN_INTERVAL_S = 0.005
 _TIMESTAMP_MASK = 2**32 - 1
 _MIN_SENIOR_PROBABILITY = 0.5
+_MAX_COUNTED_AMBIGUITY = 0.25
 
 
 class ReleaseBatch(NamedTuple):
@@ -141,7 +143,7 @@ def _write_record(record: Array, track: Record, box: Vector, score: float, setti
 def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings: Record) -> int:
     """Enter the current frame into the tracks' histories, write its reply, and return the reply's size in bytes."""
     session, size_bytes = camera.sessions[0], 1
-    activity = still_count = 0.0
+    activity = still_count = visible_count = 0.0
     while live_bits:
         slot = find_lowest_bit(live_bits)
         live_bits &= live_bits - 1
@@ -156,11 +158,13 @@ def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings:
             session.next_track_id += 1
         activity = max(activity, score * (1 - track.stillness))
         still_count += (track.visibility[2] + track.visibility[3]) * track.stillness
+        visible_count += track.visibility[2] + track.visibility[3]
+        track.ambiguity = status.compute_ambiguity(session, track)
         box = smoothing.compute_box(mean, size, session.picture)
         if score > MIN_REPLY_SCORE and size_bytes < len(reply) and _has_area(box):
             _write_record(reply[size_bytes:], track, box, score, settings)
             size_bytes += replies.RECORD_SIZE_BYTES
-    session.still_count = still_count
+    status.update_track_counts(session, visible_count, still_count)
     reply[0] = activity * 255 * (activity > MIN_REPLY_SCORE)
     while size_bytes and not reply[size_bytes - 1]:
         size_bytes -= 1
@@ -193,6 +197,7 @@ def _process_release(
     if has_status:
         status.update_status(session, status_bits, level)
     frame.state = session.state = status.judge_scene(session, level, frame.interval_s)
+    session.age_s = (session.age_s + frame.interval_s) * (is_continuous and frame.state != COVERED)
     clip_probabilities = status.compute_send_probabilities(session, level.max_cell_count - has_status)
     send_probability = clip_probabilities[0] * (1 - level.dropout_probability)
     index_cells(cells, scratch.masks)
@@ -232,7 +237,7 @@ def _output_frame(
             track.first_sequence = min(track.first_sequence, pending.sequence)
             row.frame_index, row.track_id, row.first_sequence = counts[0], track.track_id, track.first_sequence
             row.score, row.class_index, row.slot = score, steps.choose_class(track, settings), slot
-            row.is_confirmed = track.is_confirmed
+            row.is_confirmed, row.is_ambiguous = track.is_confirmed, track.ambiguity > _MAX_COUNTED_AMBIGUITY
             row.velocity[0], row.velocity[1] = velocity[0], velocity[1]
             store_vector(row.box, box)
             counts[1] += 1

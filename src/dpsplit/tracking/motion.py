@@ -11,6 +11,7 @@ from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_ve
 
 MODEL_COUNT = 3
 _STILL_MODEL = 0
+_STOP_RATE_HZ = 3.0  # per unit of ambiguity, at which a track slows down and changes to the still model
 _MAX_LOG_EXTENT, _MAX_LOG_ASPECT = 5.7, 3.0
 _MAX_GROWTH = 0.3  # of the log extent in one step, as far as it changes velocities
 
@@ -122,9 +123,11 @@ def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float,
     speed = math.sqrt(combined.velocity[0] ** 2 + combined.velocity[1] ** 2)
     border_drift = size * (is_cut * settings.border_drift * min(speed / extent, 2)) * create_vector(0.3, 0.3, 0.5, 1)
     mean_drift = mean_noise = create_vector(0, 0, 0, 0)
+    stop_probability = 1 - 1 / (1 + _STOP_RATE_HZ * track.ambiguity * interval_s)
     for index in range(MODEL_COUNT):
         inflow = switch_probability * settings.model_priors[index]
-        weight = track.model_weights[index] = (1 - switch_probability) * track.model_weights[index] + inflow
+        weight = (1 - switch_probability) * track.model_weights[index] + inflow
+        track.model_weights[index] = weight + stop_probability * ((index == _STILL_MODEL) - weight)
         state = mix_gaussians(load_gaussian(track.models[index]), combined, inflow / weight)
         planar = settings.accelerations[index] * extent + settings.speed_accelerations[index] * speed
         growth, position_drift = settings.growth_accelerations[index], settings.position_drifts[index]
@@ -135,7 +138,7 @@ def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float,
         noise, drift = noise * noise * noise_time_s, (drift * drift + border_drift * border_drift) * noise_time_s
         mean_drift, mean_noise = mean_drift + weight * drift, mean_noise + weight * noise
         mean, factors = advance_mean(state.mean, state.velocity, interval_s, settings)
-        factors = factors / (1 + settings.damping_rates_hz[index] * interval_s)
+        factors = factors / (1 + (settings.damping_rates_hz[index] + _STOP_RATE_HZ * track.ambiguity) * interval_s)
         state = propagate_gaussian(state, interval_s, drift, noise)
         store_gaussian(
             track.models[index],

@@ -35,6 +35,8 @@ SESSION_DTYPE = build_dtype(
     status_probabilities=(np.float32, STATUS_COUNT),
     object_count=np.float32,  # by the status cells, in which a still object has STILL_WEIGHT
     still_count=np.float32,  # by the tracks
+    age_s=np.float32,  # since the start, or since a gap or a cover ended every track
+    excess_count=np.float32,  # see status.update_track_counts
     covered_share=np.float32,
     moved_share=np.float32,
     score_deficit=np.float32,  # see status.observe_track
@@ -70,6 +72,7 @@ TRACK_DTYPE = build_dtype(
     survival=np.float32,
     stillness=np.float32,  # an estimate of the device's
     mobility=np.float32,  # the factor of its process noise
+    ambiguity=np.float32,  # see status.compute_ambiguity
     send_probability=np.float32,
     parent_age_s=np.float32,  # the time from its first cell to its first frame
     miss_weight=np.float32,
@@ -122,6 +125,7 @@ TRACK_ROW_DTYPE = build_dtype(
     score=np.float32,
     class_index=np.uint8,
     slot=np.uint8,
+    is_ambiguous=np.bool_,  # its motion may be from one still object to the next
     is_confirmed=np.bool_,
 )
 

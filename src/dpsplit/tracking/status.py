@@ -4,7 +4,14 @@ import math
 
 import numpy as np
 
-from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS, STATUS_COUNT, STILL_WEIGHT
+from dpsplit.privacy.layout import (
+    COVERED_STATUS,
+    MIN_OBJECT_COUNTS,
+    MOVED_STATUS,
+    STATUS_COUNT,
+    STATUS_INTERVAL,
+    STILL_WEIGHT,
+)
 from dpsplit.tracking.compilation import Record, compile_inline
 from dpsplit.tracking.scene_states import CLEAR, COVERED, CROWDED, LOW_FRAME_RATE, LOW_LEVEL, MOVED, WEAK_TRACKS
 
@@ -29,6 +36,10 @@ _DEFICIT_TIME_CONSTANT_S = 300.0
 _NOISE_SPEED = 0.4  # in extents per second; the jitter gives a standing object up to this speed
 _MAX_SPEED, _MIN_SCORE = 40.0, 0.5  # These limit what one fast or lost track adds. The speed is in pixels per second.
 _WARM_UP_S = 20.0  # At the start of a session all tracks are new, and many are wrong.
+# A session looks for an excess of tracks for this time, and then until it has none. A counted object explains
+# `_TRACKS_PER_OBJECT` tracks, and a still track explains a share of itself.
+_SETTLING_S, _TRACKS_PER_OBJECT, _INITIAL_STILL_SHARE, _LATER_STILL_SHARE = 12.0, 1.5, 0.4, 0.8
+_AMBIGUOUS_VARIANCE = 0.12  # of a track's position, relative to its size
 
 
 @compile_inline
@@ -68,13 +79,33 @@ def compute_send_probabilities(session: Record, capacity: int) -> tuple[float, f
 
 
 @compile_inline
+def update_track_counts(session: Record, visible_count: float, still_count: float) -> None:
+    """Store the number of still tracks, and that of a new session's tracks which its status cells do not explain.
+
+    Many still objects have a low status and sparse cells, which a few moving tracks would otherwise connect.
+    """
+    is_new = session.age_s < _SETTLING_S
+    still_share = _INITIAL_STILL_SHARE if is_new else _LATER_STILL_SHARE
+    is_settling = session.frame_count >= STATUS_INTERVAL - 1 and (is_new or session.excess_count > 0)
+    explained_count = _TRACKS_PER_OBJECT * session.object_count + still_share * still_count + 1
+    session.still_count, session.excess_count = still_count, max(visible_count - explained_count, 0) * is_settling
+
+
+@compile_inline
+def compute_ambiguity(session: Record, track: Record) -> float:
+    """Return the session's excess of tracks, as far as `track` lacks cells and is uncertain of its position."""
+    variance = track.combined[2, 0] / track.size[0] ** 2 + track.combined[2, 1] / track.size[1] ** 2
+    miss_rate = max(1 - track.hit_count / track.trial_count, 0)
+    return float(session.excess_count * miss_rate * variance**2 / (variance**2 + _AMBIGUOUS_VARIANCE**2))
+
+
+@compile_inline
 def observe_track(session: Record, track: Record, frame: Record, settings: Record) -> None:
     """Add the distance of an output `track` in `frame` to a cumulative test of whether the tracks are reliable.
 
     The edge cannot see an object that has no track. But where many have none, the others' tracks have gaps.
     """
-    is_warm = session.output_count * session.mean_interval_s > _WARM_UP_S
-    if is_warm and track.is_confirmed and frame.state in (CLEAR, WEAK_TRACKS):
+    if session.age_s > _WARM_UP_S and track.is_confirmed and frame.state in (CLEAR, WEAK_TRACKS):
         extent = math.sqrt((track.box[2] - track.box[0]) * (track.box[3] - track.box[1]))
         speed = math.sqrt(track.velocity[0] ** 2 + track.velocity[1] ** 2) - _NOISE_SPEED * extent
         distance = min(max(speed, 0), _MAX_SPEED) * frame.interval_s
@@ -87,7 +118,7 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     """Return an index into SCENE_STATES. The averages over time keep a short peak from flagging the counts."""
     weight = 1 - math.exp(-interval_s / _LOAD_TIME_CONSTANT_S)
     load = 1 / (compute_send_probabilities(session, level.max_cell_count)[0] * (1 - level.dropout_probability))
-    session.mean_load += weight * (load - session.mean_load)
+    session.mean_load += max(weight, 1 / (1 + session.frame_count)) * (load - session.mean_load)
     session.mean_interval_s += weight * (interval_s - session.mean_interval_s)
     session.score_deficit *= 1 - interval_s / _DEFICIT_TIME_CONSTANT_S
     if session.covered_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == COVERED):
@@ -99,6 +130,8 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     if session.mean_load * _MIN_SEND_PROBABILITY_AT_1_HZ * math.sqrt(session.mean_interval_s) > 1:
         is_level_low = level.max_cell_count < _MIN_CARRYING_CAPACITY and session.object_count < _MAX_CARRIED_COUNT
         return LOW_LEVEL if is_level_low else CROWDED
+    if session.excess_count > 0 and session.age_s > _WARM_UP_S:
+        return CROWDED
     if session.score_deficit > (_FLAGGED_DEFICIT if session.state == CLEAR else _CLEARED_DEFICIT):
         return WEAK_TRACKS
     return CLEAR
