@@ -85,3 +85,10 @@ def test_bus_is_not_moved_when_it_leaves_a_long_stop_or_reaches_the_next():
 @pytest.mark.parametrize("view_fields", [{"masks": ((0, 0, 256, 192),)}, {"letterbox": Letterbox(704, 2)}])
 def test_camera_without_a_visible_tile_has_no_state(view_fields):
     assert not observe_stages((6, cover_lens), **view_fields)[0].any()
+
+
+def test_bus_is_not_moved_when_it_leaves_its_first_stop_for_a_road_whose_view_changes_slowly():
+    def drive_slowly(frame, index):
+        return np.roll(turn_camera(render_frames(is_moving=False)[0], index), (index - 112) * 3 // 2, 0)
+
+    assert np.concatenate(observe_stages((30, keep_frame), (30, drive_slowly)))[:, 1].max() < 0.1
