@@ -75,11 +75,24 @@ CAMERAS = {
     "entrance": RealCamera("seq_eth.avi", 2, has_boxes=False, lines=_build_rows(0.45, 0.65, left=0.25, right=0.8)),
     # Its published trajectories omit more than half of the crossings.
     "tram_stop": RealCamera("seq_hotel.avi", 2, has_boxes=False, lines=_TRAM_LINES, line_counts=((11, 32), (10, 29))),
+    "pairs": RealCamera(
+        "pedestrian_survaillance.mp4", 2, has_boxes=False, lines=_build_columns(0.5), line_counts=((4, 0),)
+    ),
+    "portrait": RealCamera(
+        "portrait.mp4", 2, has_boxes=False, lines=((0, 0.62, 1, 0.62), (0.85, 1, 0.85, 0)), line_counts=((8, 0),) * 2
+    ),
     "driving": RealCamera("camvid/val.json", min_height=0.25),
     # These guided neither the packaged weights nor the head's settings.
     "night_street": RealCamera("ADL-Rundle-8.avi", 2, lines=_MOT_LINES),
     "square": RealCamera("Venice-2.avi", 2, lines=_MOT_LINES),
     "stroller": RealCamera("ETH-Pedcross2.avi", lines=_MOT_LINES),
+    "highway": RealCamera(
+        "CarsDrivingUnderBridge.mp4",
+        2,
+        has_boxes=False,
+        lines=_build_rows(0.5, left=0.15, right=0.95),
+        line_counts=((0, 52),),
+    ),
     "platform": RealCamera("WalkingPeople2.mp4", 2),
     "crossing": RealCamera("pedestrian.mp4", 2),
     "dark_yard": RealCamera("night.mp4", 2),

@@ -5,6 +5,7 @@ from dpsplit.detector.frames import Letterbox
 from dpsplit.privacy.emission import Observation
 from dpsplit.protocol.camera_layout import DIRECTIONS, CameraLayout, Line, Zone
 from dpsplit.tracking.counting import TrackCounter
+from dpsplit.tracking.records import FRAME_DTYPE, TRACK_ROW_DTYPE, TrackedFrames
 from dpsplit.tracking.scene_states import CLEAR
 from tests.support.noise import seed_noise
 from tests.support.tracking import FULL_PICTURE, build_trajectory, observe_trajectories, park_cars, track_observations
@@ -131,3 +132,40 @@ def test_new_session_counts_the_people_who_pass_parked_cars_from_its_second_seco
     observations = observe_trajectories([*park_cars(14, 22), *walkers], 22)
     crossings = np.concatenate([count_after_takeover(observations) for _ in range(20)])
     assert np.sum(crossings["class_index"] == 0) > 0.9 * 20 * 3 * len(walkers)
+
+
+def count_forward_crossings(observations, *xs):
+    """Return the mean count of each upward line at a fraction `xs` of the width, in 20 draws of the noise."""
+    counter, counts = TrackCounter(1), np.zeros(len(xs))
+    for _ in range(20):
+        counter.set_layout(0, CameraLayout(tuple(Line(f"line {x}", ((x, 1), (x, 0))) for x in xs)), FULL_PICTURE)
+        crossings = counter.count_frames(track_observations(observations).tracked).crossings
+        np.add.at(counts, crossings["line_index"], 1 - 2 * crossings["direction_index"])
+    return counts / 20
+
+
+@pytest.mark.parametrize("does_reappear", [False, True])
+def test_person_who_is_hidden_by_a_companion_is_counted_once_at_each_line(does_reappear):
+    walkers = [build_trajectory((0, 20, 90), (10, 220, 90)), build_trajectory((0, 45, 80), (4, 103, 88))]
+    walkers += [build_trajectory((6, 143, 85), (7, 172, 78), (10, 240, 78))] * does_reappear
+    counts = count_forward_crossings(observe_trajectories(walkers, 11), 0.3, 0.48, 0.7)
+    assert counts == pytest.approx([2, 2, 2], abs=0.3)
+
+
+def test_person_whose_track_ends_as_another_passes_the_other_way_is_not_counted_with_them():
+    walkers = [build_trajectory((0, 20, 90), (10, 220, 90)), build_trajectory((0, 160, 88), (4, 103, 88))]
+    counts = count_forward_crossings(observe_trajectories(walkers, 11), 0.3, 0.7)
+    assert counts == pytest.approx([1, 1], abs=0.1)
+
+
+@pytest.mark.parametrize(("rebound_frame_count", "expected_count"), [(6, 1), (30, 0)])
+def test_car_whose_track_rebounds_as_it_leaves_crosses_a_line_at_the_border(rebound_frame_count, expected_count):
+    """The border cuts a large box, whose middle stops short of the line. A car that stays in view has turned back."""
+    velocities = np.array([90] * 10 + [-15] * rebound_frame_count)
+    frames, tracks = np.zeros(50, FRAME_DTYPE), np.zeros(len(velocities), TRACK_ROW_DTYPE)
+    frames["timestamp_ms"], frames["track_start"] = np.arange(50) * 1000 // 15, np.arange(50)
+    frames["track_count"][: len(tracks)], tracks["score"], tracks["velocity"][:, 0] = 1, 0.9, velocities
+    tracks["box"] = np.add((70, 90, 140, 150), np.outer(velocities.cumsum() / 15, (1, 0, 1, 0)))
+    counter = TrackCounter(1)
+    counter.set_layout(0, CameraLayout((Line("exit", ((0.85, 1), (0.85, 0))),)), Letterbox(264, 352))  # x is 178
+    assert len(counter.count_frames(TrackedFrames(frames, tracks)).crossings) == expected_count

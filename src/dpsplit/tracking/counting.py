@@ -23,6 +23,11 @@ _MIN_STARTING_SCORE = 0.1
 _ENDED_FRAME_COUNT, _MAX_ABSENT_FRAME_COUNT = 4, 120
 # A box is at the border within this fraction of its size and this time, if it moves at least these sizes per second.
 _BORDER_MARGIN, _BORDER_TIME_S, _MIN_BORDER_SPEED = 0.25, 0.2, 0.3
+# The border cuts a leaving object's box, whose track then slows down or rebounds. So its fastest exit holds this long.
+_EXIT_DURATION_MS = 1000
+# A person whose track ends beside another's may be hidden by that person, and crosses with them for this time. Both
+# boxes are upright and have travelled their extent, and their velocities differ by at most this fraction.
+_HIDDEN_DURATION_MS, _MIN_UPRIGHT_ASPECT, _MAX_VELOCITY_DIFFERENCE = 5000, 1.2, 0.5
 # An object that appears in these first frames may have entered earlier, when another session or layout counted it.
 _INITIAL_FRAME_COUNT = 5
 # Boxes are clipped to the picture, so a position can lie exactly on its border. Points on the border move outwards.
@@ -47,6 +52,14 @@ _PATH_DTYPE = build_dtype(
     exit_y=np.float32,
     width=np.float32,
     height=np.float32,
+    start_x=np.float32,
+    start_y=np.float32,
+    velocity=np.complex64,
+    exit_velocity=np.complex64,  # 0 if the box is not leaving the picture
+    exit_timestamp_ms=np.int64,
+    hidden_timestamp_ms=np.int64,
+    hidden_track_id=np.int64,
+    hidden_bits=np.uint16,  # by line: the person whom it hides has yet to cross it
     absent_count=np.int16,
     passed_bits=np.uint16,  # by line: its latest change of side was between the line's ends
     class_index=np.uint8,
@@ -147,18 +160,25 @@ def _extend_to_border(track: Record, picture: Array, direction: int) -> tuple[fl
 
 
 @compile_inline
-def _follow_track(path: Record, layout: Record, track: Record, is_new: bool) -> None:
+def _follow_track(path: Record, layout: Record, track: Record, is_new: bool, timestamp_ms: int) -> None:
     if is_new:
         path.x, path.y = _extend_to_border(
             track, layout.picture, -1 if layout.frame_count > _INITIAL_FRAME_COUNT else 0
         )
-        path.passed_bits, path.is_counted = 0, False
+        path.passed_bits = path.hidden_bits = path.exit_velocity = 0
+        path.start_x, path.start_y, path.is_counted = path.x, path.y, False
     if is_new or track.is_ambiguous:
         for index in range(layout.line_count):
             path.distances[index] = _compute_distance(layout.lines[index], path.x, path.y)
     box = track.box
     _move_path(path, layout, (box[0] + box[2]) / 2, box[3])
-    path.exit_x, path.exit_y = _extend_to_border(track, layout.picture, 1)
+    path.velocity = complex(track.velocity[0], track.velocity[1])
+    x, y = _extend_to_border(track, layout.picture, 1)
+    velocity = path.velocity * (abs(x - path.x) + abs(y - path.y) > 0.01)
+    is_ahead = (complex(path.exit_x - path.x, path.y - path.exit_y) * path.exit_velocity).real > 0
+    is_recent = np.uint32(timestamp_ms - path.exit_timestamp_ms) < _EXIT_DURATION_MS
+    if not (is_ahead and is_recent and abs(path.exit_velocity) > abs(velocity)):
+        path.exit_x, path.exit_y, path.exit_velocity, path.exit_timestamp_ms = x, y, velocity, timestamp_ms
     path.width, path.height = box[2] - box[0], box[3] - box[1]
     path.track_id, path.first_sequence, path.class_index = track.track_id, track.first_sequence, track.class_index
     path.absent_count = 0
@@ -180,6 +200,12 @@ def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array
             row.frame_index, row.first_sequence, row.track_id = frame_index, path.first_sequence, path.track_id
             row.class_index, row.line_index, row.direction_index = path.class_index, index, distance < 0
             count += path.passed_bits >> index & 1
+            is_recent = np.uint32(frame.timestamp_ms - path.hidden_timestamp_ms) < _HIDDEN_DURATION_MS
+            if (path.passed_bits & path.hidden_bits) >> index & is_recent:
+                rows[count] = row
+                rows[count].track_id = path.hidden_track_id
+                count += 1
+            path.hidden_bits &= ~(1 << index)
     return count
 
 
@@ -187,6 +213,33 @@ def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array
 def _end_path(path: Record, layout: Record, frames: Array, frame_index: int, rows: Array) -> int:
     _move_path(path, layout, path.exit_x, path.exit_y)
     return _settle_crossings(path, layout, 0.0, frames, frame_index, rows)
+
+
+@compile_inline
+def _are_adjacent(path: Record, other: Record) -> bool:
+    """Return whether `other` is a counted, present path of the same class, within the mean size of both boxes."""
+    x, y = (other.x - path.x) / (other.width + path.width), (other.y - path.y) / (other.height + path.height)
+    is_present = other.is_counted and not other.absent_count
+    return bool(is_present and other.class_index == path.class_index and math.hypot(x, y) < 0.5)
+
+
+@compile_inline
+def _is_walking(path: Record) -> bool:
+    has_travelled = (path.x - path.start_x) ** 2 + (path.y - path.start_y) ** 2 > path.width * path.height
+    return bool(path.is_counted and has_travelled and path.height > _MIN_UPRIGHT_ASPECT * path.width)
+
+
+@compile_inline
+def _hide_path(path: Record, layout: Record, paths: Array, timestamp_ms: int) -> None:
+    """Attach the ended `path` to a person who walks beside it, if any: the detector gives two such people one box."""
+    for slot in range(MAX_TRACK_COUNT if _is_walking(path) and not path.exit_velocity else 0):
+        other = paths[slot]
+        is_parallel = abs(other.velocity - path.velocity) < _MAX_VELOCITY_DIFFERENCE * abs(other.velocity)
+        if layout.slot_bits >> slot & 1 and is_parallel and _are_adjacent(path, other) and _is_walking(other):
+            other.hidden_timestamp_ms, other.hidden_track_id, other.hidden_bits = timestamp_ms, path.track_id, 0
+            for index in range(layout.line_count):
+                other.hidden_bits |= (other.distances[index] * path.distances[index] > 0) << index
+            return
 
 
 @compile_inline
@@ -198,7 +251,11 @@ def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_
         if track.score >= (MIN_COUNTED_SCORE if path.is_counted and not is_new else _MIN_STARTING_SCORE):
             if is_new and layout.slot_bits & bit:
                 count += _end_path(path, layout, tracked.frames, frame_index, rows[count:])
-            _follow_track(path, layout, track, is_new)
+            was_present = not is_new and path.is_counted and path.absent_count < _ENDED_FRAME_COUNT
+            _follow_track(path, layout, track, is_new, frame.timestamp_ms)
+            if path.is_counted and not was_present:  # a hidden person may have reappeared
+                for other in paths:
+                    other.hidden_bits *= not (other.hidden_bits and _are_adjacent(path, other))
             count += _settle_crossings(path, layout, _MARGIN, tracked.frames, frame_index, rows[count:])
             layout.slot_bits, absent_bits = layout.slot_bits | bit, absent_bits & ~bit
     while absent_bits:
@@ -207,6 +264,7 @@ def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_
         paths[slot].absent_count += 1
         if paths[slot].absent_count == _ENDED_FRAME_COUNT:
             count += _end_path(paths[slot], layout, tracked.frames, frame_index, rows[count:])
+            _hide_path(paths[slot], layout, paths, frame.timestamp_ms)
         layout.slot_bits ^= (paths[slot].absent_count == _MAX_ABSENT_FRAME_COUNT) << slot
     return count
 
@@ -229,7 +287,7 @@ def _count_frames(
     """Count frames from `start` on while `output` has room. Return the next frame's index and the output's counts."""
     crossing_count = occupant_count = 0
     for frame_index in range(start, len(tracked.frames)):
-        if max(crossing_count, occupant_count) + 2 * MAX_TRACK_COUNT * MAX_LINE_COUNT >= len(output.crossings):
+        if max(crossing_count, occupant_count) + 4 * MAX_TRACK_COUNT * MAX_LINE_COUNT >= len(output.crossings):
             return frame_index, crossing_count, occupant_count
         frame = tracked.frames[frame_index]
         layout = layouts[frame.session_id]
