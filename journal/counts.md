@@ -58,3 +58,48 @@ others. A cumulative test of it needs nothing new from the device. Unlimited spe
 people flagged `aisle`. The search had lowered the hit rate's weight in the score to 0.15, and no threshold then separated `motorway` from
 `tram_stop` (26% and 60% flagged). So that weight is 0.5, which costs the PETS reply about 0.01. The margin is narrow: a threshold 0.02 higher
 flagged `motorway` 30% of the time. Check `min_reliable_score` after any change of the settings.
+
+## Parked cars at the start of a session
+
+A device that already knows its cars to stand reports a count of 2 or 3 for 20 of them, and each car gets two cells a second. A new head explained
+those with a few wide, fast tracks. Cells are false crossings in the first 20 s and the next 70 s, in 12 sessions on the same releases.
+
+| Variant | 20 cars | 28 cars | Cost |
+| --- | --- | --- | --- |
+| Before | 54 / 1.3 | 95 / 45 | |
+| A birth rate 44 times as high | 38 / 6.3 | 52 / 32 | |
+| Model priors of 0.9, 0.1 and 0.02 | 15 / 0 | 35 / 1.4 | `bridge` 19% to 34% |
+| Slow down tracks by the excess of tracks over the status | 11 / 0 | 16 / 0.1 | |
+| The same, and such tracks cross no line | 2.3 / 0 | 3.8 / 0 | `shopfront` 25% to 56%, `tram_stop` 28% to 50% |
+| The same, only while the clip is full, or has more cells than the status | 2.7 / 0 | 3.4 to 6.1 / 0 | `shopfront` still 31% to 52% |
+| Kept: only while a session settles, and weighted by the track's variance | 2.3 / 0 | 1.8 / 0 | See below |
+
+Faint walkers also outnumber the status, but their position's deviation is 0.12 to 0.29 of their width, against 0.25 to 1.0 for a track between
+cars. Without the change to the still model and the higher birth rate, 28 cars gave 4.2. With 14 parked cars and real traffic, the error of a 90 s
+session fell from 73% to 2%. The cost is at the start of sessions whose tracks have gaps. With a new session every 10 s, the counted share fell from
+66% to 56% on `shopfront` and from 83% to 57% on `stroller`, from 95% to 90% on a suburban street with parked cars, and by 0.3 points or less on
+`pets`, `freeway` and `highway`. Procedural roads, which are scored from 2 s on, went from 27.8% to 29.4% of error.
+
+## People abreast, and large cars at the border
+
+| Count error, 24 replays with the controller (96 for `pets`) | Before | After | Before, without noise |
+| --- | --- | --- | --- |
+| `pairs`, looped eight times | 23.6% | 1.4% | 25% |
+| `portrait` | 6.8% | 5.5% | 1% |
+| `square` | 27.3% | 23.4% | 20% |
+| `pets`; `shopfront`; `bridge`; `car_park` | 8.4%; 25.3%; 18.8%; 1.4% | 8.4%; 23.5%; 20.2%; 3.5% | |
+| Not used for tuning: `highway`; `entrance`; `stroller`; `night_street` | 1.4%; 69.2%; 18.6%; 53.5% | 0.6%; 70.1%; 17.9%; 52.0% | |
+| Not used: MOT15's ADL-Rundle-6; KITTI-17; ETH-Bahnhof; ETH-Sunnyday | 22.3%; 11.5%; 16.1%; 25.4% | 24.7%; 10.5%; 15.1%; 28.1% | |
+| Not used: TUD-Stadtmitte, a loop of 7 s with 7 crossings and a standard error of 6 points | 68% | 76% | |
+
+The other standard errors are 0.2 to 1.9 points. The head and the counter took 26.1 microseconds per frame on `pets` before and after.
+
+- **`pairs`: the detector.** One person is behind the other for 3 s before the line. The counter lets the visible person carry the hidden one.
+  Allowing that for cars raised a suburban street's error from 4% to as much as 7%. Not releasing a person who reappears gained up to 1 point, but would count
+  that person twice.
+- **`portrait`: the head and the counter.** The border cuts a car's box, whose middle slows down, and the noisy track rebounds. The counter keeps the
+  fastest exit of the last second. On the same releases at the cap, that gave 8.9% to 3.9%. The walkthrough's 10 of 16 was not reproduced with its
+  later head, and its crop is unknown. Keeping the latest exit gained nothing. Keeping an exit that the car had passed counted 68 false returns in
+  192 exits of a second crop. A duration of 1.5 s gave 2.6%, but 6.9% on `car_park`, whose loss of 2 crossings in 144 comes from this rule.
+- **`square`: the detector.** At 4 of 29 crossings its mean score is below 0.45: three people are mostly covered by nearer ones, and one is 14 pixels
+  tall. Such a person has no reliable track whose gaps could raise the flag, so the camera stays unflagged.

@@ -30,3 +30,14 @@ The changes are computed, not filmed. No real infrared switch was available.
 | A detail threshold of 0.05 to 0.1 | A bright cover was `moved` on every fixed camera, and one night picture gave 0.21. |
 | Counting motion only when the picture differs from its last second | A bus that left its first long stop slowly was `moved`. |
 | Counting motion only when the picture also differs from the reference | A driving camera's reference is a blur with no detail, so three of four synthetic buses collected only 3 to 4 s of motion. The final version counts both kinds. |
+
+## Real drives
+
+A dashcam's bonnet and horizon never change, and an open road matches its last second well. Ten drives of 60 s each got stops of 30 s, as still frames, at eight positions. The counts are trials with a false `moved`, and shifts that were found on 18 fixed cameras.
+
+| Match with the last second that is steady | Of 80 that begin at a stop | Of 80 that begin with a drive | Of 54 shifts |
+| --- | --- | --- | --- |
+| 0.55 to 0.8, as before | 4 | 0 | 45 |
+| 0.7 to 0.9, kept | 1 | 0 | 45 |
+| 0.8 to 0.95 | 0 | 0 | 42 |
+| 0.7 to 0.9, and 3 s more persistence, which also delays `covered` | 0 | 0 | 45 |
