@@ -34,5 +34,5 @@ coordinator signed whatever it found in the store. An import with permuted head 
 ## Limits
 
 The default norm of 250 is about twice what 32 rounds of 1,500 devices moved (115 to 146, `federated_gain.py`). It bounds how far an
-unattended key drifts, and is no privacy bound: no attack inside that norm was tried. The measurements use fixed clips, so a hostile
+unattended key drifts, and is no privacy bound: [one attack](decoy-release-review.md#approval) inside that norm gained nothing. The measurements use fixed clips, so a hostile
 coordinator that knows them can fit weights to pass. An approver should use `--data` and `--video` that the servers do not have.

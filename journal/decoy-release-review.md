@@ -35,6 +35,18 @@ We expected the norm of 250 to be useless. It held against this short attack, wh
 With the final weights, the same appearance gives 8.0% with the secret and 3.5% without it. Over an actual 60 s of that
 video and among 20 heads (chance 5%), they give 63% and 12%; the reviewer's attack gives 53% and 11%.
 
+The attack was repeated on the final weights with 20 CPU minutes for each norm. It trained on the store aisle and on the 100 heads
+that `dpsplit audit --video --faces --appearance-count 3` then attacked, which favours the attacker. Each rate is from one run.
+
+| Coefficients | Training loss, from 2 | `exact_video` | `estimated_warp` | `known_secret` | `estimated_warp` in 5 minutes |
+| --- | --- | --- | --- | --- | --- |
+| None | | 2.5% | 2.6% | 6.5% | 16.5% |
+| Norm 248 | 1.84 | 2.0% | 1.7% | 6.0% | 13.2% |
+| Norm 495 | 1.61 | 2.5% | 2.3% | 19.2% | 7.5% |
+
+At the norm of 250, the loss did not fall after its first four minutes. The approver's measurements passed both models, even with
+`--video` of the same footage: they paste synthetic faces, and the attack was trained on photographs. The limits therefore stay.
+
 ## What held
 
 - **The bound.** The proof matches `levels.py` and `sample_cells`. All levels of 1 to 128 classes, at three aspects, are within their cost in 60-digit arithmetic. In 20,000 payloads per level, the clip, the dropout and the decoys had their rates. 5,000 frames with NaN, infinite and degenerate candidates changed no size.
