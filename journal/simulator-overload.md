@@ -87,3 +87,22 @@ Eight full devices ran at 15 frames/s by day, once on each row.
 | 2 | 56% | 0.65 | 0.91 | 0.92 |
 
 240 full devices at 1 frame/s offloaded 1% on 2 cores and committed no round. Their pixel work alone, at 7 ms per frame, needs 1.7 cores.
+
+## The demo on 2 cores
+
+The demo's rounds fill both cores for most of each interval. Its frames waited behind them, and the shedder then skipped up to 70% of the frames. That saved almost nothing: the device processes took 0.57 cores at 79 frames/s and 0.6 at 260, since the shedder counted heartbeats and procedure calls as frames' CPU time. It now counts only captures, against a threshold of 20% of the cores in place of 30%.
+
+The machine's load was 25 to 90, and the rows after the second also have cheaper rounds, so small differences mean nothing.
+
+| Code | Worst district, one figure per run |
+| --- | --- |
+| da61cc2 | 94%, 69%, 50% |
+| Dense processes and the timer wheel | 84% |
+| The same with cheaper rounds | 60% |
+| Only captures count for the shedder, and devices have the servers' priority | 52%: the edges' median latency rose from 2 to 14 ms |
+| Only captures count, with the old priorities and sparse processes | 92%, 81% |
+| The control plane also yields to devices and edges (chosen) | 99.3%, 97.5%, 98.9%, and every other goal met |
+
+The control plane already yielded on hosts with at most 50 frames/s per core. A precomputed frame now counts as a fifth of a frame, which brings the demo under that limit.
+
+240 full devices at 1 frame/s offloaded 2.5% before these changes and 4.6% after, and committed no round. Their pixel work still exceeds 2 cores.
