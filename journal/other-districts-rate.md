@@ -64,4 +64,48 @@ This shows no gain: the window grows only from about 1 s to 2 s. Uploads also le
 
 Seed 114 gives 60% for another reason. Its faults exempt nearly every device, so two timeouts decide the value.
 
-Not tried: collecting the training frames before the round opens, which would let uploads use the whole round.
+## Who waits for a core
+
+The kernel's `schedstat` of every thread, read four times a second, gave the cause. During uploads, a device's event loop was runnable without a core for up to all of a 250 ms sample. In its stalls above 50 ms, it was running or runnable in 88% of the samples, and waited for a lock, such as the interpreter's, in 11%. So the interpreter lock was the smaller part. A run needs about 7.3 cores during a round, and devices had niceness 5, below etcd, the accountants and the coordinator.
+
+L2 had another cause. The approver took 5 to 6 s, because it warped and preprocessed the same frames for every version. An edge then polled for up to 2 s, and devices spread their downloads over 2 s.
+
+Each row adds to the one above. "Lost" counts the timeouts and skipped frames of devices without a fault of their own, out of about 13,000 frames. Each figure is one run on a 32-core EPYC whose other cores were busy, and that load varied. The seeds are 100 and 101 unless one is named.
+
+| Change | Cores | Lost | L3 | Slowest version | Aborted |
+| --- | --- | --- | --- | --- | --- |
+| None | 12 | not counted | 95%, 97% | 11.4 s, 13.2 s | 0, 1 |
+| None | 6 | 563, 664 | 85%, 73% | 15.3 s, 12.7 s | 3, 1 |
+| No polling during the capture | 6 | 559, 1,013 | 59%, 84% | 15.6 s, 13.2 s | 4, 2 |
+| The next round's frames are captured ahead | 6 | 1,320, 1,861 | 46%, 14% | 16.1 s, 25.4 s | 0, 0 |
+| None | 8 | 194, 324 | 91%, 55% | 15.8 s, 12.8 s | 0, 2 |
+| Both of those, cached approver inputs, a faster poll on edges, fewer page faults in proofs | 8 | 179, 161 | 81%, 94% | 6.6 s, 7.3 s | 0, 0 |
+| Servers other than edges at niceness 5 or 10 (seed 101) | 8 | 30 | 99.7% | 6.5 s | 0 |
+| The parent is rebuilt in a thread, and requested over 1 s (seed 300) | 8 | 118 | 89% | 7.1 s | 0 |
+| Devices at niceness 0, those servers at 5, and the timer wheel (seed 300) | 8 | 9 | 98% | 7.4 s | 0 |
+
+- **The priorities gave most of the gain.** They apply up to 50 frames/s per core. Above that, frames alone could starve the servers, and the earlier priorities stay.
+- Polling was a wrong guess. A wake-up costs 0.2 ms here, but removing most of them changed nothing measurable.
+- Capturing ahead ended the aborts, and spread the uploads over 4 s instead of 2 s. Six cores then saturate, because every round commits and every version is approved and loaded. Six cores are no valid host for this scenario.
+- Cached inputs cut one measurement of the approver from 7.2 s to 2.1 s of CPU, with equal results, for 40 MB.
+- A proof touched 1,100 fresh pages. Without them it takes 6 to 8 ms instead of 10 to 12 ms.
+- With 40 devices in a process, seed 101 lost 113 frames, against 44 with about 10.
+- More gradients are late, and so zero: 1,096 of 1,350 in seed 101, against 924 before. With less busy neighbours, seeds 306 and 308 had 17 and 104.
+- One paused accountant aborted a round of seed 301: half of the devices waited 3 s for it and missed the close. The charge's timeout is now at most a sixth of the round interval, and that round commits.
+- The random part of the schedule stays, since a device's first round has no frames captured ahead. It was not measured alone.
+
+## Seeds that were not tuned on
+
+Seeds 304 to 311 on 8 cores, one run each, had no safety violation. L1, L2 and L5 were met in all. Seeds 304 and 305 ran before the charge's timeout changed.
+
+| Seed | 304 | 305 | 306 | 307 | 308 | 309 | 310 | 311 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| L3 | 97.8% | 100% | 95.2% | 91.4% | 100% | 98.8% | 99.3% | 100.0% |
+| Slowest version | 7.4 s | 8.6 s | 5.5 s | none measured | 6.1 s | 5.8 s | 6.2 s | 5.5 s |
+| Aborted rounds | 1 | 0 | 0 | 1 | 0 | 1 | 1 | 0 |
+
+In the aborted rounds of seeds 304, 307, 309 and 310, the store had no quorum, 84 devices were cut off, all three edges had faults, and 84 devices were stopped.
+
+**The remaining misses of L3 are frames in flight.** A frame that is captured up to 150 ms before its own edge or process fails is lost to that fault, but is not exempt from L3. If a short fault of another district is in force, a handful of such frames decide the value. Without them, seed 307 gives 100%, as does seed 302 (94.1% on earlier code), and seed 100 gives 97% instead of 93%. Exempting them would loosen the check, so they still count.
+
+L3's baseline is now at least 99%. Before, a district that lost half of its frames throughout a run met L3.
