@@ -111,9 +111,8 @@ def encode_objects(objects: EmittedObjects, *, layout: ReleaseLayout, sequence: 
     if start:
         cells[0] = layout.grid.cell_count + objects.status
     if count := min(len(objects.states), MAX_CELL_COUNT - start):
-        cells[start : start + count] = layout.grid.encode_states(objects.states, objects.class_indexes, sequence)[
-            :count
-        ]
+        states, class_indexes = objects.states[:count], objects.class_indexes[:count]
+        cells[start : start + count] = layout.grid.encode_states(states, class_indexes, sequence)
     return cells
 
 
