@@ -139,6 +139,19 @@ def test_l3_exempts_only_a_device_under_its_own_fault(script, other_fault, expec
     assert report["faults"][0]["other_districts_rate"] == expected_rate
 
 
+@pytest.mark.parametrize(
+    ("device_id", "start_s", "expected_rate", "expected_counts"),
+    [("camera-1", 19.1, 1, [0, 1]), ("camera-1", 19.25, 0.9, [1, 0]), ("camera-3", 19.1, 8 / 9, [1, 0])],
+)
+def test_frame_in_flight_counts_for_its_own_fault_instead_of_l3(
+    script, device_id, start_s, expected_rate, expected_counts
+):
+    script.faults += [EDGE_KILL, FaultRecord("partition", "device", [device_id], start_s, 20, 1)]
+    faults = record_devices(script, [(), [19], (), ()])["faults"]
+    assert faults[0]["other_districts_rate"] == pytest.approx(expected_rate)
+    assert [fault["not_offloaded_count"] for fault in faults] == expected_counts
+
+
 def test_l3_is_missed_by_a_district_that_loses_frames_throughout_the_run(script):
     script.faults.append(EDGE_KILL)
     metric = record_devices(script, [(), range(30), (), ()])["metrics"]["L3"]

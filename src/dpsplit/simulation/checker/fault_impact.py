@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.protocol.datagrams import DEADLINE_MS
 from dpsplit.simulation.checker.device_history import DeviceHistory
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
 from dpsplit.simulation.history import FaultRecord
@@ -47,7 +48,9 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames, summary: Su
             summary.add_total(f"{group_name}/{name}/{history.device.district}", counts)
 
     is_affected = (is_in_window & is_own).any(axis=0)
-    add_frame_counts("unaffected", ~is_affected)
+    # A frame that still awaits its reply when the device's own fault starts is lost to that fault.
+    is_in_flight = is_own & (frames.times_s < starts_s) & (frames.times_s > starts_s - DEADLINE_MS / 1000)
+    add_frame_counts("unaffected", ~is_affected & ~is_in_flight.any(axis=0))
     _add_outage_frames(history, frames, is_affected, summary)
 
     # L1 judges the devices that a fault exempts from L3, until a later fault of their own or of their grants.
@@ -61,7 +64,8 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames, summary: Su
         summary.add_total(f"excused/{key}/{history.device.district}", excused_counts)
 
     # A lost frame counts for one fault: the device's own, then one in force, then the latest.
-    ranks = is_in_window * ((2 * is_own + is_active) * len(faults) + starts_s.argsort(0).argsort(0) + 1)
+    start_ranks = starts_s.argsort(0).argsort(0)
+    ranks = (is_in_window | is_in_flight) * ((2 * is_own + is_active) * len(faults) + start_ranks + 1)
     is_charged = (ranks == ranks.max(axis=0, initial=1)) & ~frames.is_offloaded
     for fault_index in np.flatnonzero(is_charged.any(axis=1)).tolist():
         key, is_lost = get_fault_key(faults, fault_index), is_charged[fault_index]
