@@ -66,3 +66,7 @@ machine time ran out ten minutes into the run. Start the hosts and the run toget
 
 A frame costs an edge 82 microseconds in the fleet and about 31 in `edge_capacity.py`. The fleet's figure includes counting, live views,
 uploads and the simulator's recorder, and its workers ran far below capacity, where batches are small. We did not separate these.
+
+`three_failures.toml` with 90% precomputed devices ran once on one 32-core machine at a9029fd. Its worst district offloaded 93.9% outside
+faults, against 51% earlier on a machine without VNNI, so the gain is not the code's alone. L3 was 93.5%, 1.2% of the results were late, and
+the dead edge's devices moved in 1.0 s. The devices took 21 of the 32 cores, with 250 full ones among them.

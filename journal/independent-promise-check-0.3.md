@@ -139,9 +139,9 @@ About 1 s of each is Python's start. The two runs had different loads, so they d
 | 0409b51 | 113 to 149 | 10, shared with the runs above | Findings 2 and 6 | No evidence: down to 0% |
 | a969f34 | 100 to 112, 114, 117, 146 | 9 | No violation | Met in 9 of 16; the others 60% and 88 to 95% |
 | 4b2355e | 200 and 201, of 50 that were planned | 8 | No violation | 82% and 97% |
+| a9029fd | 400 to 449 | 8 | No violation | [Met in 37 of 50](other-districts-rate.md#fifty-schedules-and-frames-in-flight) |
 
-**L3 is not met.** fc794fe spreads the uploads and lowers the trainers' priority, and changes neither the check nor the
-scenario. L2 was missed in all of the first 13 schedules, and in 11 of the 16.
+L2 was missed in all of the first 13 schedules, in 11 of the 16, and in 5 of the last 50.
 
 ## Replaced tests
 
