@@ -131,7 +131,7 @@ About 1 s of each is Python's start. The two runs had different loads, so they d
 
 ## Random schedules
 
-`dpsplit simulate examples/scenarios/replicated.toml --random-faults SEED`, on a machine whose other cores were busy:
+`dpsplit simulate examples/scenarios/replicated.toml --random-faults SEED`, on a machine whose other cores ran other work:
 
 | Commit | Seeds | Cores | Safety | L3 |
 | --- | --- | --- | --- | --- |
