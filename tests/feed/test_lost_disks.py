@@ -227,7 +227,8 @@ async def test_a_client_leaves_a_service_that_reaches_neither_an_edge_nor_its_pe
             path = tmp_path / "dpsplit.toml"
             path.write_text(path.read_text().replace(f"port = {second.port}", f"port = {second.page_port}"))
             await room.start_server()
-            assert not await count_crossings_at(room, first)
+            with pytest.raises(UnavailableError, match="reaches no edge and no other service"):
+                await count_crossings_at(room, first)
             runtime = Runtime(room.configuration, Role.MONITOR, "monitor")
             service, _ = await call_any_service(runtime, messages.QUERY_COUNTS, messages.CountsRequest([0, 2**30]))
             await runtime.client.close()

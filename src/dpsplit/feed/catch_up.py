@@ -107,8 +107,10 @@ class CatchUp:
         """Return once every report that any service may have answered from is stored, so that no count decreases.
 
         The time of an edge with a backlog appears as missing. A peer may hold reports that an edge no longer supplies,
-        so the wait then lasts until a poll of a hung edge has failed, and until a new copy is stored. A service that
-        reaches neither an edge nor a peer may itself be cut off, so it waits until its client has asked another.
+        so the wait then lasts until a poll of a hung edge has failed, and until a new copy is stored.
+
+        Raises:
+            UnavailableError: No edge and no peer is reachable, so a peer may have returned counts that are not here.
         """
         start_s, edges, peers = time.monotonic(), self._edges.values(), self._peers.values()
         await self.wait_for_start()
@@ -117,6 +119,8 @@ class CatchUp:
             any(peer.remaining_count for peer in peers) or not all(edge.is_reachable for edge in edges)
         ):
             await wait_with_timeout(self._wait_for_copies(start_s), _MAX_COPY_DELAY_S)
+        if peers and not any(server.is_reachable for server in (*edges, *peers)):
+            raise UnavailableError("the feed service reaches no edge and no other service, so its counts may be old")
 
     async def _wait_for_copies(self, time_s: float) -> None:
         def are_read(servers: dict[str, _ReadProgress]) -> bool:
