@@ -48,3 +48,17 @@ architecture (not timed separately), two profiles together made 2,720 steps in 4
 - Classes are matched by name, never by index: an index match silently scores one class against another.
 - With `--data` and `--model`, the packaged local-only model is not used as the baseline. It scores 0.001 on PETS, and would
   turn no gain into one of 0.89.
+
+## Labels that were computed again
+
+The model-labelled cameras were labelled again on another machine, and every available camera ran once at 0e57b16. The device's score on `motorway`
+fell from 0.73 to 0.63, and on `bridge` from 0.23 to 0.18. The code did not cause the first: da61cc2 also scores 0.63 on the new labels. The earlier
+labels are lost, so the difference is not explained. The mean of the nine cameras' tracks is 0.61 instead of 0.64.
+
+| Three runs each | da61cc2 | 0e57b16, which slows ambiguous tracks |
+| --- | --- | --- |
+| Tracks of `motorway` | 0.30 to 0.41 | 0.29 to 0.43 |
+| Tracks of `square` | 0.41 to 0.42 | 0.39 to 0.40 |
+| Count error of `entrance` | 73% to 74% | 71% to 77% |
+
+The feed's tracks of `pets` had a count error of 6% in that run. Five runs before the change of the head gave 10% to 19%.
