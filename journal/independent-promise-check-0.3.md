@@ -50,6 +50,10 @@ runs two `dpsplit serve device` processes on a video. A tenth of all charges, up
 | e3ebde9 | `feed` 4 | 17 | No violation. 833 crossings stored of 850 walks, across 82 takeovers. |
 | 0fc21a3 | `restore` 4 | 23 | No violation. `revoke` applied after 1.3 s. |
 | 0fc21a3 | `mixed` 4 | 100 | 7 rounds, no violation. 675 crossings stored of 711 walks; 22 results were late. |
+| 0e57b16 | `feed` 5 | 15 | Finding 10. Here and in a first `mixed` 5, the video was too short, so its two devices ended and counted as crashes. |
+| 0e57b16 | `mixed` 5 | 105 | No violation, with a longer video. 712 crossings stored of 738 walks. |
+| bbd2570 | `copies` 5 | 29 | No violation |
+| bbd2570 | `feed` 5 | 15 | No answer decreased. 59 crossings for one camera, where 58 are allowed: see [Takeovers](#takeovers). |
 
 The runs with seed 1 at ee3650a did not record the edges' crossings, so only their totals were compared with the walks.
 The first form of that check gave a false alarm: one edge finds about one walk in 500 twice, without any fault.
@@ -80,6 +84,7 @@ Each has a regression test.
 | 7 | From reading: the simulator joined two attempts at one download, which would violate M4 falsely. | It starts over too. |
 | 8 | After a takeover, a line near the border at which objects enter could count one object twice. | See [Takeovers](#takeovers). |
 | 9 | One unreachable server delayed each statement by 1 s, before any other server was told. | See [Silent servers](#silent-servers). |
+| 10 | A service that was cut off for 8 s still answered with old counts after the wait of finding 1. Only a client that reached the peer in time was protected. | It refuses while it reaches no edge and no peer. The test of finding 1 had expected the old answer, and now expects the refusal. |
 
 **F2's excuse was too lax.** With a change of service, any one edge fault passed, even a clock step; any two lost disks
 passed for ever. It now needs both the returning service's copy and an edge's to be cut off. On 37 recorded schedules,
@@ -114,7 +119,8 @@ The fix loses far more crossings than it saves from doubling, but F2 forbids a d
 appears 1.5 s later, 105 pixels back. The old track sometimes moves to the new person, and crosses the line backwards about 3 s after
 the walk. That was 8 of the 9 extra crossings in the five runs that recorded directions; the other was a second track of one session.
 In the sweep, 0.65% of the takeovers put the true crossing in one session and such a false one in the next. The check ignores
-directions, so it reports that as one walk from two sessions. It stays that strict, and prints the crossings.
+directions, so it reports that as one walk from two sessions. It stays that strict, and prints the crossings. In `feed` 5 at bbd2570 it
+reported exactly that: a forward crossing 0.28 s after the walk, and a backward one from the next session after 2.78 s.
 
 ## Silent servers
 

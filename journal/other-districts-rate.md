@@ -131,3 +131,5 @@ Only the histories of seeds 428 to 449 were kept, so the eight earlier misses we
 | New rule | 92.8% | 71.4% | 100% | 99.7% | 100% |
 
 In seeds 435 and 443, at least two of the three edges had faults, and a few frames decide the value. They are not diagnosed further.
+
+Three further seeds ran with the new rule at bbd2570, beside two other deployments, without a safety violation. Seed 450 gave 100%. Seed 451 gave 91.5% with 262 skipped frames, and seed 452 gave 84.7% while two edges had faults.
