@@ -80,6 +80,18 @@ session fell from 73% to 2%. The cost is at the start of sessions whose tracks h
 66% to 56% on `shopfront` and from 83% to 57% on `stroller`, from 95% to 90% on a suburban street with parked cars, and by 0.3 points or less on
 `pets`, `freeway` and `highway`. Procedural roads, which are scored from 2 s on, went from 27.8% to 29.4% of error.
 
+## Marking a takeover
+
+A takeover's gap of about 1 s rarely covers a whole second, so a minute that had lost up to 3.7 s of crossings showed 60 observed seconds and no flag.
+
+| Option | Result |
+| --- | --- |
+| Report the first seconds as missing | Not built: most crossings of that time are found, and its occupancy would be lost. |
+| Start in the state `weak_tracks` | Not built: a dead edge would raise 1,700 alerts that no operator can act on. |
+| Kept: a flag without an alert, for 4 s of observed frames | The stored format already allows new flags. |
+
+A device's first session has no flag, because missing time precedes it. A takeover in a minute's last second flags only the next minute.
+
 ## People abreast, and large cars at the border
 
 | Count error, 24 replays with the controller (96 for `pets`) | Before | After | Before, without noise |

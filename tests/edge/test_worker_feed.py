@@ -200,6 +200,15 @@ def test_time_in_which_a_camera_cannot_count_is_flagged_or_missing(options, expe
     assert (expected_state == "covered") == (25 not in states)
 
 
+@pytest.mark.parametrize(("epoch", "expected_count"), [(1, 0), (2, 5)])
+def test_only_the_first_seconds_after_a_takeover_are_flagged(epoch, expected_count):
+    harness = Harness(epoch=epoch)
+    harness.add_frames(WALK * 2)
+    flags = [summary.is_takeover for summary in harness.summaries if summary.observed_seconds]
+    assert flags[:10] == [True] * expected_count + [False] * (10 - expected_count)
+    assert len(harness.crossings) == 2
+
+
 def test_too_low_a_frame_rate_is_flagged():
     harness = Harness(camera=msgspec.structs.replace(FIXED_CAMERA, fps=1))
     harness.add_frames(WALK[:1] * 100)

@@ -18,7 +18,6 @@ from dpsplit.feed.count_queries import query_counts
 from dpsplit.feed.state import FeedState
 from dpsplit.protocol.control_room_messages import CamerasRequest, CountsRequest, IncidentsRequest
 from dpsplit.protocol.count_messages import (
-    FLAGS,
     MAX_DEFERRED_REPORT_COUNT,
     HourRequest,
     NumberedReport,
@@ -26,6 +25,7 @@ from dpsplit.protocol.count_messages import (
     compress_report,
 )
 from dpsplit.protocol.feed_messages import StreamLiveness
+from dpsplit.tracking.scene_states import SCENE_STATES
 from tests.support.reports import build_crossing, build_summary
 
 START_MINUTE = 30_000_000
@@ -306,7 +306,16 @@ def test_a_merge_keeps_the_most_observed_seconds_although_the_other_record_has_m
     assert count_records.select_largest_records(own, copied)[["total", "peak"]].tolist() == [(21, 0b1111), (21, 4)]
 
 
-@pytest.mark.parametrize("flag", FLAGS)
+def test_a_takeover_is_flagged_and_stays_observed(service):
+    service.report_interval(1)
+    service.report_interval(is_takeover=True)
+    service.advance_time(7200)
+    series = service.query_gate(0, 1, 2)
+    assert (series.flags, series.values) == (["takeover", ""], [1, None])
+    assert (series.observed_s[0], series.flagged_s[0]) == (10, 5)
+
+
+@pytest.mark.parametrize("flag", SCENE_STATES[1:])
 def test_time_in_which_a_camera_cannot_count_is_missing_or_flagged_with_an_alert(service, flag):
     service.report_interval(1)
     service.report_interval(view_state=flag)

@@ -32,7 +32,7 @@ MAX_DECODED_REPORT_BYTES = 64 * 2**20
 MAX_PAGE_BYTES = 32 * 2**20
 
 # The reasons for which a camera cannot count. Stored series use these indexes, so a new flag goes last.
-FLAGS = ("covered", "moved", "crowded", "low_level", "low_frame_rate", "weak_tracks")
+FLAGS = ("covered", "moved", "crowded", "low_level", "low_frame_rate", "weak_tracks", "takeover")
 OBSERVATION_SERIES = 0
 SERIES_COUNT = 1 << 14
 # The low two bits of a series are its kind: seconds, forward crossings, backward crossings, or occupancy.

@@ -96,6 +96,7 @@ class StreamSummary(StreamItem):
     idle_reason: str
     is_closed: bool
     camera: CameraDescription | None  # in the stream's first summary only
+    is_takeover: bool = False  # the stream continues another session's, and its tracks are still new
 
 
 class FeedOutput(Struct):

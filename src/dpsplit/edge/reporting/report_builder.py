@@ -53,9 +53,9 @@ class ReportBuilder:
             return
         records = self._deferred_records.setdefault(key, {})
         if summary.view_state in FLAGS:
-            series = count_messages.get_flag_series(summary.view_state)
-            seconds = records.get(series, (0, 0))[1] | (summary.observed_seconds or _mark_seconds(summary))
-            records[series] = seconds.bit_count(), seconds
+            _add_flag(records, summary.view_state, summary.observed_seconds or _mark_seconds(summary))
+        if summary.is_takeover and summary.observed_seconds:
+            _add_flag(records, "takeover", summary.observed_seconds)
         if summary.observed_seconds and summary.view_state != "covered":
             frame_count, seconds = records.get(OBSERVATION_SERIES, (0, 0))
             records[OBSERVATION_SERIES] = frame_count + summary.observed_frame_count, seconds | summary.observed_seconds
@@ -114,6 +114,12 @@ class ReportBuilder:
             np.array(record_rows, count_messages.REPORTED_RECORD_DTYPE),
             np.array(crossing_rows, count_messages.CROSSING_DTYPE),
         )
+
+
+def _add_flag(records: _Records, flag: str, seconds: int) -> None:
+    series = count_messages.get_flag_series(flag)
+    seconds |= records.get(series, (0, 0))[1]
+    records[series] = seconds.bit_count(), seconds
 
 
 def _mark_seconds(summary: StreamSummary) -> int:

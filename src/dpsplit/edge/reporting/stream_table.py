@@ -18,6 +18,7 @@ from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames
 from dpsplit.tracking.scene_states import COVERED, SCENE_STATES
 
 _SUMMARY_INTERVAL_S = 1  # divides a minute
+_TAKEOVER_DURATION_S = 4  # of observed frames; new tracks lose up to 3.7 s of crossings (docs/accuracy.md)
 _MIN_SILENCE_TIMEOUT_S = 2.0
 _SILENCE_TIMEOUT_FRAME_COUNT = 2.5
 _TOTALS_DTYPE = np.dtype(
@@ -51,6 +52,7 @@ class Stream:
     epoch: int = 0
     layout_id: int = 0
     is_described: bool = False
+    observed_frame_count: int = 0
 
     def get_identifiers(self) -> tuple[str, int, int, int, int]:
         """Return the first fields of a StreamItem."""
@@ -220,9 +222,11 @@ class StreamTable:
                 idle_reason=self.idle_reasons.get(session_id, ""),
                 is_closed=is_closed,
                 camera=None if stream.is_described else stream.camera,
+                is_takeover=stream.epoch > 1 and stream.observed_frame_count < _TAKEOVER_DURATION_S * stream.camera.fps,
             )
             self.summaries.append(summary)
             stream.is_described = True
+            stream.observed_frame_count += observed_count
         self._occupancies[:, session_ids], self.totals["start_time_s"][session_ids] = 0, time_s
         for name in ("frame_count", "observed_seconds", "observed_frame_count"):
             self.totals[name][session_ids] = 0
