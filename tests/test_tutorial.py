@@ -5,7 +5,7 @@ import os
 import time
 
 from dpsplit.scenes.clips import SceneSettings, render_clip
-from tests.support.command import run_command, start_command, wait_for_text
+from tests.support.command import run_command, run_init_command, start_command, wait_for_text
 from tests.support.video import RtspServer, write_video
 
 LINES = [{"name": f"line {x}", "points": [[x, 1], [x, 0]]} for x in (0.3, 0.5, 0.7)]
@@ -15,7 +15,7 @@ def test_an_rtsp_camera_is_counted(tmp_path):
     frames = render_clip(SceneSettings(seed=11, frame_count=225)).frames
     video_path = write_video(tmp_path / "street.mp4", frames, options=("-pix_fmt", "yuv420p", "-g", 15, "-bf", 0))
     (tmp_path / "lines.json").write_text(json.dumps({"cameras": {"gate-1": {"lines": LINES}}}))
-    run_command("init", fleet := tmp_path / "fleet")
+    run_init_command(fleet := tmp_path / "fleet")
     with RtspServer(video_path) as camera, start_command("up", fleet, log_path=tmp_path / "up.log"):
         wait_for_text(tmp_path / "up.log", "the page is at")
         run_command("enroll", "local", "gate-1", cwd=fleet)

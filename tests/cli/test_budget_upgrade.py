@@ -1,10 +1,8 @@
 """Each earlier release writes a ledger and a backup, whose feature budgets this release freezes and opens anew."""
 
 import json
-import os
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
@@ -14,7 +12,8 @@ from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import DeviceRun
-from tests.support.command import COMMAND, run_command, start_command, wait_for_text
+from tests.support.command import COMMAND, run_command, run_init_command, start_command, wait_for_text
+from tests.support.releases import FIRST_RELEASE_COMMIT, SECOND_RELEASE_COMMIT, extract_release
 
 ENROLLMENTS = {
     "bus": (),
@@ -43,8 +42,8 @@ async def spend_budgets():
 asyncio.run(spend_budgets())
 """
 MODULE_NAMES = {
-    "8cda94c": ("protocol.runtime", "protocol.configuration"),
-    "8aa761b": ("transport.runtime", "configuration.deployment"),
+    FIRST_RELEASE_COMMIT: ("protocol.runtime", "protocol.configuration"),
+    SECOND_RELEASE_COMMIT: ("transport.runtime", "configuration.deployment"),
 }
 
 
@@ -60,10 +59,8 @@ def select_column(rows, key):
 @pytest.fixture(params=MODULE_NAMES)
 def earlier_deployment(request, tmp_path):
     """The directory of a stopped deployment with the file `earlier.backup`, and the rows of its `budget show`."""
-    archive = subprocess.check_output(["git", "archive", request.param, "src", "tests"], cwd=Path(__file__).parents[2])
-    subprocess.run(["tar", "--extract", "--directory", tmp_path], input=archive, check=True)
-    directory, earlier = tmp_path / "fleet", {"env": os.environ | {"PYTHONPATH": str(tmp_path / "src")}}
-    run_command("init", directory, **earlier)
+    directory, earlier = tmp_path / "fleet", extract_release(request.param, tmp_path)
+    run_init_command(directory, **earlier)
     with start_command("up", directory, log_path=directory / "up.log", **earlier):
         wait_for_text(directory / "up.log", "are ready")
         for name, options in ENROLLMENTS.items():

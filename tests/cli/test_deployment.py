@@ -17,7 +17,14 @@ from dpsplit.configuration.deployment import Configuration, load_configuration
 from dpsplit.launcher.initialization import build_deployment_table, format_configuration, initialize_deployment
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
-from tests.support.command import read_results, run_command, start_command, wait_for_text
+from tests.support.command import (
+    read_results,
+    replace_ports,
+    run_command,
+    run_init_command,
+    start_command,
+    wait_for_text,
+)
 from tests.support.video import OFFLOADED_DURATION_S, write_test_pattern
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
@@ -75,7 +82,7 @@ def test_invalid_options_create_nothing(tmp_path):
 
 def test_detection_only_deployment_releases_a_recording_once(tmp_path):
     directory, log_path = tmp_path / "fleet", tmp_path / "up.log"
-    run_command("init", directory, "--detection-only")
+    run_init_command(directory, "--detection-only")
     assert load_configuration(directory).aggregation_helper is None
     video_path = write_test_pattern(tmp_path / "street.mp4", duration_s=OFFLOADED_DURATION_S)
     arguments = ("detect", video_path, "--config", directory)
@@ -98,7 +105,7 @@ def test_detection_only_deployment_releases_a_recording_once(tmp_path):
 def test_rounds_are_off_until_another_party_operates_the_helper(tmp_path, has_operator_key):
     """With `has_operator_key`, the directory is as the first release's `init` left it: a helper without public keys."""
     directory, helper_directory, log_path = tmp_path / "fleet", tmp_path / "helper", tmp_path / "up.log"
-    run_command("init", directory)
+    run_init_command(directory)
     assert not list(directory.glob("credentials/aggregation_helper"))
     configuration_path, port = directory / "dpsplit.toml", next(generate_free_ports())
     text = configuration_path.read_text()
@@ -131,12 +138,10 @@ def test_documented_multi_host_deployment_serves_a_device(tmp_path):
     """Each server has a directory of its own, with only the files that docs/deployment.md copies to its host."""
     fleet_directory, helper_directory, device_directory = (tmp_path / name for name in ("fleet", "helper", "device"))
     helper_table = run_command("init-helper", helper_directory).stdout
-    text, ports = (ROOT_DIRECTORY / "deploy/dpsplit.toml").read_text() + helper_table, generate_free_ports()
+    text = (ROOT_DIRECTORY / "deploy/dpsplit.toml").read_text() + helper_table
     text = re.sub(r'"([\w-]+\.example|0\.0\.0\.0)"', '"127.0.0.1"', text)
-    text = re.sub(r"port = \d+", lambda _: f"port = {next(ports)}", text).replace(
-        "worker_count = 4", "worker_count = 1"
-    )
-    (tmp_path / "template.toml").write_text(text)
+    (tmp_path / "template.toml").write_text(text.replace("worker_count = 4", "worker_count = 1"))
+    replace_ports(tmp_path / "template.toml")
     run_command("init", fleet_directory, "--from", tmp_path / "template.toml")
     helper_secrets = {content for path, content in read_files(helper_directory).items() if "credentials" in path.parts}
     assert len(helper_secrets) == 2

@@ -1,26 +1,20 @@
 """Release 0.2 creates a deployment and commits models. This release keeps them all, and serves one that it can run."""
 
 import json
-import os
 import shutil
-import subprocess
-from pathlib import Path
 
 import pytest
 
 from dpsplit.detector.model import load_packaged_model
 from tests.cli.test_upgrade import run_servers, write_trained_model
 from tests.support.approval import build_trained_model
-from tests.support.command import run_command, wait_for_text
-
-SECOND_RELEASE_COMMIT = "8aa761b"
+from tests.support.command import run_command, run_init_command, wait_for_text
+from tests.support.releases import SECOND_RELEASE_COMMIT, extract_release
 
 
 @pytest.fixture
 def second_release(tmp_path):
-    archive = subprocess.check_output(["git", "archive", SECOND_RELEASE_COMMIT, "src"], cwd=Path(__file__).parents[2])
-    subprocess.run(["tar", "--extract", "--directory", tmp_path], input=archive, check=True)
-    return {"env": os.environ | {"PYTHONPATH": str(tmp_path / "src")}}
+    return extract_release(SECOND_RELEASE_COMMIT, tmp_path)
 
 
 def list_versions(directory, **options):
@@ -31,7 +25,7 @@ def list_versions(directory, **options):
 def test_packaged_model_is_replaced_and_a_new_key_approves_a_later_one(tmp_path, second_release):
     directory, model = tmp_path / "fleet", build_trained_model()
     (tmp_path / "trained").write_bytes(model.content)
-    run_command("init", directory, **second_release)
+    run_init_command(directory, **second_release)
     with run_servers(directory, **second_release):
         expected_versions = [*list_versions(directory, **second_release), (load_packaged_model().digest.hex(), True)]
     with run_servers(directory):
@@ -49,7 +43,7 @@ def test_packaged_model_is_replaced_and_a_new_key_approves_a_later_one(tmp_path,
 def test_custom_model_and_graphs_are_named_and_the_model_stays_exportable(tmp_path, second_release):
     directory, packaged_directory = tmp_path / "fleet", tmp_path / "src/dpsplit/detector/packaged"
     write_trained_model(packaged_directory / "moving/default.safetensors", tmp_path / "custom")
-    run_command("init", directory, "--model", tmp_path / "custom", **second_release)
+    run_init_command(directory, "--model", tmp_path / "custom", **second_release)
     with run_servers(directory, **second_release):
         expected_versions = list_versions(directory, **second_release)
     with run_servers(directory):

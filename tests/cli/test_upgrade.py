@@ -10,10 +10,15 @@ from pathlib import Path
 import pytest
 import safetensors.numpy
 
-from tests.support.command import read_results, run_command, start_command, wait_for_text
+from tests.support.command import (
+    read_results,
+    run_command,
+    run_init_command,
+    start_command,
+    wait_for_text,
+)
+from tests.support.releases import FIRST_RELEASE_COMMIT, extract_release
 from tests.support.video import OFFLOADED_DURATION_S, write_test_pattern
-
-FIRST_RELEASE_COMMIT = "8cda94c"
 
 
 def find_etcd_34_directory():
@@ -26,10 +31,9 @@ def find_etcd_34_directory():
 
 @pytest.fixture
 def first_release_environment(tmp_path, store_kind):
-    archive = subprocess.check_output(["git", "archive", FIRST_RELEASE_COMMIT, "src"], cwd=Path(__file__).parents[2])
-    subprocess.run(["tar", "--extract", "--directory", tmp_path], input=archive, check=True)
+    environment = extract_release(FIRST_RELEASE_COMMIT, tmp_path)["env"]
     directories = [find_etcd_34_directory()] if store_kind == "etcd" else []
-    return os.environ | {"PYTHONPATH": str(tmp_path / "src"), "PATH": ":".join([*directories, *os.get_exec_path()])}
+    return environment | {"PATH": ":".join([*directories, *os.get_exec_path()])}
 
 
 @contextlib.contextmanager
@@ -83,7 +87,7 @@ def test_deployment_of_the_first_release_keeps_every_charge_and_version(
             assert (directory / "old.safetensors").read_bytes() == (tmp_path / "trained").read_bytes()
             run_json_command("models", "import", "packaged")
 
-    run_command("init", directory, "--store", store_kind, **first_release)
+    run_init_command(directory, "--store", store_kind, **first_release)
     assert (directory / "authority/aggregation_helper.key").exists()  # which only release 0.1 creates
     with run_servers(directory, **first_release):
         run_json_command("enroll", "local", "bus", "stolen", **first_release)

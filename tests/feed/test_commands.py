@@ -24,7 +24,7 @@ from dpsplit.monitoring.counts import CSV_HEADER, build_boundaries, format_csv_r
 from dpsplit.protocol.control_room_messages import CountSeries, CountsResponse
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
 from dpsplit.protocol.identity import Role
-from tests.support.command import run_command, start_command, wait_for_text
+from tests.support.command import replace_ports, run_command, start_command, wait_for_text
 from tests.support.control_room import poll_until
 from tests.support.deployment import wait_until
 from tests.support.feed import WALK
@@ -130,6 +130,7 @@ def test_a_deployment_without_the_service_gains_it_with_one_command(tmp_path):
     (path := tmp_path / "dpsplit.toml").write_text(path.read_text().replace("[[feed_services]]", "[feed_service]"))
     assert run_command("feed", "init", "--name", "second", cwd=tmp_path).stdout.count("wrote") == 2
     assert "nothing is missing" in run_command("feed", "init", cwd=tmp_path).stdout
+    replace_ports(path)
     with start_command("up", tmp_path, log_path=tmp_path / "up.log"):
         wait_for_text(tmp_path / "up.log", "the page is at")
         servers = json.loads(run_command("status", "--json", cwd=tmp_path).stdout)["servers"]

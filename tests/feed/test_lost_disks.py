@@ -8,7 +8,6 @@ import signal
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -26,9 +25,9 @@ from dpsplit.transport.runtime import Runtime
 from tests.support.control_room import ControlRoom, poll_until, run_in_background
 from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
+from tests.support.releases import SECOND_RELEASE_COMMIT, extract_release
 
 SERVICE_NAMES = ("feed", "second")
-SECOND_RELEASE_COMMIT = "8aa761b"
 # Release 0.2 stores three hours, of which the last is not archived, and prints its own answer to a query.
 OLD_PROGRAM = """
 import sys, time, msgspec
@@ -342,12 +341,8 @@ async def test_a_stopping_edge_reports_the_time_that_it_would_defer(tmp_path, mo
 
 def write_old_database(directory, path):
     """Return a query, and the series with which release 0.2 answers it."""
-    command = ["git", "archive", SECOND_RELEASE_COMMIT, "src", "tests"]
-    subprocess.run(
-        ["tar", "-xC", directory], input=subprocess.check_output(command, cwd=Path(__file__).parents[2]), check=True
-    )
-    environment = os.environ | {"PYTHONPATH": str(directory / "src")}
-    output = subprocess.check_output([sys.executable, "-c", OLD_PROGRAM, path], cwd=directory, env=environment)
+    options = extract_release(SECOND_RELEASE_COMMIT, directory)
+    output = subprocess.check_output([sys.executable, "-c", OLD_PROGRAM, path], cwd=directory, **options)
     return msgspec.json.decode(output, type=tuple[messages.CountsRequest, list[messages.CountSeries]])
 
 

@@ -2,28 +2,16 @@
 
 import contextlib
 import json
-import os
-import subprocess
-from pathlib import Path
 
 import pytest
 
-from tests.support.command import run_command, start_command, wait_for_text
-
-FIRST_RELEASE_COMMIT = "8cda94c"
-SECOND_RELEASE_COMMIT = "8aa761b"
-
-
-def extract_release(commit, directory):
-    """Return the options with which `run_command` runs the release of `commit`."""
-    archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=Path(__file__).parents[2])
-    subprocess.run(["tar", "--extract", "--directory", directory], input=archive, check=True)
-    return {"env": os.environ | {"PYTHONPATH": str(directory / "src")}}
+from tests.support.command import run_command, run_init_command, start_command, wait_for_text
+from tests.support.releases import FIRST_RELEASE_COMMIT, SECOND_RELEASE_COMMIT, extract_release
 
 
 def test_unsigned_bundle_of_the_first_release_installs_after_a_renewal(tmp_path):
     directory, earlier = tmp_path / "fleet", extract_release(FIRST_RELEASE_COMMIT, tmp_path)
-    run_command("init", directory, **earlier)
+    run_init_command(directory, **earlier)
     with start_command("up", directory, log_path=tmp_path / "up.log", **earlier):
         wait_for_text(tmp_path / "up.log", "are ready")
         run_command("enroll", "request", "camera", cwd=directory, **earlier)
@@ -51,7 +39,7 @@ def test_revocations_and_a_half_finished_rotation_survive_the_upgrade(tmp_path, 
         names = ("revoked_device_count", "revoked_credential_count", "is_offloading_stopped")
         return {server["number"] for server in statement["servers"]}, [statement[name] for name in names]
 
-    run_command("init", directory, "--detection-only", "--store", store_kind, **earlier)
+    run_init_command(directory, "--detection-only", "--store", store_kind, **earlier)
     with run_servers(**earlier):
         for line in (
             "enroll local stolen",

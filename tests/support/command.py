@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import json
+import re
 import subprocess
 import sys
 import time
 
 import psutil
+
+from dpsplit.launcher.local_configuration import generate_free_ports
 
 COMMAND = (sys.executable, "-m", "dpsplit")
 
@@ -17,6 +20,18 @@ def run_command(*arguments, expected_status=0, **options):
     assert result.returncode == expected_status, result.stderr
     assert "Traceback" not in result.stderr
     return result
+
+
+def replace_ports(configuration_path):
+    """Give every server a port that the calling process has reserved against concurrent tests."""
+    ports, text = generate_free_ports(), configuration_path.read_text()
+    configuration_path.write_text(re.sub(r"port = \d+", lambda _: f"port = {next(ports)}", text))
+
+
+def run_init_command(directory, *arguments, **options):
+    """`init` reserves its ports only until it exits, so a concurrent test could take one while the servers are down."""
+    run_command("init", directory, *arguments, **options)
+    replace_ports(directory / "dpsplit.toml")
 
 
 async def run_command_async(directory, *arguments, expected_status=0):
