@@ -8,12 +8,20 @@ from dpsplit.tracking.counting import TrackCounter
 from dpsplit.tracking.records import FRAME_DTYPE, TRACK_ROW_DTYPE, TrackedFrames
 from dpsplit.tracking.scene_states import CLEAR
 from tests.support.noise import seed_noise
-from tests.support.tracking import FULL_PICTURE, build_trajectory, observe_trajectories, park_cars, track_observations
+from tests.support.tracking import (
+    FULL_PICTURE,
+    PERSON_SIZE,
+    build_trajectory,
+    observe_trajectories,
+    park_cars,
+    track_observations,
+)
 
 UPWARD_LINE = Line("upward", ((0.5, 0.75), (0.5, 0.25)))  # from (128, 144) to (128, 48); feet are 14 below a centre
 OSCILLATION = [(4 + index / 2, 127 + 2 * (index % 2), 90) for index in range(10)]
 CAR = {"class_index": 2, "size": (50, 25)}
 WIDE_PICTURE = Letterbox(1280, 720)  # its rows are 24 to 168
+REPETITION_COUNT = 300
 
 
 @pytest.fixture(autouse=True)
@@ -169,3 +177,65 @@ def test_car_whose_track_rebounds_as_it_leaves_crosses_a_line_at_the_border(rebo
     counter = TrackCounter(1)
     counter.set_layout(0, CameraLayout((Line("exit", ((0.85, 1), (0.85, 0))),)), Letterbox(264, 352))  # x is 178
     assert len(counter.count_frames(TrackedFrames(frames, tracks)).crossings) == expected_count
+
+
+def count_repeated_scene(segments, size):
+    """Return the forward and backward crossings in `REPETITION_COUNT` repetitions of a scene of 10 s."""
+    observations = observe_trajectories([build_trajectory(*segment, size=size) for segment in segments], 10, fps=10)
+    counter, counts = TrackCounter(1), np.zeros(len(DIRECTIONS), int)
+    for _ in range(REPETITION_COUNT):
+        counter.set_layout(0, CameraLayout((UPWARD_LINE,)), FULL_PICTURE)
+        crossings = counter.count_frames(track_observations(observations, fps=10).tracked).crossings
+        np.add.at(counts, crossings["direction_index"], 1)
+    return counts
+
+
+@pytest.mark.parametrize(
+    "segments",
+    [
+        pytest.param([[(0, 165, 90), (3.5, 165, 90)], [(5, 90, 90), (10, 90, 90)]], id="both stand"),
+        pytest.param([[(0, 140, 90), (3.5, 165, 90)], [(5, 85, 90), (10, 115, 90)]], id="both walk forward"),
+    ],
+)
+def test_track_that_moves_from_a_vanished_object_to_a_new_one_crosses_no_line(segments):
+    assert count_repeated_scene(segments, (24, 60)).sum() <= 0.02 * REPETITION_COUNT
+
+
+@pytest.mark.parametrize(
+    ("segments", "min_share"),
+    [
+        pytest.param([[(0, 48, 90), (3.5, 118, 90)], [(4.5, 138, 90), (9, 228, 90)]], 0.98, id="hidden for 1 s"),
+        pytest.param([[(0, 48, 90), (3.5, 118, 90)], [(4.5, 138, 90), (9, 138, 90)]], 0.9, id="stops afterwards"),
+        # In a third of the repetitions, the head starts a second track beyond the line.
+        pytest.param([[(0, 118, 90), (4, 118, 90)], [(5, 138, 90), (10, 238, 90)]], 0.5, id="starts while hidden"),
+    ],
+)
+def test_person_who_is_hidden_at_the_line_is_counted(segments, min_share):
+    forward_share, backward_share = count_repeated_scene(segments, PERSON_SIZE) / REPETITION_COUNT
+    assert min_share <= forward_share <= 1.02
+    assert backward_share <= 0.02
+
+
+@pytest.mark.parametrize("first_timestamp_ms", [0, 2**32 - 4000])
+@pytest.mark.parametrize(
+    ("segments", "expected"),
+    [
+        pytest.param([(35, 30, 0.9), (15, -70, 0.3), (35, 30, 0.9)], ["forward"] * 2, id="back to the next person"),
+        pytest.param([(35, 30, 0.9), (15, -70, 0.9)], ["forward", "backward"], id="an observed return"),
+        pytest.param([(35, 30, 0.9), (15, -70, 0.3)], ["forward"], id="back along decoys"),
+        pytest.param([(35, 0, 0.9), (10, 70, 0.3), (10, -70, 0.3), (20, 0, 0.9)], [], id="to decoys and back"),
+        pytest.param([(35, 0, 0.9), (15, 50, 0.3), (20, 40, 0.9)], ["forward"], id="the later velocity agrees"),
+        pytest.param([(5, 160, 0.15), (35, -30, 0.9)], ["backward"], id="a decoy as the first cell"),
+    ],
+)
+def test_crossing_at_a_low_score_counts_only_if_an_observed_velocity_agrees(segments, expected, first_timestamp_ms):
+    """`segments` are the (frame count, velocity, score) of one track that starts at x = 75, at 10 frames/s."""
+    _, velocities, scores = np.repeat(segments, [segment[0] for segment in segments], 0).T
+    frames, tracks = np.zeros(100, FRAME_DTYPE), np.zeros(len(scores), TRACK_ROW_DTYPE)
+    frames["timestamp_ms"], frames["track_start"] = (first_timestamp_ms + np.arange(100) * 100) % 2**32, np.arange(100)
+    frames["track_count"][: len(tracks)], tracks["score"], tracks["velocity"][:, 0] = 1, scores, velocities
+    tracks["box"] = np.add((63, 60, 87, 120), np.outer(velocities.cumsum() / 10, (1, 0, 1, 0)))
+    counter = TrackCounter(1)
+    counter.set_layout(0, CameraLayout((UPWARD_LINE,)), FULL_PICTURE)
+    crossings = counter.count_frames(TrackedFrames(frames, tracks)).crossings
+    assert [DIRECTIONS[index] for index in crossings["direction_index"]] == expected
