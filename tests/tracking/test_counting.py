@@ -201,6 +201,13 @@ def test_track_that_moves_from_a_vanished_object_to_a_new_one_crosses_no_line(se
     assert count_repeated_scene(segments, (24, 60)).sum() <= 0.02 * REPETITION_COUNT
 
 
+def test_new_session_that_starts_as_an_object_vanishes_counts_only_the_next_object():
+    segments = [[(0, 170, 90), (0.35, 180, 90)], [(1.8, 75, 90), (8.5, 276, 90)]]
+    forward_share, backward_share = count_repeated_scene(segments, (24, 60)) / REPETITION_COUNT
+    assert forward_share == pytest.approx(1, abs=0.02)
+    assert backward_share <= 0.015
+
+
 @pytest.mark.parametrize(
     ("segments", "min_share"),
     [

@@ -35,6 +35,9 @@ _MIN_STEADY_SCORE, _MAX_GAP_SCORE, _MAX_GAP_MS, _MAX_SPEED_RATIO, _GAP_MARGIN = 
 # The smoother spreads a jump over the adjacent velocities. So the earlier one is an average with this time constant,
 # and the later one is read after this delay.
 _VELOCITY_TIME_CONSTANT_MS, _JUMP_DELAY_MS = 500, 1000
+# A new session may see only the last cells of an object, and so no velocity. Its first paths have a gap if their score
+# is low after this time, without having been steady.
+_MIN_INITIAL_GAP_MS = 700
 _START_DELAY_MS = 300  # from an object's first cell to the start of its path
 # An object that appears in these first frames may have entered earlier, when another session or layout counted it.
 _INITIAL_FRAME_COUNT = 5
@@ -80,6 +83,7 @@ _PATH_DTYPE = build_dtype(
     absent_count=np.int16,
     passed_bits=np.uint16,  # by line: its latest change of side was between the line's ends
     class_index=np.uint8,
+    is_initial=np.bool_,  # it started in the first `_INITIAL_FRAME_COUNT` frames
     is_counted=np.bool_,
     # By line, its largest distance on the side that it last clearly was on. It is positive to the right of the line.
     distances=(np.float32, MAX_LINE_COUNT),
@@ -186,9 +190,8 @@ def _extend_to_border(track: Record, picture: Array, direction: int) -> tuple[fl
 def _follow_track(path: Record, layout: Record, track: Record, is_new: bool, timestamp_ms: int) -> None:
     box = track.box
     if is_new:
-        path.x, path.y = _extend_to_border(
-            track, layout.picture, -1 if layout.frame_count > _INITIAL_FRAME_COUNT else 0
-        )
+        path.is_initial = layout.frame_count <= _INITIAL_FRAME_COUNT
+        path.x, path.y = _extend_to_border(track, layout.picture, 0 if path.is_initial else -1)
         path.passed_bits = path.hidden_bits = path.exit_velocity = 0
         path.start_x, path.start_y, path.is_counted = path.x, path.y, False
         path.jump_bits = path.steady_weight = path.steady_velocity = 0
@@ -207,6 +210,8 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool, tim
     path.width, path.height = box[2] - box[0], box[3] - box[1]
     path.track_id, path.first_sequence, path.class_index = track.track_id, track.first_sequence, track.class_index
     path.min_score = 0 if path.absent_count else min(path.min_score, track.score)
+    if not path.steady_weight and np.uint32(timestamp_ms - path.steady_timestamp_ms) < _MIN_INITIAL_GAP_MS:
+        path.min_score = 1
     path.absent_count = 0
     if track.score >= MIN_COUNTED_SCORE and not path.is_counted:
         _confirm_path(path, layout, timestamp_ms)
@@ -228,7 +233,8 @@ def _confirm_path(path: Record, layout: Record, timestamp_ms: int) -> None:
 def _defer_jump(path: Record, layout: Record, line_index: int, size: float, frame: Record) -> bool:
     """Return whether a crossing must wait, because it is in a gap and the earlier velocity does not explain it."""
     line, gap_ms = layout.lines[line_index], np.uint32(frame.timestamp_ms - path.steady_timestamp_ms)
-    has_gap = path.steady_weight > 0 and path.min_score < _MAX_GAP_SCORE and 0 < gap_ms < _MAX_GAP_MS
+    has_reference = path.steady_weight > 0 or path.is_initial
+    has_gap = has_reference and path.min_score < _MAX_GAP_SCORE and 0 < gap_ms < _MAX_GAP_MS
     if not has_gap or frame.state != CLEAR:  # Most tracks of a flagged scene have gaps.
         return False
     sign, gap_s = math.copysign(1, _compute_distance(line, path.x, path.y)), gap_ms / 1000
