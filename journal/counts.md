@@ -88,7 +88,7 @@ A takeover's gap of about 1 s rarely covers a whole second, so a minute that had
 | --- | --- |
 | Report the first seconds as missing | Not built: most crossings of that time are found, and its occupancy would be lost. |
 | Start in the state `weak_tracks` | Not built: a dead edge would raise 1,700 alerts that no operator can act on. |
-| Kept: a flag without an alert, for 4 s of observed frames | The stored format already allows new flags. |
+| Kept: a flag without an alert, for 5 s of observed frames | The stored format already allows new flags. It was 4 s before the [rule for gaps](track-jumps.md). |
 
 A device's first session has no flag, because missing time precedes it. A takeover in a minute's last second flags only the next minute.
 

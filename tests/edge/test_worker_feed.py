@@ -200,7 +200,7 @@ def test_time_in_which_a_camera_cannot_count_is_flagged_or_missing(options, expe
     assert (expected_state == "covered") == (25 not in states)
 
 
-@pytest.mark.parametrize(("epoch", "expected_count"), [(1, 0), (2, 5)])
+@pytest.mark.parametrize(("epoch", "expected_count"), [(1, 0), (2, 6)])
 def test_only_the_first_seconds_after_a_takeover_are_flagged(epoch, expected_count):
     harness = Harness(epoch=epoch)
     harness.add_frames(WALK * 2)

@@ -18,7 +18,7 @@ from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames
 from dpsplit.tracking.scene_states import COVERED, SCENE_STATES
 
 _SUMMARY_INTERVAL_S = 1  # divides a minute
-_TAKEOVER_DURATION_S = 4  # of observed frames; new tracks lose up to 3.7 s of crossings (docs/accuracy.md)
+_TAKEOVER_DURATION_S = 5  # of observed frames; new tracks lose up to 4.7 s of crossings (docs/accuracy.md)
 _MIN_SILENCE_TIMEOUT_S = 2.0
 _SILENCE_TIMEOUT_FRAME_COUNT = 2.5
 _TOTALS_DTYPE = np.dtype(
