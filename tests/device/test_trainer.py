@@ -192,7 +192,7 @@ async def test_capture_is_extended_until_the_training_frames_are_complete(harnes
     assert len(harness.events["training_ticks"]) == 4
 
 
-async def test_slow_camera_captures_the_next_rounds_frames_ahead_and_uses_each_frame_once(harness, monkeypatch):
+async def test_slow_camera_captures_each_rounds_frames_ahead_and_uses_each_frame_once(harness, monkeypatch):
     def record_schedule(remaining_s, *, frame_count, **_):
         missing_counts.append(frame_count)
         return Schedule(0, 0.1, 0.2)
@@ -200,11 +200,14 @@ async def test_slow_camera_captures_the_next_rounds_frames_ahead_and_uses_each_f
     missing_counts, harness.fps = [], 0.01
     monkeypatch.setattr(trainer_module, "draw_schedule", record_schedule)
     async with harness.run_trainer() as trainer:
+        trainer.observe_invitation(0)
+        await wait_until(lambda: len(harness.events["training_ticks"]) == 4)
+        trainer.observe_invitation(1)
         await wait_until(lambda: harness.sent_uploads and len(harness.events["training_ticks"]) == 8)
         await harness.announce_round(2)
         trainer.observe_invitation(2)
         await wait_until(lambda: len(harness.sent_uploads) == 2 and len(harness.events["training_ticks"]) == 12)
-    assert missing_counts == [4, 0]
+    assert missing_counts == [0, 0]
     assert [type(message) for message in harness.events["messages"]] == [ComputeUpdate, DiscardTrainingFrames] * 2
     assert await harness.read_spend() == 2 * UPDATE_COST
 

@@ -105,14 +105,19 @@ class Trainer:
 
     async def join_rounds(self) -> None:
         """Join each round once. A failure costs that round only."""
-        round_number, task = 0, None
         async with asyncio.TaskGroup() as task_group:
+            round_number, task = 0, task_group.create_task(self._capture_first_frames())
             while True:
                 verified_round, remaining_s = await self._fetch_round(round_number + 1)
                 round_number = verified_round.round_number
-                if task:
-                    task.cancel()
+                task.cancel()
                 task = task_group.create_task(self._join_round(verified_round, time.monotonic() + remaining_s))
+
+    async def _capture_first_frames(self) -> None:
+        if self._settings.enabled:
+            self._request_frames_ahead(self._settings.interval_s)
+            await asyncio.sleep(self._settings.interval_s + _MIN_RESEND_TIME_S)  # the first round cancels this
+            self._discard_frames()
 
     async def _fetch_round(self, min_round_number: int) -> tuple[VerifiedRound, float]:
         """Wait for an invitation that signed parameters confirm. Return them, and the seconds until the close."""
@@ -208,15 +213,18 @@ class Trainer:
             self._send_message(ComputeUpdate(model, verified_round.mechanism, due_at_s))
         finally:
             self._discard_frames()
-            # A capture that takes much of a round would leave the whole fleet the same few seconds for its uploads.
-            if frame_count / self._fps > _MAX_CAPTURE_FRACTION * remaining_s:
-                self._request_frames(0)  # for the next round
+            self._request_frames_ahead(remaining_s)
         await asyncio.sleep(ends_at_s - time.monotonic())
         if (update := self._take_update()) is None or update.due_at_s != due_at_s:
             # Whether a device sends must not depend on its frames or labels.
             _logger.warning("the update of round %d is zero: none was computed in time", verified_round.round_number)
             return np.zeros(verified_round.value_count, np.int64)
         return update.clipped_update
+
+    def _request_frames_ahead(self, round_duration_s: float) -> None:
+        """A capture that takes much of a round would leave the whole fleet the same few seconds for its uploads."""
+        if self._settings.training_frame_count / self._fps > _MAX_CAPTURE_FRACTION * round_duration_s:
+            self._request_frames(0)
 
     def _request_frames(self, capture_s: float) -> None:
         """The frames are spread over `capture_s`, since consecutive ones give nearly equal gradients."""
