@@ -40,6 +40,23 @@ async def test_held_version_is_not_requested_after_a_move_to_an_edge_that_lags(u
     assert await requested_versions.get() == 3
 
 
+async def test_stalled_download_leaves_its_edge_once_and_only_its_first_failover_cancels_a_call(updater_and_call):
+    (updater, call), called_edges = updater_and_call, asyncio.Queue()
+
+    async def block_call(edge, method, request, **options):
+        called_edges.put_nowait(edge)
+        await asyncio.Event().wait()
+
+    call.side_effect = block_call
+    updater.observe_version(2)
+    for _ in range(2):
+        assert await asyncio.wait_for(called_edges.get(), 10) is updater._link.edge
+        updater._link.edge = Mock()
+    await asyncio.sleep(0.5)
+    assert called_edges.empty()
+    updater._link.leave_edge.assert_called_once()
+
+
 async def test_new_version_ends_the_backoff_after_a_refused_model(updater_and_call, monkeypatch):
     (updater, call), requested_versions = updater_and_call, asyncio.Queue()
     monkeypatch.setattr(models, "generate_backoff_delays", lambda **_: iter([3600] * 3))

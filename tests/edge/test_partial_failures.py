@@ -12,6 +12,7 @@ from dpsplit.common.errors import NoSpareCapacityError, UnavailableError
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.edge import balancing, dependency, worker_pool
+from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.datagrams import Kind, Status
@@ -98,6 +99,23 @@ async def test_outdated_edge_is_named_and_asks_its_devices_to_move(tmp_path):
         cluster.networks["edge-0"].unreachable_roles.clear()
         await session.release_until(lambda reply: not reply.should_move)
         await cluster.wait_for_status(lambda status: not get_errors(status))
+
+
+async def test_edge_whose_download_stalls_asks_its_devices_to_move(tmp_path, monkeypatch):
+    fetch_model = ModelCache._fetch_model
+
+    async def stall_first_edge(cache, statement):
+        if cache._runtime.name == "edge-0" and statement.version > 1:
+            await asyncio.Event().wait()
+        return await fetch_model(cache, statement)
+
+    monkeypatch.setattr(ModelCache, "_fetch_model", stall_first_edge)
+    async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster:
+        session = await cluster.open_session(await cluster.enroll_device())
+        await commit_next_version(cluster)
+        await session.release_until(lambda reply: reply.should_move and reply.status == Status.OK)
+        with pytest.raises(NoSpareCapacityError, match=r"is unhealthy: \w"):
+            await cluster.open_session(await cluster.enroll_device("other"), is_optional=True)
 
 
 async def test_edges_ask_no_device_to_move_during_an_outage_of_the_control_plane(tmp_path):

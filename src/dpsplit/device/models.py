@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from dpsplit.clients.approval_policy import check_approval
 from dpsplit.clients.model_file import MODEL_FILE_NAME, StoredModel, read_model_file, write_model_file
-from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError
+from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model, load_initial_model, parse_model
@@ -33,6 +33,7 @@ _SESSION_POLL_INTERVAL_S = 0.1
 # The timeout of one part doubles after each failure, so that a slow link gets through and a silent edge is left.
 _MIN_PART_TIMEOUT_S, _MAX_PART_TIMEOUT_S = 5, 80
 _MAX_DOWNLOAD_SPREAD_S = 60
+_MAX_DOWNLOAD_FRACTION = 0.2  # of the round interval
 _MAX_REFUSAL_DELAY_S = 60  # between two downloads of a version that this device refuses
 
 _logger = logging.getLogger(__name__)
@@ -182,7 +183,7 @@ class ModelUpdater:
             base = self._newest_model
             self._has_new_version.clear()
             try:
-                if response := await self._download_model(base, get_minimum_version, is_parent=False):
+                if response := await self._download_serving_model(base, get_minimum_version):
                     await self._install_model(base, response)
             except DpsplitError as error:
                 self._handle_failure(self._link.edge, f"its model is refused: {error}")
@@ -191,18 +192,30 @@ class ModelUpdater:
     def _needs_download(self, minimum_version: int) -> bool:
         return self.held.version < minimum_version or self._has_withdrawn_approval()
 
+    async def _download_serving_model(
+        self, base: Model, get_minimum_version: Callable[[], int]
+    ) -> messages.GetModelResponse | None:
+        """Move to another edge, once, if the download is too slow to load the version within a round interval."""
+        delay_s = _MAX_DOWNLOAD_FRACTION * self._runtime.configuration.rounds.interval_s
+        fault = f"it has not supplied a model within {delay_s:g} s"
+        timer = asyncio.get_running_loop().call_later(delay_s, self._link.leave_edge, fault)
+        try:
+            return await self._download_model(base, get_minimum_version, is_parent=False)
+        finally:
+            timer.cancel()
+
     async def _download_model(
         self, base: Model, get_minimum_version: Callable[[], int], *, is_parent: bool
     ) -> messages.GetModelResponse | None:
         """Return None if the held version suffices again, as after a move to an edge that lacks the announced one."""
         delays_s, timeout_s = generate_backoff_delays(first_delay_s=0.05, max_delay_s=2), _MIN_PART_TIMEOUT_S
-        download = ModelDownload(base.digest, is_parent=is_parent)
+        download, edge_names = ModelDownload(base.digest, is_parent=is_parent), set()
         while is_parent or self._needs_download(get_minimum_version()):
             if edge := self._link.edge:
+                edge_names.add(edge.name)
                 try:
-                    part = await self._runtime.client.call_method(
-                        edge, messages.GET_MODEL, download.build_request(get_minimum_version()), timeout_s=timeout_s
-                    )
+                    request = download.build_request(get_minimum_version())
+                    part = await self._fetch_part(edge, request, timeout_s, is_first_edge=len(edge_names) == 1)
                     if response := download.add_part(part):
                         return response
                     continue
@@ -211,6 +224,21 @@ class ModelUpdater:
                     self._handle_failure(edge, str(error))
             await asyncio.sleep(next(delays_s) if edge else _SESSION_POLL_INTERVAL_S)
         return None
+
+    async def _fetch_part(
+        self, edge: Endpoint, request: messages.GetModelRequest, timeout_s: float, *, is_first_edge: bool
+    ) -> messages.GetModelResponse:
+        """Only a download's first failover cancels a call, since on a slow link the transfer can cause failovers."""
+        call = asyncio.create_task(
+            self._runtime.client.call_method(edge, messages.GET_MODEL, request, timeout_s=timeout_s)
+        )
+        try:
+            while not (await asyncio.wait([call], timeout=_SESSION_POLL_INTERVAL_S))[0]:
+                if is_first_edge and self._link.edge not in (None, edge):
+                    raise UnavailableError("the device has moved to another edge")
+            return call.result()
+        finally:
+            call.cancel()
 
     def _handle_failure(self, edge: Endpoint | None, reason: str) -> None:
         self._problems.log_problem(f"no model from {edge.name if edge else 'the edge'}: {reason}")

@@ -23,6 +23,9 @@ _MOVE_INTERVAL_S = 0.5
 _MIN_HANDOVER_S, _MAX_HANDOVER_S = 1.0, 5.0
 # Of an outdated edge's devices at a time. Each asks an accountant for the list of edges.
 _OUTDATED_MOVE_FRACTION = 0.25
+# Each step of moves takes seconds, so the fraction rises with shorter rounds, and is 1 at this round interval.
+_SINGLE_STEP_INTERVAL_S = 10.0
+_MAX_STALENESS_FRACTION = 0.3  # of the round interval, within which devices must load a version
 
 
 class Balancer:
@@ -40,7 +43,8 @@ class Balancer:
     def is_outdated(self) -> bool:
         """Return whether devices are better served elsewhere. An outage of the control plane is no such reason."""
         is_behind = any(peer.latest_version > self._models.latest_version for peer in self._list_peers())
-        return not self._models.latest_version or (is_behind and self._models.dependency.find_problem() is not None)
+        max_age_s = _MAX_STALENESS_FRACTION * self._runtime.configuration.rounds.interval_s
+        return not self._models.latest_version or (is_behind and self._models.dependency.is_stale(max_age_s))
 
     def compute_spare_frame_rate(self) -> int:
         workers = [] if self._is_stopping or self.is_outdated() else self._pool.list_serving_workers()
@@ -82,6 +86,8 @@ class Balancer:
             await asyncio.sleep(_ANNOUNCEMENT_INTERVAL_S)
 
     async def _move_devices(self) -> None:
+        round_interval_s = self._runtime.configuration.rounds.interval_s
+        drain_fraction = min(1.0, max(_OUTDATED_MOVE_FRACTION, _SINGLE_STEP_INTERVAL_S / round_interval_s))
         while True:
             await asyncio.sleep(_MOVE_INTERVAL_S)
             workers, peers = self._pool.list_serving_workers(), self._list_peers()
@@ -92,6 +98,6 @@ class Balancer:
             utilization = sum(peer.frame_rate for peer in peers) / max(1, sum(peer.max_frame_rate for peer in peers))
             for worker, excess_rate in zip(workers, excess_rates, strict=True):
                 frame_rate = worker.report.frame_rate
-                moved_rate = max(movable_fraction * excess_rate, should_drain * _OUTDATED_MOVE_FRACTION * frame_rate)
+                moved_rate = max(movable_fraction * excess_rate, should_drain * drain_fraction * frame_rate)
                 max_frame_rate = frame_rate - moved_rate if moved_rate or should_drain else math.inf
                 worker.client.send_command(RequestMoves(max_frame_rate, utilization))

@@ -1,6 +1,7 @@
 """The state of an edge's polling of another role."""
 
 import logging
+import math
 import time
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
@@ -33,9 +34,13 @@ class Dependency:
         self._error_text = str(error)
         self.has_answered |= not isinstance(error, UnavailableError)
 
+    def is_stale(self, max_age_s: float = math.inf) -> bool:
+        """Return whether no poll has succeeded within `max_age_s` or `MAX_STALENESS_S`, even if none has failed."""
+        return self._succeeded_at_s is None or time.monotonic() - self._succeeded_at_s > min(max_age_s, MAX_STALENESS_S)
+
     def find_problem(self) -> Problem | None:
         if self._succeeded_at_s is None:
             return Problem(f"waiting for {self._subject}: {self._error_text or 'no answer yet'}", self._role)
-        if self._error_text and time.monotonic() - self._succeeded_at_s > MAX_STALENESS_S:
+        if self._error_text and self.is_stale():
             return Problem(f"cannot fetch {self._subject}: {self._error_text}", self._role)
         return None

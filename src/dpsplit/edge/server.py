@@ -111,7 +111,8 @@ class _Edge:
             )
         self._models.check_version(request.minimum_version)
         if request.is_optional and self._balancer.is_outdated():
-            raise NoSpareCapacityError(f"the edge {self._runtime.name} is unhealthy: {self._describe_problems()}")
+            description = self._describe_problems() or "another edge serves a later version"
+            raise NoSpareCapacityError(f"the edge {self._runtime.name} is unhealthy: {description}")
         grant = verify_statement(request.grant, budget_messages.Grant, self._runtime.credentials.trust)
         if grant.device_id != caller.name:
             raise PermissionDeniedError(f"the device {caller.name} presented the grant of {grant.device_id}")
