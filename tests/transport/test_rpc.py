@@ -5,6 +5,7 @@ import os
 import re
 import ssl
 import time
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -213,6 +214,24 @@ async def test_replica_client_skips_a_server_that_is_down(deployment, endpoint, 
     stopped_endpoint = endpoint.model_copy(update={"port": deployment.configuration.edges[0].port})
     replicas = ReplicaClient(client, [stopped_endpoint] * 5 + [endpoint])
     assert await replicas.call_method(ECHO, b"", timeout_s=30) == b"camera"
+
+
+async def test_replica_client_hedges_a_slow_transfer_and_stays_with_the_faster_server():
+    called_names, cancellation = [], asyncio.Event()
+
+    async def call_method(name, method, request, *, timeout_s):
+        called_names.append(name)
+        if name == called_names[0]:
+            try:
+                await asyncio.sleep(timeout_s)
+            finally:
+                cancellation.set()
+        return name
+
+    replicas = ReplicaClient(Mock(call_method=call_method), ["a", "b"])
+    responses = [await replicas.call_method(ECHO, b"", timeout_s=30) for _ in range(2)]
+    assert responses == called_names[1:] and called_names[0] not in responses
+    assert cancellation.is_set()
 
 
 async def test_replica_client_reports_an_outage_with_the_same_text_each_time(deployment, client):

@@ -40,6 +40,7 @@ MAX_ERROR_BYTES = 4096
 KEEPALIVE_TIMEOUT_S = 15
 
 _RETRY_TIMEOUT_S = 10
+_HEDGE_DELAY_S = 1.5
 _CLIENT_ROLES = (Role.DEVICE, Role.OPERATOR, Role.MONITOR)
 _UNKNOWN_PROCEDURE_TEXT = b"this server has no procedure at"  # how releases 0.1 and 0.2 refuse a later version
 
@@ -196,19 +197,35 @@ class ReplicaClient:
         """Try each server once, for `timeout_s` each. Raise UnavailableError if none answers.
 
         A denial counts only if no other server accepts the request, so that one server cannot lock a caller out.
+        With a `timeout_s` above the default, attempts overlap after `_HEDGE_DELAY_S`, and the first response counts.
         """
         endpoints, first_index, error_texts, denial = list(self._endpoints), self._index, [], None
-        for offset in range(len(endpoints)):
-            self._index = index = (first_index + offset) % len(endpoints)
-            try:
-                return await self._client.call_method(endpoints[index], method, request, timeout_s=timeout_s)
-            except UnavailableError as error:
-                error_texts.append(str(error))
-            except PermissionDeniedError as error:
-                denial = error
-        raise denial or UnavailableError(
-            "; ".join(sorted(error_texts))
-        )  # a stable text lets callers log an outage once
+        hedge_delay_s = _HEDGE_DELAY_S if timeout_s > DEFAULT_TIMEOUT_S else None
+        if hedge_delay_s:  # Overlapping attempts may share a slow link, so each gets the time of all.
+            timeout_s *= len(endpoints)
+        indexes = [(first_index + offset) % len(endpoints) for offset in range(len(endpoints))]
+        attempts: dict[asyncio.Task[ResponseT], int] = {}
+        try:
+            while indexes or attempts:
+                if indexes:
+                    self._index = indexes.pop(0)
+                    call = self._client.call_method(endpoints[self._index], method, request, timeout_s=timeout_s)
+                    attempts[asyncio.create_task(call)] = self._index
+                done, _ = await asyncio.wait(attempts, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in done:
+                    index = attempts.pop(attempt)
+                    try:
+                        response, self._index = attempt.result(), index
+                        return response
+                    except UnavailableError as error:
+                        error_texts.append(str(error))
+                    except PermissionDeniedError as error:
+                        denial = error
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+        # A stable text lets callers log an outage once.
+        raise denial or UnavailableError("; ".join(sorted(error_texts)))
 
     async def call_until_answered(
         self, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = DEFAULT_TIMEOUT_S
