@@ -4,6 +4,7 @@ import time
 import numpy as np
 import pytest
 
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
@@ -66,7 +67,9 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
     scene, recorder, frames = build_frame_bank([CameraKind()], seed=0, frame_count=40)[0], ListRecorder(), []
 
     def submit_frame(frame):
-        assert time.monotonic() >= frame.captured_at_s
+        # After a stall, the ticker requests the next tick at once.
+        is_after_skip = frame.index - 1 in recorder.skipped_indexes
+        assert time.monotonic() >= frame.captured_at_s - (1 / 5 if is_after_skip else LIVE_LEAD_S) - 1e-6
         frames.append(frame)
         if len(frames) == 1:
             time.sleep(1)

@@ -193,7 +193,7 @@ class DeviceStateMachine:
             return 0, reason
         if now_s > frame.captured_at_s + REPLY_TIMEOUT_S:
             return 0, Reason.DEVICE_OVERLOADED
-        if not self._backoff.admit_frame(now_s):
+        if not self._backoff.admit_frame(max(now_s, frame.captured_at_s)):
             return 0, Reason.EDGE_OVERLOADED
         arguments = {
             "max_cost": min(max_bucket_cost, budget.unspent_grant),

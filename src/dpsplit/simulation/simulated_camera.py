@@ -9,8 +9,10 @@ from dataclasses import dataclass
 
 from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.device.frames import Frame
+from dpsplit.device.link_messages import StartTicks
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
-from dpsplit.protocol.datagrams import DEADLINE_MS
+from dpsplit.device.pacing import LIVE_LEAD_S
+from dpsplit.device.ticker import Ticker
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import BankCamera
 from dpsplit.simulation.recorder import Recorder
@@ -66,9 +68,9 @@ class LoadShedder:
 
 @dataclass(frozen=True)
 class SimulatedCamera:
-    """Frame n is due at `phase_s + n / fps`. The scene advances in real time, whatever `fps` is.
+    """Frame n has its tick at `phase_s + n / fps`. The scene advances in real time, whatever `fps` is.
 
-    A frame is skipped, and recorded as such, if this process first runs after its deadline, or if the shedder says so.
+    A frame is submitted when the `Ticker` requests it. It is recorded as skipped if the ticker or the shedder omits it.
     """
 
     scene: BankCamera
@@ -81,19 +83,19 @@ class SimulatedCamera:
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
-        index, frame_count = map(self._count_frames_before, (time.monotonic() - start_monotonic_s, duration_s))
+        request_start_s = start_monotonic_s - LIVE_LEAD_S
+        index, frame_count = map(self._count_frames_before, (time.monotonic() - request_start_s, duration_s))
         completion = asyncio.get_running_loop().create_future()
+        ticker = Ticker(None, wall_offset_s=-start_monotonic_s)
+        ticker.start_ticks(StartTicks(start_monotonic_s + self.phase_s + index / self.fps, 1 / self.fps, LIVE_LEAD_S))
 
-        def skip_expired_frames(min_count: int = 0) -> int:
-            expired_count = self._count_frames_before(time.monotonic() - start_monotonic_s - DEADLINE_MS / 1000)
-            if skipped_count := max(min_count, min(expired_count, frame_count) - index):
+        def skip_frames_before(end_index: int) -> None:
+            if (skipped_count := min(end_index, frame_count) - index) > 0:
                 self.recorder.record_skipped_frames(index, skipped_count)
-            return skipped_count
 
         def schedule_capture() -> None:
             if index < frame_count:
-                delay_s = start_monotonic_s + self.phase_s + index / self.fps - time.monotonic()
-                self.timers.call_later(delay_s, capture_frame)
+                self.timers.call_later(ticker.request_at_s - time.monotonic(), capture_frame)
             else:
                 completion.set_result(None)
 
@@ -102,10 +104,15 @@ class SimulatedCamera:
             if completion.done():
                 return
             try:
-                is_shed = self.shedder.decide_skip(time.monotonic() - self.timers.due_at_s)
-                if not (skipped_count := skip_expired_frames(min_count=int(is_shed))):
-                    self._submit_frame(index, start_monotonic_s)
-                index += skipped_count or 1
+                ticker.record_encoded_frame(now_s := time.monotonic())
+                tick = ticker.take_tick(now_s)
+                assert tick is not None
+                tick_index = round((tick.timestamp_s - self.phase_s) * self.fps)
+                is_shed = self.shedder.decide_skip(now_s - self.timers.due_at_s) and tick_index == index
+                skip_frames_before(tick_index + int(is_shed))
+                if tick_index < frame_count and not is_shed:
+                    self._submit_frame(tick_index, start_monotonic_s)
+                index = tick_index + 1
                 schedule_capture()
             except Exception as error:
                 completion.set_exception(error)
@@ -114,7 +121,7 @@ class SimulatedCamera:
             schedule_capture()
             await completion
         finally:
-            skip_expired_frames()
+            skip_frames_before(self._count_frames_before(time.monotonic() - start_monotonic_s))
 
     def _submit_frame(self, index: int, start_monotonic_s: float) -> None:
         timestamp_s = self.phase_s + index / self.fps
