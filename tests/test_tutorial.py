@@ -1,5 +1,6 @@
 """The commands of docs/tutorial.md give counts from a real RTSP server, with no calibration."""
 
+import contextlib
 import json
 import os
 import time
@@ -11,22 +12,50 @@ from tests.support.video import RtspServer, write_video
 LINES = [{"name": f"line {x}", "points": [[x, 1], [x, 0]]} for x in (0.3, 0.5, 0.7)]
 
 
+@contextlib.contextmanager
+def run_tutorial(directory, *enrollment_options, scene_seed=11):
+    """Yield the fleet's directory while its servers and one camera run."""
+    frames = render_clip(SceneSettings(seed=scene_seed, frame_count=225)).frames
+    video_path = write_video(directory / "street.mp4", frames, options=("-pix_fmt", "yuv420p", "-g", 15, "-bf", 0))
+    (directory / "lines.json").write_text(json.dumps({"cameras": {"gate-1": {"lines": LINES}}}))
+    run_init_command(fleet := directory / "fleet")
+    with RtspServer(video_path) as camera, start_command("up", fleet, log_path=directory / "up.log"):
+        wait_for_text(directory / "up.log", "the page is at")
+        run_command("enroll", "local", "gate-1", *enrollment_options, cwd=fleet)
+        run_command("lines", "import", directory / "lines.json", cwd=fleet)
+        environment = os.environ | {"DPSPLIT_SOURCE": camera.url}
+        with start_command("serve", "device", log_path=directory / "device.log", cwd=fleet, env=environment):
+            yield fleet
+
+
+def wait_for_count_row(fleet, predicate):
+    """Return all rows once one of them satisfies `predicate`."""
+    deadline_s, rows = time.monotonic() + 120, []
+    while not any(map(predicate, rows)):
+        assert time.monotonic() < deadline_s, rows
+        rows = json.loads(run_command("counts", "--since", "5m", "--interval", "1m", "--json", cwd=fleet).stdout)[
+            "rows"
+        ]
+    return rows
+
+
+def read_device(fleet):
+    (device,) = json.loads(run_command("devices", "--json", cwd=fleet).stdout)["devices"]
+    return device
+
+
 def test_an_rtsp_camera_is_counted(tmp_path):
-    frames = render_clip(SceneSettings(seed=11, frame_count=225)).frames
-    video_path = write_video(tmp_path / "street.mp4", frames, options=("-pix_fmt", "yuv420p", "-g", 15, "-bf", 0))
-    (tmp_path / "lines.json").write_text(json.dumps({"cameras": {"gate-1": {"lines": LINES}}}))
-    run_init_command(fleet := tmp_path / "fleet")
-    with RtspServer(video_path) as camera, start_command("up", fleet, log_path=tmp_path / "up.log"):
-        wait_for_text(tmp_path / "up.log", "the page is at")
-        run_command("enroll", "local", "gate-1", cwd=fleet)
-        run_command("lines", "import", tmp_path / "lines.json", cwd=fleet)
-        environment, deadline_s, rows = os.environ | {"DPSPLIT_SOURCE": camera.url}, time.monotonic() + 120, []
-        with start_command("serve", "device", log_path=tmp_path / "device.log", cwd=fleet, env=environment):
-            while not any(row["count"] and row["observed_s"] for row in rows):
-                assert time.monotonic() < deadline_s, rows
-                rows = json.loads(
-                    run_command("counts", "--since", "5m", "--interval", "1m", "--json", cwd=fleet).stdout
-                )["rows"]
-            (device,) = json.loads(run_command("devices", "--json", cwd=fleet).stdout)["devices"]
+    with run_tutorial(tmp_path) as fleet:
+        rows = wait_for_count_row(fleet, lambda row: row["count"] and row["observed_s"])
+        device = read_device(fleet)
     assert device["edge"] == "edge-0" and device["last_release_at_s"]
     assert rows[0]["count"] is None and rows[0]["missing_s"] == 60
+
+
+def test_a_budget_that_is_too_small_for_counting_gives_a_flag_and_an_alert(tmp_path):
+    """The scene has five objects, more than the lowest level carries."""
+    with run_tutorial(tmp_path, "--feature-epsilon", 30_000, scene_seed=0) as fleet:
+        wait_for_count_row(fleet, lambda row: row["flagged_s"] and "low_level" in row["flags"])
+        deadline_s = time.monotonic() + 120
+        while "low_level" not in (alert_kinds := [alert["kind"] for alert in read_device(fleet)["alerts"]]):
+            assert time.monotonic() < deadline_s, alert_kinds

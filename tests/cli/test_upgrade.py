@@ -12,6 +12,7 @@ import safetensors.numpy
 
 from tests.support.command import (
     read_results,
+    replace_ports,
     run_command,
     run_init_command,
     start_command,
@@ -111,6 +112,7 @@ def test_deployment_of_the_first_release_keeps_every_charge_and_version(
         results = detect_frames(new_video)
         assert {result["model_version"] for result in results if result["source"] == "offloaded"} == {max(versions)}
         run_command("feed", "init", cwd=directory)
+    replace_ports(directory / "dpsplit.toml")
 
     result = run_json_command("restore", "first.backup")
     assert (result["device_count"], result["repeated_action_count"], result["max_training_charge"]) == (2, 2, 0)

@@ -20,6 +20,7 @@ from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
 from tests.support.control_room import ControlRoom, poll_until, run_in_background
@@ -232,6 +233,8 @@ async def test_a_client_leaves_a_service_that_reaches_neither_an_edge_nor_its_pe
             service, _ = await call_any_service(runtime, messages.QUERY_COUNTS, messages.CountsRequest([0, 2**30]))
             await runtime.client.close()
             assert service == second
+            is_cut = False
+            assert await retry_unavailable(lambda: count_crossings_at(room, first)) == 1
 
 
 async def test_clients_leave_a_hung_service_with_their_sign_in_and_its_hang_is_listed(tmp_path):
