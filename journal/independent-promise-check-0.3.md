@@ -164,6 +164,9 @@ L2 was missed in all of the first 13 schedules, in 11 of the 16, and in 5 of the
 | `test_trainer.py` (0395949) | Weaker in two points, both restored: the frames' discarding after an update, and a gradient that raises (`test_model_work.py`). The case of an earlier request's update is new. |
 | `test_packet_capture.py` (13a4d5e, 3320bff, da61cc2) | As strict, by reading: the same links and control findings, with every release sampled. The accountant's datagram calls are decrypted and scanned; like its TLS calls before, they are not compared with the recorder. A frame with only a few clean cells gives no fragment to search for. |
 | The removed `test_device_memory.py` (b88e963) | Nothing is lost. It tested `create_memory_file`, which went with the frame bank's file. |
+| The cut-off feed service (460dafb) | Stricter: the old test required the stale answer. It now also requires the right count once the link is back. The cost: with every edge and the peer down, a healthy service refuses queries, and a backup lacks counts and exits with 1. |
+| Reserved ports (0a077e8) | As strict, but no test starts servers on the ports that `feed init` chose. The cause is confirmed: a second process whose only candidate is the accountant's port gets it after a plain `init`, and `up` fails with "Address already in use"; with the reservation it gets none. `test_upgrade.py` still had that race after `feed init`, which is fixed. The commit lacked `tests/support/releases.py`. |
+| The flag `takeover` (61cad10) | As strict: the alerts' test covers the same six states. With real processes, two edges and an RTSP camera, 120 s without a fault had no flag. A killed edge and the return to it gave `takeover` for 8 s of that minute, and `devices` showed no alert. A restart of the device gave missing time and no flag. |
 
 ## Not covered
 

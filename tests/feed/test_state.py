@@ -11,6 +11,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.feed import count_copies, count_records, database
 from dpsplit.feed.cameras import FLAG_HOLD_S, list_alert_kinds
@@ -422,3 +423,10 @@ def test_a_connected_camera_without_releases_is_not_offloading(service, reason, 
     for _ in range(5):
         service.report_liveness(is_releasing=False, view_state=None, idle_reason=reason)
     assert service.get_status() == expected
+
+
+def test_an_old_sqlite_is_refused_before_a_file_is_created(tmp_path, monkeypatch):
+    monkeypatch.setattr("sqlite3.sqlite_version_info", (3, 34, 1))
+    with pytest.raises(InvalidInputError, match=r"needs SQLite 3\.35"), database.open_writer(tmp_path / "feed.sqlite"):
+        pass
+    assert not list(tmp_path.iterdir())
