@@ -5,7 +5,7 @@ without having written the fixes.
 
 | Result on 8aa761b | Faults |
 | --- | --- |
-| Reproduced | 40, of which 8 only in part |
+| Reproduced | 40, of which 7 only in part |
 | Not reproduced | 1 |
 | Not tried | 3 |
 
@@ -86,7 +86,7 @@ With the real SQLite 3.24.0, 39 present tests of the store and the edge's report
 | The list; `x.pdf` | `monitoring/test_page.py` `list_finds`; `report_leads` | Same, ported and both | No match, the first page after Back, an overflow, and HTML |
 | Detached challenges | `rounds/test_norm_proof.py` | Three mutations on both commits | None fails a test of that file. Now each fails two. |
 | The timing audit | `audit/test_timing.py` `control_leaks` | | **Not tried.** By reading, it now bounds intervals and closes. |
-| `round_cost.py` | `rounds/test_round_cost_benchmark.py` (new) | Same | With late uploads, the round closes without them. |
+| `round_cost.py` | `rounds/test_round_cost_benchmark.py` (new) | Same | With late uploads, the round closes without them. Now the default options commit all 40,000 on four cores. |
 
 ## What is still wrong
 
