@@ -133,3 +133,33 @@ Only the histories of seeds 428 to 449 were kept, so the eight earlier misses we
 In seeds 435 and 443, at least two of the three edges had faults, and a few frames decide the value. They are not diagnosed further.
 
 Three further seeds ran with the new rule at bbd2570, beside two other deployments, without a safety violation. Seed 450 gave 100%. Seed 451 gave 91.5% with 262 skipped frames, and seed 452 gave 84.7% while two edges had faults.
+
+## The first round, and downloads from a slow server
+
+Sixteen schedules ran at 5247845 on 8 cores each, most of them chosen for earlier misses or for long faults of edges and coordinators. Listing each lost frame and each activation beside the devices' calls gave one cause for L3 and four for L2. Each figure is one run.
+
+| Seed | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| 451 | The first round opened late and had no frames captured ahead, so 254 devices uploaded in one second. | A slow camera also captures its first round's frames ahead. | L3 93.6% | 100%, with at most 114 charges a second |
+| 420 | A download in flight waited for its 5 s timeout after the device had failed over. | A download's first failover cancels the call. | L2 10.8 s | 6.1 s |
+| 83 | An edge on a slow link counted as outdated only once its download had failed, after 15 s. | It is outdated when it is behind and no poll has succeeded for 30% of a round, or for 6 s. With 10 s rounds, all its devices move at once. | L2 19.2 s | 10.007 s, still a miss; a second edge failed during the move |
+| 0 | The edge had the version, but its devices could not download it at 64 kbit/s. | A device leaves an edge whose download takes a fifth of a round. | 68 devices never loaded version 4 | 7.6 s |
+| Each coordinator in turn at 1 Mbit/s | A slow coordinator answers polls, so clients stay with it. | Calls with a long timeout are hedged after 1.5 s. | L2 8.6 s | 6.4 s |
+
+The "after" runs also had the shipped ticker ([simulator-overload.md](simulator-overload.md#the-shipped-ticker)) and other rows' changes, so no change was measured alone.
+
+- **L2 does not count a device that never loads a version, in a run with faults.** Seed 0 met L2 with 5.9 s although a whole district lacked version 4. Moving a quarter of the devices at a time then gave 15.2 s, and 20.3 s in seed 83, because each step of moves takes seconds.
+- The hedge made no difference in seeds 3 and 27 (8.0 s against 8.3 s, and 4.7 s against 4.9 s). Hedged attempts may share the caller's own slow link, so each gets the sum of their timeouts.
+- The hedge's "after" run shared its cores with a test suite, and missed F1 with 537 of 553 frames. That miss was not diagnosed.
+- The misses of seeds 435, 443 and 452 did not recur on the unchanged code, which gave 99.9%, 99.3% and 99.9%. That code met L3 in 15 of the 16 schedules. The rule for frames in flight and the load on the machine's other cores may therefore explain much of the earlier 37 of 50.
+
+## Fifty new schedules
+
+With those changes, seeds 500 to 549 ran once each, two at a time on 8 cores each, while the machine's other cores had other work. None was used for debugging. No run had a safety violation or a crash, and every run met every goal that it measured.
+
+| Goal | Met in | Worst values |
+| --- | --- | --- |
+| L2 | 50 | 9.4 s, 8.9 s, 8.2 s. Seed 530 had no version whose propagation was measured. |
+| L3 | 50 | 97.0%, 99.3%, 99.6% |
+
+A separate pass over the histories looked for the devices that L2 omits. Every device without a fault of its own loaded every version that was committed in the first 40 s, or a later one, within 10 s.

@@ -106,3 +106,23 @@ The machine's load was 25 to 90, and the rows after the second also have cheaper
 The control plane already yielded on hosts with at most 50 frames/s per core. A precomputed frame now counts as a fifth of a frame, which brings the demo under that limit.
 
 240 full devices at 1 frame/s offloaded 2.5% before these changes and 4.6% after, and committed no round. Their pixel work still exceeds 2 cores.
+
+## The shipped ticker
+
+A simulated camera had its own schedule: it encoded a frame after its tick, and skipped it if the process was 150 ms late. Full and precomputed devices now use the shipped `Ticker`, with the shipped lead of 40 ms. Pixel work that ends within the lead no longer counts against the deadline, but a process that is over 40 ms late loses the frame. The old and new code ran alternately for 20 s at 15 frames/s; the demos ran side by side, once.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU per frame, 6 full devices | 8.3, 8.7, 9.2 ms | 8.1, 9.3, 8.8 ms |
+| CPU per frame, 150 precomputed devices | 0.42, 0.48, 0.50 ms | 0.41, 0.47, 0.39 ms |
+| Offloaded, 24 full devices on 2 cores | 43%, 36%, 34% | 43%, 37%, 45% |
+| Their slowest result | 386, 334, 381 ms | 426, 641, 521 ms |
+| The demo on 2 cores: worst district outside faults | 99.8% | 99.4% |
+| Its offloaded, skipped and late frames | 27,127, 48, 219 | 27,129, 160, 113 |
+
+The overload backoff now admits a frame by its tick's time. P5 bounds the backoff by that time, and the decision precedes it.
+
+Two closer designs were rejected after reading the checker, and were not built.
+
+- **A free-running source with `Pacing`.** A late frame takes the next tick, and the empty tick releases decoys. The checker joins captures, releases and results by one frame index, and B2 reads that index as time, so it would need a separate tick index.
+- **Requests 200 ms before the tick, as for a live stream.** The link spends budget at the request. A device that is killed just after a renewal would also forfeit its pending ticks, which B6's bound omits because it counts captures. By the same reasoning, a real camera can exceed that bound by its pending ticks.
