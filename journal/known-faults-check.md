@@ -88,9 +88,9 @@ With the real SQLite 3.24.0, 39 present tests of the store and the edge's report
 | The timing audit | `audit/test_timing.py` `control_leaks` | | **Not tried.** By reading, it now bounds intervals and closes. |
 | `round_cost.py` | `rounds/test_round_cost_benchmark.py` (new) | Same | With late uploads, the round closes without them. Now the default options commit all 40,000 on four cores. |
 
-## What is still wrong
+## Unflagged errors
 
-A count without a flag can be too low. [Accuracy](../docs/accuracy.md#counts) states that for `square` and `night_street`. A small budget is another such input:
+A count without a flag can be too low. [Accuracy](../docs/accuracy.md#counts) states that for `square` and `night_street`. A small budget was another such input:
 
 | Scene, 155 s | Default budget | `--feature-epsilon 30000` | Flagged with that budget |
 | --- | --- | --- | --- |
@@ -98,5 +98,29 @@ A count without a flag can be too low. [Accuracy](../docs/accuracy.md#counts) st
 | The tram stop | 11 | 0 | 123 of 151 s |
 | The tutorial test's sparse street | 30 | 24 and 26 | Never |
 
-`low_level` compares the number of objects with what the level carries, and the sparse street stays below its threshold. The new test of a small
-budget first used that street, and failed. It now uses one with five objects, like the fault's own input. These are single runs.
+These are single runs. `low_level` had the threshold of `crowded`, about three objects per cell, but a low level also has more decoys per cell.
+The new test of a small budget failed on the sparse street. It was moved to a busier one at first, and is back on the sparse one since this fix.
+
+Each rule flags a session whose low level meets a condition for a share of the time, with a time constant of 3 s.
+
+| Condition | Share | Result |
+| --- | --- | --- |
+| As many expected objects as cells | 0.3 | A false alert under the default budget: the share reached 0.41 on an empty street. |
+| More expected objects than cells | 0.3 | Decoys among the status cells flagged the test's empty hour at the lowest level. |
+| The probability of more objects than cells | 0.3 | Likewise, in 11 of 24 empty hours; the share reached 0.47. |
+| Kept: that probability | From 0.6, until 0.2 | With the default budget, the share stayed under 0.07 on 13 cameras and in 24 empty hours. |
+
+These are means of 12 replays with the controller. The same cameras guided the thresholds.
+
+| Camera | Budget per frame | Count error | Flagged time before | After |
+| --- | --- | --- | --- | --- |
+| `pets` | 16 | 35% | 42% | 92% |
+| `freeway` | 16 | 27% | 24% | 100% |
+| `approach` | 16 | 9% | 0% | 95% |
+| `activity_50` | 16 | 14%, against 8% by default | 0% | 0% |
+| `pairs` | Under 8 | 44% | 29% | 100% |
+| `car_park` | Under 8 | 3% | 0% | 16% |
+| `activity_20`, which has objects for 20% of the time | Under 8 | 51% | 0% to 9% | 30% |
+| `activity_50` | Under 8 | 42% | 0% | 30% |
+
+The rule flags `approach` needlessly at a budget of 16. It flags neither a brief excess, nor a single object that the lowest level loses.

@@ -13,9 +13,9 @@ LINES = [{"name": f"line {x}", "points": [[x, 1], [x, 0]]} for x in (0.3, 0.5, 0
 
 
 @contextlib.contextmanager
-def run_tutorial(directory, *enrollment_options, scene_seed=11):
+def run_tutorial(directory, *enrollment_options):
     """Yield the fleet's directory while its servers and one camera run."""
-    frames = render_clip(SceneSettings(seed=scene_seed, frame_count=225)).frames
+    frames = render_clip(SceneSettings(seed=11, frame_count=225)).frames
     video_path = write_video(directory / "street.mp4", frames, options=("-pix_fmt", "yuv420p", "-g", 15, "-bf", 0))
     (directory / "lines.json").write_text(json.dumps({"cameras": {"gate-1": {"lines": LINES}}}))
     run_init_command(fleet := directory / "fleet")
@@ -53,8 +53,7 @@ def test_an_rtsp_camera_is_counted(tmp_path):
 
 
 def test_a_budget_that_is_too_small_for_counting_gives_a_flag_and_an_alert(tmp_path):
-    """The scene has five objects, more than the lowest level carries."""
-    with run_tutorial(tmp_path, "--feature-epsilon", 30_000, scene_seed=0) as fleet:
+    with run_tutorial(tmp_path, "--feature-epsilon", 30_000) as fleet:
         wait_for_count_row(fleet, lambda row: row["flagged_s"] and "low_level" in row["flags"])
         deadline_s = time.monotonic() + 120
         while "low_level" not in (alert_kinds := [alert["kind"] for alert in read_device(fleet)["alerts"]]):

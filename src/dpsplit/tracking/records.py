@@ -41,6 +41,7 @@ SESSION_DTYPE = build_dtype(
     moved_share=np.float32,
     score_deficit=np.float32,  # see status.observe_track
     mean_load=np.float32,
+    low_level_share=np.float32,  # of the recent releases, whose low level has fewer cells than there are objects
     mean_interval_s=np.float32,
     state=np.uint8,
     anchor_count=np.int32,  # of the grid that the candidates index

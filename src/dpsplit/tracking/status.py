@@ -29,6 +29,9 @@ _MIN_SEND_PROBABILITY_AT_1_HZ = 1.0
 _MIN_FRAME_RATE_HZ = 3.5
 # A level of fewer cells is the cause of such a failure, unless there are more objects than the default cap carries.
 _MIN_CARRYING_CAPACITY, _MAX_CARRIED_COUNT = 3, 14
+# The controller leaves such a level as soon as objects move. So if it has fewer cells than there are objects for most
+# of the time, the budget or the profile forces it (journal/known-faults-check.md).
+_FLAGGED_LOW_LEVEL_SHARE, _CLEARED_LOW_LEVEL_SHARE = 0.6, 0.2
 # A score deficit is in scores times pixels. Counts are flagged from `_FLAGGED_DEFICIT` on, until it has fallen to
 # `_CLEARED_DEFICIT`. It decays slowly, because a detector that misses everything gives no further evidence.
 _MAX_DEFICIT, _FLAGGED_DEFICIT, _CLEARED_DEFICIT = 100.0, 40.0, 5.0
@@ -119,6 +122,10 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     weight = 1 - math.exp(-interval_s / _LOAD_TIME_CONSTANT_S)
     load = 1 / (compute_send_probabilities(session, level.max_cell_count)[0] * (1 - level.dropout_probability))
     session.mean_load += max(weight, 1 / (1 + session.frame_count)) * (load - session.mean_load)
+    session.low_level_share *= 1 - weight
+    for index, min_count in enumerate(MIN_OBJECT_COUNTS):
+        if level.max_cell_count < min(_MIN_CARRYING_CAPACITY, min_count):
+            session.low_level_share += weight * session.status_probabilities[index]
     session.mean_interval_s += weight * (interval_s - session.mean_interval_s)
     session.score_deficit *= 1 - interval_s / _DEFICIT_TIME_CONSTANT_S
     if session.covered_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == COVERED):
@@ -130,6 +137,8 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     if session.mean_load * _MIN_SEND_PROBABILITY_AT_1_HZ * math.sqrt(session.mean_interval_s) > 1:
         is_level_low = level.max_cell_count < _MIN_CARRYING_CAPACITY and session.object_count < _MAX_CARRIED_COUNT
         return LOW_LEVEL if is_level_low else CROWDED
+    if session.low_level_share > (_CLEARED_LOW_LEVEL_SHARE if session.state == LOW_LEVEL else _FLAGGED_LOW_LEVEL_SHARE):
+        return LOW_LEVEL
     if session.excess_count > 0 and session.age_s > _WARM_UP_S:
         return CROWDED
     if session.score_deficit > (_FLAGGED_DEFICIT if session.state == CLEAR else _CLEARED_DEFICIT):
