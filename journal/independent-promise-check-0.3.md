@@ -176,8 +176,7 @@ as the fleet's store, MQTT, rotation and several hosts were not run.
 
 ## Open findings
 
-- A track can move to another object that appears 105 pixels away after 1.5 s, and cross a line on the way. In the scripted scene, that
-  gives a false backward crossing in 0.1 to 0.4% of the recorded walks, and in 1 to 1.5% of the sweep's, without any fault.
+- A jumping track gives a false backward crossing in 0.2% of the sweep's walks, against 1.2% before the [rule for gaps](track-jumps.md).
 - **F2 is not absolute.** It rests on the counter's margin and the delay of 0.25 s. A person who stops for 1.5 s exactly at that margin
   (`sweep_takeovers.py 10 pause`) was counted by both sessions in 6 of 96,000 takeovers at 138bc7d, and the recorded scene in 1 of 64,000.
   An uninterrupted worker counted 12 of those 12,000 pauses twice, but other ones. Requiring a new session's first paths to start a margin

@@ -108,19 +108,24 @@ Each rule flags a session whose low level meets a condition for a share of the t
 | As many expected objects as cells | 0.3 | A false alert under the default budget: the share reached 0.41 on an empty street. |
 | More expected objects than cells | 0.3 | Decoys among the status cells flagged the test's empty hour at the lowest level. |
 | The probability of more objects than cells | 0.3 | Likewise, in 11 of 24 empty hours; the share reached 0.47. |
-| Kept: that probability | From 0.6, until 0.2 | With the default budget, the share stayed under 0.07 on 13 cameras and in 24 empty hours. |
+| That probability | From 0.6, until 0.2 | The sparse street had no flag within 120 s in 5 of 12 runs of the test. |
+| Kept: that probability, or 1 while a track moves at the lowest level | The same | The sparse street is flagged within 4 s in 60 of 60 replays. None of 64 empty hours has a flag. |
 
-These are means of 12 replays with the controller. The same cameras guided the thresholds.
+These are means of 12 replays with the controller. The same cameras guided the thresholds. With the default budget, each of 13 cameras is flagged
+for under 0.5% of its time.
 
 | Camera | Budget per frame | Count error | Flagged time before | After |
 | --- | --- | --- | --- | --- |
-| `pets` | 16 | 35% | 42% | 92% |
-| `freeway` | 16 | 27% | 24% | 100% |
-| `approach` | 16 | 9% | 0% | 95% |
-| `activity_50` | 16 | 14%, against 8% by default | 0% | 0% |
-| `pairs` | Under 8 | 44% | 29% | 100% |
-| `car_park` | Under 8 | 3% | 0% | 16% |
-| `activity_20`, which has objects for 20% of the time | Under 8 | 51% | 0% to 9% | 30% |
-| `activity_50` | Under 8 | 42% | 0% | 30% |
+| `pets` | 16 | 33% | 42% | 93% |
+| `freeway` | 16 | 29% | 24% | 100% |
+| `approach` | 16 | 8% | 0% | 89% |
+| `activity_50` | 16 | 15%, against 10% by default | 0% | 0% |
+| `pairs` | Under 8 | 50% | 29% | 100% |
+| `car_park` | Under 8 | 6% | 0% | 56% |
+| `activity_20` | Under 8 | 48% | 0% to 9% | 49% |
+| `activity_50` | Under 8 | 41% | 0% | 83% |
 
-The rule flags `approach` needlessly at a budget of 16. It flags neither a brief excess, nor a single object that the lowest level loses.
+The rule flags `approach` and `car_park` needlessly, and misses a brief excess at a level of 16.
+
+These replays also showed that a decoy among a session's first status cells can suggest a crowd. Judging the load only after three statuses
+lowered such false flags from 6 to 1 in 3,000 starts.

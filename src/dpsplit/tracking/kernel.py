@@ -165,6 +165,7 @@ def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings:
             _write_record(reply[size_bytes:], track, box, score, settings)
             size_bytes += replies.RECORD_SIZE_BYTES
     status.update_track_counts(session, visible_count, still_count)
+    session.activity = activity
     reply[0] = activity * 255 * (activity > MIN_REPLY_SCORE)
     while size_bytes and not reply[size_bytes - 1]:
         size_bytes -= 1

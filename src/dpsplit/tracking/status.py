@@ -13,6 +13,7 @@ from dpsplit.privacy.layout import (
     STILL_WEIGHT,
 )
 from dpsplit.tracking.compilation import Record, compile_inline
+from dpsplit.tracking.records import MIN_COUNTED_SCORE
 from dpsplit.tracking.scene_states import CLEAR, COVERED, CROWDED, LOW_FRAME_RATE, LOW_LEVEL, MOVED, WEAK_TRACKS
 
 # The typical object count of each status. A covered or moved camera may have any.
@@ -29,8 +30,8 @@ _MIN_SEND_PROBABILITY_AT_1_HZ = 1.0
 _MIN_FRAME_RATE_HZ = 3.5
 # A level of fewer cells is the cause of such a failure, unless there are more objects than the default cap carries.
 _MIN_CARRYING_CAPACITY, _MAX_CARRIED_COUNT = 3, 14
-# The controller leaves such a level as soon as objects move. So if it has fewer cells than there are objects for most
-# of the time, the budget or the profile forces it (journal/known-faults-check.md).
+# The controller leaves such a level as soon as objects move. So if it is too low for most of the time,
+# the budget or the profile forces it (journal/known-faults-check.md).
 _FLAGGED_LOW_LEVEL_SHARE, _CLEARED_LOW_LEVEL_SHARE = 0.6, 0.2
 # A score deficit is in scores times pixels. Counts are flagged from `_FLAGGED_DEFICIT` on, until it has fallen to
 # `_CLEARED_DEFICIT`. It decays slowly, because a detector that misses everything gives no further evidence.
@@ -117,15 +118,22 @@ def observe_track(session: Record, track: Record, frame: Record, settings: Recor
 
 
 @compile_inline
+def _compute_low_level_probability(session: Record, capacity: int) -> float:
+    """Return the probability that a low `capacity` is exceeded. With a single cell, one moving object is too many."""
+    probability = 0.0
+    for index, min_count in enumerate(MIN_OBJECT_COUNTS):
+        probability += session.status_probabilities[index] * (capacity < min(_MIN_CARRYING_CAPACITY, min_count))
+    return 1.0 if capacity == 1 and session.activity >= MIN_COUNTED_SCORE else probability
+
+
+@compile_inline
 def judge_scene(session: Record, level: Record, interval_s: float) -> int:
     """Return an index into SCENE_STATES. The averages over time keep a short peak from flagging the counts."""
     weight = 1 - math.exp(-interval_s / _LOAD_TIME_CONSTANT_S)
     load = 1 / (compute_send_probabilities(session, level.max_cell_count)[0] * (1 - level.dropout_probability))
     session.mean_load += max(weight, 1 / (1 + session.frame_count)) * (load - session.mean_load)
-    session.low_level_share *= 1 - weight
-    for index, min_count in enumerate(MIN_OBJECT_COUNTS):
-        if level.max_cell_count < min(_MIN_CARRYING_CAPACITY, min_count):
-            session.low_level_share += weight * session.status_probabilities[index]
+    low_level_probability = _compute_low_level_probability(session, level.max_cell_count)
+    session.low_level_share += weight * (low_level_probability - session.low_level_share)
     session.mean_interval_s += weight * (interval_s - session.mean_interval_s)
     session.score_deficit *= 1 - interval_s / _DEFICIT_TIME_CONSTANT_S
     if session.covered_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == COVERED):
@@ -134,7 +142,8 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
         return MOVED
     if session.mean_interval_s * _MIN_FRAME_RATE_HZ > 1:
         return LOW_FRAME_RATE
-    if session.mean_load * _MIN_SEND_PROBABILITY_AT_1_HZ * math.sqrt(session.mean_interval_s) > 1:
+    has_statuses = session.frame_count >= 3 * STATUS_INTERVAL  # A decoy among the first ones can suggest a crowd.
+    if has_statuses and session.mean_load * _MIN_SEND_PROBABILITY_AT_1_HZ * math.sqrt(session.mean_interval_s) > 1:
         is_level_low = level.max_cell_count < _MIN_CARRYING_CAPACITY and session.object_count < _MAX_CARRIED_COUNT
         return LOW_LEVEL if is_level_low else CROWDED
     if session.low_level_share > (_CLEARED_LOW_LEVEL_SHARE if session.state == LOW_LEVEL else _FLAGGED_LOW_LEVEL_SHARE):
