@@ -54,6 +54,12 @@ runs two `dpsplit serve device` processes on a video. A tenth of all charges, up
 | 0e57b16 | `mixed` 5 | 105 | No violation, with a longer video. 712 crossings stored of 738 walks. |
 | bbd2570 | `copies` 5 | 29 | No violation |
 | bbd2570 | `feed` 5 | 15 | No answer decreased. 59 crossings for one camera, where 58 are allowed: see [Takeovers](#takeovers). |
+| a74efbb | `mixed` 6 | 105 | 8 rounds, no violation. 752 crossings stored of 761 walks. |
+| a74efbb | `feed` 6 | 17 | No violation. 815 crossings stored of 832 walks. |
+| a74efbb | `copies` 6 | 32 | No violation. 662 crossings stored of 699 walks. |
+| a74efbb | `statements` 6 | 12 | No violation. The last release was served 0.6 to 1.5 s after a command's start. |
+| a74efbb | `restore` 6 | 24 | No violation; 6 s without offloading |
+| a74efbb | `slow_disks` 6 | 0 | No violation |
 
 The runs with seed 1 at ee3650a did not record the edges' crossings, so only their totals were compared with the walks.
 The first form of that check gave a false alarm: one edge finds about one walk in 500 twice, without any fault.
@@ -167,6 +173,28 @@ L2 was missed in all of the first 13 schedules, in 11 of the 16, and in 5 of the
 | The cut-off feed service (460dafb) | Stricter: the old test required the stale answer. It now also requires the right count once the link is back. The cost: with every edge and the peer down, a healthy service refuses queries, and a backup lacks counts and exits with 1. |
 | Reserved ports (0a077e8) | As strict, but no test starts servers on the ports that `feed init` chose. The cause is confirmed: a second process whose only candidate is the accountant's port gets it after a plain `init`, and `up` fails with "Address already in use"; with the reservation it gets none. `test_upgrade.py` still had that race after `feed init`, which is fixed. The commit lacked `tests/support/releases.py`. |
 | The flag `takeover` (61cad10) | As strict: the alerts' test covers the same six states. With real processes, two edges and an RTSP camera, 120 s without a fault had no flag. A killed edge and the return to it gave `takeover` for 8 s of that minute, and `devices` showed no alert. A restart of the device gave missing time and no flag. |
+
+## The check after the last fixes
+
+This check covers 5247845 to a74efbb, and changed no source. Each schedule ran once with seed 6 on eight cores of its own, except that
+the sweep and the probes below shared the first ten minutes of `outage`. In three of the 3,521 walks of the other six schedules,
+one session found a second crossing on another track, which F2 leaves to tracking errors.
+
+| Question | Method | Result |
+| --- | --- | --- |
+| Can a hedged call write twice? | Two real coordinators, a hedge delay of 0.1 to 4 ms, and 60 imports or rollbacks, each with its approval | No. 120 attempts gave 60 versions and 60 log entries, and each approval served. `SERVE_VERSION` compares revisions and serial numbers, and the approver repeats after a conflict. Charges are never hedged, since their timeout is at most 3 s. |
+| Does a deferred crossing break F2? | `sweep_takeovers.py 10` for all 13 scenes, and reading | No new cause. Both sessions counted a walk in 1 of 400,000 takeovers, in the known `pause` scene. In 36, the second added a backward crossing; 28 of those were in the recorded scene. A crossing that is still deferred when its path or session ends is lost. |
+| Does the simulator's lead of 40 ms ease a goal? | Reading, and the reports of earlier runs | Not against a live stream, whose frame precedes its tick by at least 40 ms. Six full devices had a median latency of 48 ms with and without the lead. See finding 14. |
+| Are the changed tests as strict? | Reading | Those in `tests/edge` are additions. `test_trainer.py` requires more of the first round. `test_simulated_camera.py` is weaker: it allows a frame 40 ms early, which is the design, and a whole period early after a skip. |
+
+These findings are open at a74efbb, and their fixes are untested.
+
+| | Fault | Evidence | Proposed fix |
+| --- | --- | --- | --- |
+| 11 | **The miss of F1 is real.** A client changes its feed service after any call that takes 0.8 s. The other service receives the watched frames too, but `LiveFrames.add_part` drops them until it has a reader. Counts are not affected. | In the [run with 537 of 553 frames](other-districts-rate.md#the-first-round-and-downloads-from-a-slow-server), 16 cameras each lack one frame near 22 s, when the answers change from `feed-0` to `feed-1`. With the real `FeedReader` and two `LiveFrames`, one reply that took 1 s lost 15 of 75 frames, and one that took 0.6 s lost none. | Keep the recent frames of cameras without a reader. Let a request name its last release, and resume after that if the cursor is another service's. |
+| 12 | **A killed live camera can exceed B6.** A renewal asks for a whole grant beyond `spent_total`, which includes the ticks of the next 200 ms. Only budget is lost, and no privacy. | The real state machine at 15 frames/s held 18,003 charged and unsent frames after a renewal, where the bound is 18,000; with no lead, exactly 18,000. It takes a kill within about 0.2 s of the renewal. This check's own B6 allows 1 s more, so it cannot see that. | Subtract the cost of unsent ticks in `Budget.build_request`, or add the pending ticks to the documented bound. |
+| 13 | The timer of a slow download survives a failover, and then leaves the new edge. | With a mock link and 10 s rounds, the new edge was left after 1.74 s of its 2 s. | In `_download_serving_model`, restart the timer when the edge changes. |
+| 14 | After a stall, a simulated camera supplies the next frame up to a period before its tick, which no live source can. `promises.md` and the report's chart say that latency counts from the capture, although it counts from the tick. | From reading. It applies to at most one frame per skipped one: 842 of 671,884 in seeds 500 to 549. | Wait until 40 ms before that tick, and remove the test's exception. Write "tick" in both texts. |
 
 ## Not covered
 
