@@ -188,7 +188,8 @@ one session found a second crossing on another track, which F2 leaves to trackin
 | Does the simulator's lead of 40 ms ease a goal? | Reading, and the reports of earlier runs | Not against a live stream, whose frame precedes its tick by at least 40 ms. Six full devices had a median latency of 48 ms with and without the lead. See finding 14. |
 | Are the changed tests as strict? | Reading | Those in `tests/edge` are additions. `test_trainer.py` requires more of the first round. `test_simulated_camera.py` is weaker: it allows a frame 40 ms early, which is the design, and a whole period early after a skip. |
 
-These findings are open at a74efbb, and their fixes are untested.
+These findings were open at a74efbb. Findings 11, 13 and 14 were fixed afterwards, the first by keeping 2 s of another service's watched
+frames. Finding 12 is now part of the documented bound.
 
 | | Fault | Evidence | Proposed fix |
 | --- | --- | --- | --- |

@@ -67,9 +67,7 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
     scene, recorder, frames = build_frame_bank([CameraKind()], seed=0, frame_count=40)[0], ListRecorder(), []
 
     def submit_frame(frame):
-        # After a stall, the ticker requests the next tick at once.
-        is_after_skip = frame.index - 1 in recorder.skipped_indexes
-        assert time.monotonic() >= frame.captured_at_s - (1 / 5 if is_after_skip else LIVE_LEAD_S) - 1e-6
+        assert time.monotonic() >= frame.captured_at_s - LIVE_LEAD_S - 1e-6
         frames.append(frame)
         if len(frames) == 1:
             time.sleep(1)

@@ -197,8 +197,15 @@ class ModelUpdater:
     ) -> messages.GetModelResponse | None:
         """Move to another edge, once, if the download is too slow to load the version within a round interval."""
         delay_s = _MAX_DOWNLOAD_FRACTION * self._runtime.configuration.rounds.interval_s
-        fault = f"it has not supplied a model within {delay_s:g} s"
-        timer = asyncio.get_running_loop().call_later(delay_s, self._link.leave_edge, fault)
+
+        async def leave_slow_edge() -> None:
+            edge = None
+            while edge is None or edge != self._link.edge:  # An edge that has taken over gets the whole delay.
+                edge = self._link.edge
+                await asyncio.sleep(delay_s)
+            self._link.leave_edge(f"it has not supplied a model within {delay_s:g} s")
+
+        timer = asyncio.create_task(leave_slow_edge())
         try:
             return await self._download_model(base, get_minimum_version, is_parent=False)
         finally:

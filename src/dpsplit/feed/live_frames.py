@@ -44,6 +44,7 @@ class _Watch:
 class LiveFrames:
     def __init__(self) -> None:
         self._watches: dict[str, _Watch] = {}
+        self._peer_watches: dict[str, _Watch] = {}  # those of other services, whose readers may fail over to this one
         self._report_counts: collections.Counter[str] = collections.Counter()
         self._report_times_s: dict[str, float] = {}
         self._cursor = self._first_cursor = 1 + secrets.randbits(51)  # apart from those of any other process
@@ -55,12 +56,18 @@ class LiveFrames:
         self._watches = {
             name: watch for name, watch in self._watches.items() if now_s < watch.read_at_s + _WATCH_TIMEOUT_S
         }
+        self._peer_watches = {
+            name: watch
+            for name, watch in self._peer_watches.items()
+            if now_s < watch.read_at_s + _MAX_FIRST_FRAME_AGE_S
+        }
         return list(self._watches)
 
     def add_part(self, part: FramePart) -> None:
         """A release that two edges tracked enters once."""
         for frame in part.frames:
-            watch, release = self._watches.get(frame.device_id), (frame.incarnation, frame.sequence)
+            watch = self._watches.get(frame.device_id) or self._renew_peer_watch(frame.device_id)
+            release = frame.incarnation, frame.sequence
             if watch and release not in watch.frames:
                 self._cursor += 1
                 watch.frames[release] = _Entry(self._cursor, time.monotonic(), frame)
@@ -74,6 +81,8 @@ class LiveFrames:
             if len(self._watches) >= (MAX_DEVICE_WATCHED_COUNT if is_device else MAX_WATCHED_COUNT):
                 raise UnavailableError(f"{len(self._watches)} cameras are watched already, which is the limit")
             self._watches[request.device_id] = _Watch(self._report_counts.copy())
+            if peer_watch := self._peer_watches.pop(request.device_id, None):
+                self._watches[request.device_id].frames = peer_watch.frames
         watch = self._watches[request.device_id]
         watch.read_at_s = now_s = time.monotonic()
         report_counts = [
@@ -92,3 +101,10 @@ class LiveFrames:
             frames=[item.frame for item in items],
             picture=watch.picture if request.needs_picture and items else None,
         )
+
+    def _renew_peer_watch(self, device_id: str) -> _Watch | None:
+        if device_id not in self._peer_watches and len(self._peer_watches) < MAX_WATCHED_COUNT:
+            self._peer_watches[device_id] = _Watch(collections.Counter())
+        if watch := self._peer_watches.get(device_id):
+            watch.read_at_s = time.monotonic()
+        return watch

@@ -13,6 +13,7 @@ from dpsplit.device.link_messages import StartTicks
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.ticker import Ticker
+from dpsplit.device.transitions import FrameDue
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import BankCamera
 from dpsplit.simulation.recorder import Recorder
@@ -99,14 +100,18 @@ class SimulatedCamera:
             else:
                 completion.set_result(None)
 
-        def capture_frame() -> None:
+        def capture_frame(early_tick: FrameDue | None = None) -> None:
             nonlocal index
             if completion.done():
                 return
             try:
                 ticker.record_encoded_frame(now_s := time.monotonic())
-                tick = ticker.take_tick(now_s)
+                tick = early_tick or ticker.take_tick(now_s)
                 assert tick is not None
+                # After a stall, the ticker requests the next tick before a live source would have its frame.
+                if (delay_s := tick.captured_at_s - LIVE_LEAD_S - now_s) > 0:
+                    self.timers.call_later(delay_s, lambda: capture_frame(tick))
+                    return
                 tick_index = round((tick.timestamp_s - self.phase_s) * self.fps)
                 is_shed = self.shedder.decide_skip(now_s - self.timers.due_at_s) and tick_index == index
                 skip_frames_before(tick_index + int(is_shed))
