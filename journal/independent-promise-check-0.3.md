@@ -61,6 +61,9 @@ runs two `dpsplit serve device` processes on a video. A tenth of all charges, up
 | a74efbb | `restore` 6 | 24 | No violation; 6 s without offloading |
 | a74efbb | `slow_disks` 6 | 0 | No violation |
 | a74efbb | `outage` 6 | 10 | L6: 90,000 of 90,000 frames were offloaded in the ten minutes. The run was then stopped for lack of time, so recovery and F2 were not checked. The other conditions had no violation up to 80 s before that. |
+| 2b01783 | `feed` 7 | 16 | No violation. 833 crossings stored of 838 walks. The fixes' author started the runs with seed 7. |
+| 2b01783 | `mixed` 7 | 99 | 8 rounds, no violation, without a video. 780 crossings stored of 801 walks. |
+| 2b01783 | `outage` 7 | 10 | No violation, recovery included. 4,587 crossings stored of 4,592 walks. |
 
 The runs with seed 1 at ee3650a did not record the edges' crossings, so only their totals were compared with the walks.
 The first form of that check gave a false alarm: one edge finds about one walk in 500 twice, without any fault.
