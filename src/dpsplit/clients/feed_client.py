@@ -15,7 +15,7 @@ from dpsplit.protocol.count_messages import Coverage, HourPage, HourRequest
 from dpsplit.protocol.feed_messages import READ_FRAMES, REPORT_INTERVAL_S, ReadFramesRequest, TrackedFrame
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method, RequestT, ResponseT
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, RpcClient
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, RpcClient, hedge_calls
 from dpsplit.transport.runtime import Runtime
 
 _QUERY_TIMEOUT_S = 30
@@ -47,27 +47,12 @@ async def call_any_service(
     preferred_name = _preferred_names.get(runtime.client)
     endpoints = sorted(list_feed_services(runtime), key=lambda item: item.name != preferred_name)
     delay_s = _CHANGE_FAILOVER_DELAY_S if method is CHANGE_CAMERAS else _FAILOVER_DELAY_S
-    calls: dict[asyncio.Task[ResponseT], Endpoint] = {}
-    errors: list[UnavailableError] = []
-    try:
-        while endpoints or calls:
-            if endpoints:
-                call = runtime.client.call_method(endpoints[0], method, request, timeout_s=timeout_s)
-                calls[asyncio.create_task(call)] = endpoints.pop(0)
-            done, _ = await asyncio.wait(calls, timeout=delay_s if endpoints else None, return_when="FIRST_COMPLETED")
-            for task in done:
-                endpoint = calls.pop(task)
-                try:
-                    response = task.result()
-                except UnavailableError as error:
-                    errors.append(error)
-                else:
-                    _preferred_names[runtime.client] = endpoint.name
-                    return endpoint, response
-    finally:
-        for task in calls:
-            task.cancel()
-        await asyncio.gather(*calls, return_exceptions=True)
+    answer, errors = await hedge_calls(
+        endpoints, lambda item: runtime.client.call_method(item, method, request, timeout_s=timeout_s), delay_s=delay_s
+    )
+    if answer:
+        _preferred_names[runtime.client] = answer[0].name
+        return answer
     cause = errors[0].__cause__ if all(error.__cause__ for error in errors) else None  # set if none answered at all
     raise UnavailableError("; ".join(map(str, errors))) from cause
 

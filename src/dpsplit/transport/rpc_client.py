@@ -8,7 +8,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 from aiohttp.connector import Connection
@@ -43,6 +43,8 @@ _RETRY_TIMEOUT_S = 10
 _HEDGE_DELAY_S = 1.5
 _CLIENT_ROLES = (Role.DEVICE, Role.OPERATOR, Role.MONITOR)
 _UNKNOWN_PROCEDURE_TEXT = b"this server has no procedure at"  # how releases 0.1 and 0.2 refuse a later version
+
+_ServerT = TypeVar("_ServerT")
 
 _logger = logging.getLogger(__name__)
 
@@ -199,33 +201,25 @@ class ReplicaClient:
         A denial counts only if no other server accepts the request, so that one server cannot lock a caller out.
         With a `timeout_s` above the default, attempts overlap after `_HEDGE_DELAY_S`, and the first response counts.
         """
-        endpoints, first_index, error_texts, denial = list(self._endpoints), self._index, [], None
+        endpoints = list(self._endpoints)
         hedge_delay_s = _HEDGE_DELAY_S if timeout_s > DEFAULT_TIMEOUT_S else None
         if hedge_delay_s:  # Overlapping attempts may share a slow link, so each gets the time of all.
             timeout_s *= len(endpoints)
-        indexes = [(first_index + offset) % len(endpoints) for offset in range(len(endpoints))]
-        attempts: dict[asyncio.Task[ResponseT], int] = {}
-        try:
-            while indexes or attempts:
-                if indexes:
-                    self._index = indexes.pop(0)
-                    call = self._client.call_method(endpoints[self._index], method, request, timeout_s=timeout_s)
-                    attempts[asyncio.create_task(call)] = self._index
-                done, _ = await asyncio.wait(attempts, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
-                for attempt in done:
-                    index = attempts.pop(attempt)
-                    try:
-                        response, self._index = attempt.result(), index
-                        return response
-                    except UnavailableError as error:
-                        error_texts.append(str(error))
-                    except PermissionDeniedError as error:
-                        denial = error
-        finally:
-            for attempt in attempts:
-                attempt.cancel()
+        indexes = [(self._index + offset) % len(endpoints) for offset in range(len(endpoints))]
+
+        def start_call(index: int) -> Awaitable[ResponseT]:
+            self._index = index
+            return self._client.call_method(endpoints[index], method, request, timeout_s=timeout_s)
+
+        answer, errors = await hedge_calls(
+            indexes, start_call, delay_s=hedge_delay_s, error_types=(UnavailableError, PermissionDeniedError)
+        )
+        if answer:
+            self._index, response = answer
+            return response
+        denials = [error for error in errors if not isinstance(error, UnavailableError)]
         # A stable text lets callers log an outage once.
-        raise denial or UnavailableError("; ".join(sorted(error_texts)))
+        raise denials[-1] if denials else UnavailableError("; ".join(sorted(map(str, errors))))
 
     async def call_until_answered(
         self, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = DEFAULT_TIMEOUT_S
@@ -239,6 +233,38 @@ class ReplicaClient:
                 if str(error) != logged_text:
                     _logger.warning("retrying: %s", logged_text := str(error))
                 await asyncio.sleep(next(delays_s))
+
+
+async def hedge_calls(
+    servers: Sequence[_ServerT],
+    start_call: Callable[[_ServerT], Awaitable[ResponseT]],
+    *,
+    delay_s: float | None,
+    error_types: tuple[type[Exception], ...] = (UnavailableError,),
+) -> tuple[tuple[_ServerT, ResponseT] | None, list[Exception]]:
+    """Return the first server to respond and its response, or None, with the errors of `error_types` until then.
+
+    The next server's call starts after such an error, or beside the running calls after `delay_s`.
+    """
+    remaining_servers, errors = list(servers), list[Exception]()
+    calls: dict[asyncio.Future[ResponseT], _ServerT] = {}
+    try:
+        while remaining_servers or calls:
+            if remaining_servers:
+                server = remaining_servers.pop(0)
+                calls[asyncio.ensure_future(start_call(server))] = server
+            timeout_s = delay_s if remaining_servers else None
+            done, _ = await asyncio.wait(calls, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            for call in done:
+                try:
+                    return (calls.pop(call), call.result()), errors
+                except error_types as error:
+                    errors.append(error)
+    finally:
+        for call in calls:
+            call.cancel()
+        await asyncio.gather(*calls, return_exceptions=True)
+    return None, errors
 
 
 def generate_backoff_delays(*, first_delay_s: float = 0.2, max_delay_s: float = 3.0) -> Iterator[float]:
