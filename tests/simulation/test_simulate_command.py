@@ -13,6 +13,7 @@ import psutil
 import pytest
 import tomli_w
 
+from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import TRIGGER_EVENTS
 from tests.support.command import COMMAND, is_running
@@ -173,4 +174,23 @@ def test_host_rejoins_after_a_crash_and_the_first_host_reports_for_all(tmp_path)
     assert report["device_process_count"] == 22
     assert sum(district["device_count"] for district in report["districts"]) == 220
     assert report["faults_injected"] > 1
+    assert report["frames"]["offloaded"] > 0
+
+
+@pytest.mark.cluster
+def test_lost_device_host_is_named_in_the_report_of_the_other_hosts(tmp_path):
+    """The host is killed after a version has listed its devices, whose uploads the checker then cannot find."""
+    table = {"seed": 4, "duration_s": 45, "cluster": {"round_interval_s": 15}}
+    table["fleet"] = {"device_count": 260, "precomputed_fraction": 1, "fps": 1}
+    path, first_port = write_scenario(tmp_path, table), find_free_port_range(201)
+    placement = ",".join(f"{role}=0" for role in SERVER_ROLES)
+    options = ["--hosts", "127.0.0.1,localhost", "--ports", f"{first_port}-{first_port + 200}"]
+    options += ["--placement", placement, "--host-index"]
+    with start_simulation(path, tmp_path / "first", *options, 0) as first:
+        with start_simulation(path, tmp_path / "second", *options, 1):
+            wait_for_line(first, "committed from")
+        report = read_report(first)
+    assert report["lost_hosts"] == {"localhost": 260 - report["device_count"]}
+    assert 100 < report["device_count"] < 160
+    assert report["evidence_counts"]["M1"] > 0
     assert report["frames"]["offloaded"] > 0

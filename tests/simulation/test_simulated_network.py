@@ -12,6 +12,7 @@ from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.network import SimulatedNetwork
+from dpsplit.simulation.placement import Placement
 from dpsplit.simulation.rendezvous import HostGroup, RemoteRendezvous, derive_cipher, serve_rendezvous
 from dpsplit.simulation.scenario import NetworkSettings
 from dpsplit.transport.rpc_server import serve_methods
@@ -108,14 +109,15 @@ def test_wall_clock_is_negative_before_the_start_and_follows_skew(tmp_path):
 async def test_hosts_share_values_only_with_the_same_secret_and_scenario():
     port, cipher, addresses = next(generate_free_ports()), derive_cipher("secret", b"scenario"), ("first", "second")
     async with serve_rendezvous(LOOPBACK_HOST, port, cipher) as rendezvous, aiohttp.ClientSession() as session:
-        first = HostGroup(rendezvous, 0, addresses)
-        second = HostGroup(RemoteRendezvous(session, LOOPBACK_HOST, port, cipher), 1, addresses)
+        first = HostGroup(rendezvous, Placement(addresses, host_index=0))
+        second = HostGroup(RemoteRendezvous(session, LOOPBACK_HOST, port, cipher), Placement(addresses, host_index=1))
         values = await asyncio.gather(*(host.broadcast_value("topic", lambda: b"value") for host in (second, first)))
         assert values == [b"value", b"value"]
         await asyncio.gather(first.synchronize_hosts("stage"), second.synchronize_hosts("stage"))
         for other_cipher in (derive_cipher("other", b"scenario"), derive_cipher("secret", b"other")):
+            other = HostGroup(RemoteRendezvous(session, LOOPBACK_HOST, port, other_cipher), Placement(addresses))
             with pytest.raises(InvalidInputError, match="another secret, scenario"):
-                await HostGroup(RemoteRendezvous(session, LOOPBACK_HOST, port, other_cipher), 1, addresses).put_value(
-                    "topic", 0, b"forged"
-                )
+                await HostGroup(
+                    RemoteRendezvous(session, LOOPBACK_HOST, port, other_cipher), Placement(addresses, host_index=1)
+                ).put_value("topic", 0, b"forged")
         assert await first.wait_for_value("topic") == b"value"

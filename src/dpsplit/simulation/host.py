@@ -66,6 +66,7 @@ class Host:
     ) -> None:
         self._scenario, self._configuration, self._layout = scenario, configuration, layout
         self._hosts, self._display = hosts, display
+        self._device_host_indexes = placement.find_device_only_hosts()
         self._is_distributed = len(placement.addresses) > 1
         fleet = Fleet(scenario)
         plans = [plan for index, plan in enumerate(fleet.processes) if placement.is_local(Role.DEVICE, index)]
@@ -123,6 +124,7 @@ class Host:
                 await self._resume_processes()
             else:
                 await self._start_processes()
+            self._hosts.allow_lost_hosts(self._device_host_indexes)
             await self._run_faults()
             await self._finish_run()
 

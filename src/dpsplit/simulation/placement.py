@@ -71,6 +71,11 @@ class Placement:
     def is_local(self, role: Role, index: int) -> bool:
         return self.get_host_index(role, index) == self.host_index
 
+    def find_device_only_hosts(self) -> set[int]:
+        indexes = set(range(1, len(self.addresses)))
+        server_roles = (Role(role) for role in SIMULATED_ROLES if role != Role.DEVICE)
+        return indexes.difference(*(self.hosts_by_role.get(role, indexes) for role in server_roles))
+
     def describe_run(self, scenario: Scenario) -> bytes:
         """Return what all hosts must agree on."""
         settings = scenario.model_dump_json(exclude={"model"})

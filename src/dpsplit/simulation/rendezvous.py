@@ -10,6 +10,7 @@ import contextlib
 import hashlib
 import time
 from collections.abc import AsyncIterator, Callable
+from typing import NoReturn
 
 import aiohttp
 import msgspec
@@ -20,8 +21,10 @@ from yarl import URL
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.simulation.placement import Placement
 
 HOST_TIMEOUT_S = 600
+_HEARTBEAT_INTERVAL_S, _HEARTBEAT_TIMEOUT_S = 5, 60
 _MAX_MESSAGE_BYTES = 256 * 2**20
 _LONG_POLL_S = 5
 _REQUEST_TIMEOUT_S = 60
@@ -38,11 +41,13 @@ class _Request(msgspec.Struct, frozen=True):
 class _Response(msgspec.Struct, frozen=True):
     values: dict[int, bytes]
     monotonic_s: float
+    silent_host_indexes: list[int] = []
 
 
 class LocalRendezvous:
     def __init__(self) -> None:
         self._values_by_topic: dict[str, dict[int, bytes]] = {}
+        self._written_at_s: dict[int, float] = {}
         self._changed = asyncio.Condition()
 
     async def send_request(self, request: _Request) -> _Response:
@@ -51,8 +56,10 @@ class LocalRendezvous:
         async with self._changed:
             if request.value is None:
                 await wait_with_timeout(self._changed.wait_for(lambda: len(values) >= request.min_count), _LONG_POLL_S)
-                return _Response(dict(values), time.monotonic())
-            values[request.host_index] = request.value
+                now_s = time.monotonic()
+                indexes = [index for index, at_s in self._written_at_s.items() if now_s - at_s > _HEARTBEAT_TIMEOUT_S]
+                return _Response(dict(values), now_s, indexes)
+            values[request.host_index], self._written_at_s[request.host_index] = request.value, time.monotonic()
             self._changed.notify_all()
         return _Response({}, time.monotonic())
 
@@ -113,12 +120,19 @@ class RemoteRendezvous:
 class HostGroup:
     """One host's view of the shared values. They stay for the whole run, so a restarted host reads them again."""
 
-    def __init__(
-        self, rendezvous: LocalRendezvous | RemoteRendezvous, host_index: int, addresses: tuple[str, ...]
-    ) -> None:
+    def __init__(self, rendezvous: LocalRendezvous | RemoteRendezvous, placement: Placement) -> None:
         self._rendezvous = rendezvous
-        self.host_index = host_index
-        self._addresses = addresses
+        self.host_index, self._addresses = placement.host_index, placement.addresses
+        self._optional_indexes: set[int] = set()
+
+    def allow_lost_hosts(self, host_indexes: set[int]) -> None:
+        """From now on, wait for none of `host_indexes` while its heartbeats are missing."""
+        self._optional_indexes = host_indexes
+
+    async def send_heartbeats(self) -> NoReturn:
+        while True:
+            await self.publish_value("heartbeat")
+            await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
 
     async def put_value(self, topic: str, host_index: int, value: bytes) -> None:
         await self._rendezvous.send_request(_Request(topic, host_index=host_index, value=value))
@@ -152,11 +166,14 @@ class HostGroup:
 
     async def wait_for_all_values(self, topic: str, timeout_s: float = HOST_TIMEOUT_S) -> dict[int, bytes]:
         deadline_s = time.monotonic() + timeout_s
-        while len(values := await self.get_values(topic, len(self._addresses))) < len(self._addresses):
+        while True:
+            response = await self._rendezvous.send_request(_Request(topic, len(self._addresses)))
+            settled_indexes = response.values.keys() | self._optional_indexes.intersection(response.silent_host_indexes)
+            addresses = [address for index, address in enumerate(self._addresses) if index not in settled_indexes]
+            if not addresses:
+                return response.values
             if time.monotonic() > deadline_s:
-                addresses = [address for index, address in enumerate(self._addresses) if index not in values]
                 raise DpsplitError(f"the hosts {addresses} did not report {topic!r} within {timeout_s:g} s")
-        return values
 
     async def synchronize_hosts(self, topic: str) -> None:
         await self.publish_value(topic)

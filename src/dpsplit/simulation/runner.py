@@ -10,8 +10,11 @@ import aiohttp
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.launcher.roles import run_until_terminated
+from dpsplit.protocol.identity import Role
 from dpsplit.simulation.checker.host import SUMMARY_FILE_PATTERN, write_host_summary
+from dpsplit.simulation.checker.summary import Summary, encode_summary
 from dpsplit.simulation.deployment import lock_directories, prepare_deployment
+from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.host import Host
 from dpsplit.simulation.layout import Layout
 from dpsplit.simulation.monitor import Display
@@ -55,22 +58,39 @@ async def _run_host(scenario: Scenario, layout: Layout, display: Display, placem
             summary = (await asyncio.to_thread(write_host_summary, layout.history_directory)).read_bytes()
         await hosts.publish_value("summary", summary)
         if hosts.host_index == 0:
-            for host_index, summary in (await hosts.wait_for_all_values("summary", _SUMMARY_TIMEOUT_S)).items():
-                if host_index:
-                    (layout.history_directory / SUMMARY_FILE_PATTERN.replace("*", str(host_index))).write_bytes(summary)
+            summaries = await hosts.wait_for_all_values("summary", _SUMMARY_TIMEOUT_S)
+            for index in range(1, len(placement.addresses)):
+                summary = summaries.get(index) or _summarize_lost_host(scenario, placement, index)
+                (layout.history_directory / SUMMARY_FILE_PATTERN.replace("*", str(index))).write_bytes(summary)
     return True
+
+
+def _summarize_lost_host(scenario: Scenario, placement: Placement, host_index: int) -> bytes:
+    """Return a summary that only names the host's devices, whose histories no check has read."""
+    plans = enumerate(Fleet(scenario).processes)
+    device_ids = [
+        device.device_id
+        for index, plan in plans
+        if placement.get_host_index(Role.DEVICE, index) == host_index
+        for device in plan.devices
+    ]
+    address = placement.addresses[host_index]
+    return encode_summary(Summary(facts={"hosts": {address: True}, "lost_hosts": {address: device_ids}}))
 
 
 @contextlib.asynccontextmanager
 async def _join_hosts(scenario: Scenario, placement: Placement, secret: str) -> AsyncIterator[HostGroup]:
-    addresses = placement.addresses
-    if placement.ports is None or len(addresses) == 1:
-        yield HostGroup(LocalRendezvous(), 0, addresses)
+    if placement.ports is None or len(placement.addresses) == 1:
+        yield HostGroup(LocalRendezvous(), placement)
         return
     cipher, port = derive_cipher(secret, placement.describe_run(scenario)), placement.ports.start
-    if placement.host_index == 0:
-        async with serve_rendezvous(placement.listen_host or addresses[0], port, cipher) as rendezvous:
-            yield HostGroup(rendezvous, 0, addresses)
-    else:
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
-            yield HostGroup(RemoteRendezvous(session, addresses[0], port, cipher), placement.host_index, addresses)
+    async with contextlib.AsyncExitStack() as stack:
+        if placement.host_index == 0:
+            server = serve_rendezvous(placement.listen_host or placement.addresses[0], port, cipher)
+            hosts = HostGroup(await stack.enter_async_context(server), placement)
+        else:
+            session = await stack.enter_async_context(aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)))
+            hosts = HostGroup(RemoteRendezvous(session, placement.addresses[0], port, cipher), placement)
+            await hosts.wait_for_value("run-id")  # reports a wrong secret or an unreachable first host
+            stack.callback(asyncio.create_task(hosts.send_heartbeats()).cancel)
+        yield hosts

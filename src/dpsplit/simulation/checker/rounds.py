@@ -108,7 +108,7 @@ def check_rounds(registry: Registry, summary: Summary) -> list[dict[str, Any]]:
             max(len(facts["sums"]), len(facts["answers"])) == 1,
             f"repeating the aggregation of round {round_number} gave different bytes",
         )
-    noise_metrics = []
+    noise_metrics, lost_ids = [], set[str]().union(*summary.facts.get("lost_hosts", {}).values())
     for version in registry.round_versions:
         round_number = version.statement.round_number
         # A version that committed between two hosts' final reads is unknown to one of them.
@@ -121,7 +121,7 @@ def check_rounds(registry: Registry, summary: Summary) -> list[dict[str, Any]]:
         )
         summary.check_item(
             "M1",
-            listed_count == len(device_ids),
+            listed_count == sum(device_id not in lost_ids for device_id in device_ids),
             f"round {round_number} lists {len(device_ids)} uploads, of which enrolled devices sent {listed_count}",
         )
         sums, answers = (

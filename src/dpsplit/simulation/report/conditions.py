@@ -97,6 +97,8 @@ def describe_verdict(report: dict[str, Any]) -> list[str]:
         sentences = [f"The run failed: {len(crashes)} of its processes crashed. No safety condition was violated."]
     else:
         sentences = [f"The run passed: it violated none of the {passed_count} safety conditions that it checked."]
+    for address, device_count in report["lost_hosts"].items():
+        sentences.append(f"The host {address} was lost, so no check or figure covers its {device_count:,} devices.")
     for status, label in (("violated", "Violated"), ("missed", "Missed goal")):
         failures = [outcome for outcome in outcomes if outcome.status == status]
         sentences += [f'{label} {each.condition}, "{each.title}": {each.evidence}.' for each in failures]

@@ -48,6 +48,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         "fps": run_record.fps,
         "precomputed_fps": run_record.precomputed_fps or run_record.fps,
         "host_count": totals["host_count"],
+        "lost_hosts": {address: len(ids) for address, ids in summary.facts.get("lost_hosts", {}).items()},
         "device_count": device_count,
         "precomputed_device_count": totals.get("precomputed_device_count", 0),
         "device_process_count": totals["device_process_count"],
