@@ -9,7 +9,6 @@ import contextlib
 import gc
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from typing import Literal, NamedTuple, TypeVar
 
 from dpsplit.accountant import ledger, records
@@ -43,8 +42,7 @@ _MIN_STORE_BATCH_INTERVAL_S = 0.025
 _ValueT = TypeVar("_ValueT")
 
 
-@dataclass(frozen=True, slots=True)
-class ChargeCommitted(Event):
+class ChargeCommitted(Event, frozen=True):
     device_id: str
     kind: Literal["feature", "training"]
 

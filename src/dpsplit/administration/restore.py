@@ -44,8 +44,7 @@ from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
 
-@dataclass(frozen=True, slots=True)
-class BackupLoaded(Event):
+class BackupLoaded(Event, frozen=True):
     """The store has the backup's models and rounds, and no account yet."""
 
 

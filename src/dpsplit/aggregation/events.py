@@ -1,7 +1,5 @@
 """The events of a round, as the coordinator and the aggregation helper emit them."""
 
-from dataclasses import dataclass
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -9,69 +7,57 @@ from dpsplit.common.events import Event
 from dpsplit.protocol.messages import RoundParameters
 
 
-@dataclass(frozen=True, slots=True)
-class LeadershipAcquired(Event):
+class LeadershipAcquired(Event, frozen=True):
     pass
 
 
-@dataclass(frozen=True, slots=True)
-class RoundEvent(Event):
+class RoundEvent(Event, frozen=True):
     round_number: int
 
 
-@dataclass(frozen=True, slots=True)
-class RoundOpened(RoundEvent):
+class RoundOpened(RoundEvent, frozen=True):
     parameters: RoundParameters
     invited_count: int
 
 
-@dataclass(frozen=True, slots=True)
-class UploadsListed(RoundEvent):
+class UploadsListed(RoundEvent, frozen=True):
     upload_count: int
 
 
-@dataclass(frozen=True, slots=True)
-class DistrictsSummed(RoundEvent):
+class DistrictsSummed(RoundEvent, frozen=True):
     upload_count: int
 
 
-@dataclass(frozen=True, slots=True)
-class ManifestFixed(RoundEvent):
+class ManifestFixed(RoundEvent, frozen=True):
     device_ids: list[str]
 
 
-@dataclass(frozen=True, slots=True)
-class AnswerStored(RoundEvent):
+class AnswerStored(RoundEvent, frozen=True):
     device_ids: list[str]
     answer: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class AnswerSent(RoundEvent):
+class AnswerSent(RoundEvent, frozen=True):
     device_ids: list[str]
     answer: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class SumUnmasked(RoundEvent):
+class SumUnmasked(RoundEvent, frozen=True):
     parameters: RoundParameters
     device_ids: list[str]
     values: NDArray[np.int64]
 
 
-@dataclass(frozen=True, slots=True)
-class UploadsRejected(RoundEvent):
+class UploadsRejected(RoundEvent, frozen=True):
     device_ids: list[str]
 
 
-@dataclass(frozen=True, slots=True)
-class VersionCommitted(RoundEvent):
+class VersionCommitted(RoundEvent, frozen=True):
     version: int
     digest: bytes
     contributor_count: int
     content: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class RoundAborted(RoundEvent):
+class RoundAborted(RoundEvent, frozen=True):
     reason: str

@@ -1,7 +1,5 @@
 """The events that a device reports to an observer. Some hold clean values, so an observer keeps them on the device."""
 
-from dataclasses import dataclass
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -11,26 +9,22 @@ from dpsplit.privacy.release import CleanCells, Release
 from dpsplit.protocol.messages import RoundParameters
 
 
-@dataclass(frozen=True, slots=True)
-class CostChosen(Event):
+class CostChosen(Event, frozen=True):
     arguments: dict[str, int]  # of `NoiseController.choose_cost`
     cost: int
 
 
-@dataclass(frozen=True, slots=True)
-class ScoresObserved(Event):
+class ScoresObserved(Event, frozen=True):
     arguments: dict[str, float]  # of `NoiseController.observe_scores`
     sequence: int
 
 
-@dataclass(frozen=True, slots=True)
-class StatusObserved(Event):
+class StatusObserved(Event, frozen=True):
     statuses: tuple[int, ...]  # the argument of `NoiseController.observe_status`
     sequence: int
 
 
-@dataclass(frozen=True, slots=True)
-class ReleaseCreated(Event):
+class ReleaseCreated(Event, frozen=True):
     frame_index: int
     incarnation: int
     sequence: int
@@ -42,27 +36,23 @@ class ReleaseCreated(Event):
     digest: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class ModelActivated(Event):
+class ModelActivated(Event, frozen=True):
     version: int
     digest: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class ParentSelected(Event):
+class ParentSelected(Event, frozen=True):
     """The device computes a round's gradient with this version."""
 
     version: int
     digest: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class ModelFileWritten(Event):
+class ModelFileWritten(Event, frozen=True):
     pass
 
 
-@dataclass(frozen=True, slots=True)
-class UploadCreated(Event):
+class UploadCreated(Event, frozen=True):
     round_number: int
     parameters: RoundParameters
     upload_digest: bytes
@@ -71,12 +61,10 @@ class UploadCreated(Event):
     values: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class UploadStored(Event):
+class UploadStored(Event, frozen=True):
     round_number: int
 
 
-@dataclass(frozen=True, slots=True)
-class UploadSent(Event):
+class UploadSent(Event, frozen=True):
     round_number: int
     edge_name: str

@@ -7,7 +7,6 @@ import logging
 import os
 import pkgutil
 from collections.abc import AsyncIterator, Callable
-from dataclasses import dataclass
 from typing import Any
 
 from dpsplit.common.child_process import ChildLostError, ChildProcess, ParentConnection, start_child
@@ -27,8 +26,7 @@ _WATCHDOG_INTERVAL_S = 0.25
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True)
-class WorkerCrashed(Event):
+class WorkerCrashed(Event, frozen=True):
     """A worker has ended with an exception."""
 
 

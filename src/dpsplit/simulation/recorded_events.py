@@ -1,6 +1,5 @@
 """The events that a recorder adds to those that its role emits."""
 
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,25 +11,21 @@ from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.signatures import Signed
 
 
-@dataclass(frozen=True, slots=True)
-class RunStarted(Event):
+class RunStarted(Event, frozen=True):
     udp_drop_count: int | None  # of an edge's host
 
 
-@dataclass(frozen=True, slots=True)
-class RunClosed(Event):
+class RunClosed(Event, frozen=True):
     """The process stopped cleanly. Every captured frame has had its result."""
 
 
-@dataclass(frozen=True, slots=True)
-class ReasonNamed(Event):
+class ReasonNamed(Event, frozen=True):
     """The n-th of these names the value n of a result record's `reason`."""
 
     reason: str
 
 
-@dataclass(frozen=True, slots=True)
-class ResultSampled(Event):
+class ResultSampled(Event, frozen=True):
     frame_index: int
     version: int
     labels: Boxes | None
@@ -42,8 +37,7 @@ class ResultSampled(Event):
     sequence: int | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class ReleaseSampled(Event):
+class ReleaseSampled(Event, frozen=True):
     frame_index: int
     sequence: int
     cost: int
@@ -54,8 +48,7 @@ class ReleaseSampled(Event):
     candidates: Boxes | None  # the network's output; a precomputed device records none
 
 
-@dataclass(frozen=True, slots=True)
-class ScoresSampled(Event):
+class ScoresSampled(Event, frozen=True):
     """A `ScoresObserved`, with the body of the latest reply that arrived."""
 
     arguments: dict[str, float]
@@ -63,8 +56,7 @@ class ScoresSampled(Event):
     reply: bytes | None
 
 
-@dataclass(frozen=True, slots=True)
-class UploadRecorded(Event):
+class UploadRecorded(Event, frozen=True):
     """An `UploadCreated`, with three summaries in place of its masked values."""
 
     parameters: RoundParameters
@@ -76,24 +68,21 @@ class UploadRecorded(Event):
     checksum: int
 
 
-@dataclass(frozen=True, slots=True)
-class UploadTransmitted(Event):
+class UploadTransmitted(Event, frozen=True):
     round_number: int
     upload_digest: bytes
     values_digest: bytes
     is_canonical: bool
 
 
-@dataclass(frozen=True, slots=True)
-class DistrictSumReceived(Event):
+class DistrictSumReceived(Event, frozen=True):
     round_number: int
     edge_name: str
     device_ids: list[str]
     masked_sum: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class CallStarted(Event):
+class CallStarted(Event, frozen=True):
     call_id: int
     body: bytes | None  # None if it is too large to record
     size_bytes: int
@@ -101,39 +90,33 @@ class CallStarted(Event):
     server_name: str
 
 
-@dataclass(frozen=True, slots=True)
-class CallAnswered(Event):
+class CallAnswered(Event, frozen=True):
     call_id: int
     body: bytes | None
     size_bytes: int
 
 
-@dataclass(frozen=True, slots=True)
-class CallFailed(Event):
+class CallFailed(Event, frozen=True):
     call_id: int
     code: str
     message: str
 
 
-@dataclass(frozen=True, slots=True)
-class CallsScanned(Event):
+class CallsScanned(Event, frozen=True):
     message_count: int
 
 
-@dataclass(frozen=True, slots=True)
-class CanaryFound(Event):
+class CanaryFound(Event, frozen=True):
     link_name: str
     encoding: str
 
 
-@dataclass(frozen=True, slots=True)
-class ChannelOpened(Event):
+class ChannelOpened(Event, frozen=True):
     channel_id: int
     edge_name: str
 
 
-@dataclass(frozen=True, slots=True)
-class ModelDownloaded(Event):
+class ModelDownloaded(Event, frozen=True):
     statement: bytes
     content_digest: bytes | None  # None for a delta
     approval: Signed | None
@@ -150,8 +133,7 @@ class KeyAccess(NamedTuple):
     account_counters: tuple[int, int, int, int] = (0, 0, 0, 0)  # of a written account; no transition lowers one
 
 
-@dataclass(frozen=True, slots=True)
-class StoreAnswered(Event):
+class StoreAnswered(Event, frozen=True):
     """Each access took effect between `started_at_s` and the time of this event."""
 
     started_at_s: float

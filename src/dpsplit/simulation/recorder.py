@@ -1,6 +1,5 @@
 """Records what one process of a simulation does, for the checker."""
 
-import dataclasses
 import hashlib
 import random
 import time
@@ -8,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from dpsplit.aggregation.events import VersionCommitted
 from dpsplit.common.events import Event
@@ -82,7 +82,7 @@ class Recorder:
         elif isinstance(event, UploadCreated):
             self._record_upload(event)
         elif isinstance(event, VersionCommitted):
-            self._append_event(dataclasses.replace(event, content=b""))
+            self._append_event(replace(event, content=b""))
         else:
             self._append_event(event)
 

@@ -51,8 +51,7 @@ _EMPTY_LAYOUT = encode_message(CameraLayout())
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True)
-class CrossingsFound(Event):
+class CrossingsFound(Event, frozen=True):
     device_ids: list[str]  # one for each crossing, before it is reported
 
 

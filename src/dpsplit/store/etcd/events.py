@@ -1,45 +1,35 @@
 """The steps of an etcd member's recovery."""
 
-from dataclasses import dataclass
-
 from dpsplit.common.events import Event
 
 
-@dataclass(frozen=True, slots=True)
-class MemberStopped(Event):
+class MemberStopped(Event, frozen=True):
     """The member was stopped for a restart of the cluster."""
 
 
-@dataclass(frozen=True, slots=True)
-class DiskInspected(Event):
+class DiskInspected(Event, frozen=True):
     """The member has recorded the next epoch, and read its disk's position."""
 
 
-@dataclass(frozen=True, slots=True)
-class VoterStarted(Event):
+class VoterStarted(Event, frozen=True):
     """The member is the only voter of a new epoch."""
 
 
-@dataclass(frozen=True, slots=True)
-class MemberRemoved(Event):
+class MemberRemoved(Event, frozen=True):
     """This voter has removed another member."""
 
 
-@dataclass(frozen=True, slots=True)
-class LearnerAdded(Event):
+class LearnerAdded(Event, frozen=True):
     """This voter has added a learner."""
 
 
-@dataclass(frozen=True, slots=True)
-class MemberWiped(Event):
+class MemberWiped(Event, frozen=True):
     """The admitted member has an empty etcd directory."""
 
 
-@dataclass(frozen=True, slots=True)
-class LearnerStarted(Event):
+class LearnerStarted(Event, frozen=True):
     """The admitted member's etcd is running."""
 
 
-@dataclass(frozen=True, slots=True)
-class LearnerPromoted(Event):
+class LearnerPromoted(Event, frozen=True):
     """This voter has promoted a learner."""
