@@ -117,7 +117,5 @@ async def test_hosts_share_values_only_with_the_same_secret_and_scenario():
         for other_cipher in (derive_cipher("other", b"scenario"), derive_cipher("secret", b"other")):
             other = HostGroup(RemoteRendezvous(session, LOOPBACK_HOST, port, other_cipher), Placement(addresses))
             with pytest.raises(InvalidInputError, match="another secret, scenario"):
-                await HostGroup(
-                    RemoteRendezvous(session, LOOPBACK_HOST, port, other_cipher), Placement(addresses, host_index=1)
-                ).put_value("topic", 0, b"forged")
+                await other.put_value("topic", 0, b"forged")
         assert await first.wait_for_value("topic") == b"value"
