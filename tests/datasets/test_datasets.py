@@ -6,6 +6,9 @@ from PIL import ExifTags, Image
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.datasets.dataset import load_dataset
+from dpsplit.datasets.labelled_images import LabelledImage, build_boxes
+from dpsplit.detector.frames import INPUT_SHAPE
+from dpsplit.scenes.training_samples import select_training_sample
 from tests.support.datasets import write_file, write_image
 
 LABEL = "1 0.5 0.5 0.25 0.5"
@@ -31,7 +34,7 @@ def assert_expected_content(path):
     dataset = load_dataset(path)
     assert dataset.class_names == ("person", "bike")
     (sequence,) = dataset.sequences
-    assert sequence.load_clip().labels[0] == pytest.approx(EXPECTED_LABELS)
+    assert sequence.images[0].read_frame().labels == pytest.approx(EXPECTED_LABELS)
 
 
 @pytest.mark.parametrize(
@@ -130,7 +133,8 @@ def test_roboflow_parent_category_is_no_class_and_crowds_are_ignore_regions(tmp_
     write_image(tmp_path / "a.jpg")
     path = write_file(tmp_path / "coco.json", json.dumps(document))
     assert_expected_content(path)
-    assert load_dataset(path).sequences[0].load_clip().ignore_regions[0] == pytest.approx(np.array([[0, 0, 0, 32, 32]]))
+    frame = load_dataset(path).sequences[0].images[0].read_frame()
+    assert frame.ignore_regions == pytest.approx(np.array([[0, 0, 0, 32, 32]]))
 
 
 @pytest.mark.parametrize("annotation", [{"category_id": 1}, {"image_id": 1}, {"bbox": [1, 2, 3]}, {"bbox": "box"}])
@@ -154,16 +158,24 @@ def test_declared_sequence_is_one_clip_in_numeric_order(tmp_path):
     write_file(
         tmp_path / "sequences.toml", '[[sequences]]\nimages = "gate_*"\nreference = "empty.png"\nframe_rate_hz = 7'
     )
-    video, still = (sequence.load_clip() for sequence in load_dataset(write_yolo_dataset(tmp_path)).sequences)
-    assert video.frames[:, 0, 0, 0].tolist() == [1, 2, 10]
-    assert (video.reference[0, 0, 0], video.frame_rate_hz) == (99, 7)
-    assert (len(still.frames), still.reference) == (1, None)
+    video, still = load_dataset(write_yolo_dataset(tmp_path)).sequences
+    assert [image.read_frame().pixels[0, 0, 0] for image in video.images] == [1, 2, 10]
+    assert (video.reference_path, video.frame_rate_hz) == (tmp_path / "empty.png", 7)
+    assert (len(still.images), still.reference_path) == (1, None)
+
+
+def test_sequence_with_two_image_sizes_is_refused(tmp_path):
+    write_image(tmp_path / "images/gate_1.png")
+    write_image(tmp_path / "images/gate_2.png", size=(384, 512))
+    write_file(tmp_path / "sequences.toml", '[[sequences]]\nimages = "gate_*"')
+    with pytest.raises(InvalidInputError, match=r"gate_2\.png: its size differs from that of .*gate_1\.png"):
+        load_dataset(write_yolo_dataset(tmp_path))
 
 
 def test_classes_are_mapped_by_name(tmp_path):
     dataset = load_dataset(write_yolo_dataset(tmp_path, f"{LABEL}\n0 .1 .1 .1 .1")).map_classes(["Bike", "bus"])
     assert dataset.count_labels() == {"Bike": 1}
-    assert dataset.sequences[0].load_clip().labels[0] == pytest.approx(EXPECTED_LABELS * [0, 1, 1, 1, 1])
+    assert dataset.sequences[0].images[0].read_frame().labels == pytest.approx(EXPECTED_LABELS * [0, 1, 1, 1, 1])
 
 
 @pytest.mark.parametrize(
@@ -186,3 +198,10 @@ def test_sequence_pattern_that_matches_only_other_files_is_reported(tmp_path, ca
     write_file(tmp_path / "sequences.toml", "[[sequences]]\nimages = 'labels'\n")
     load_dataset(write_file(tmp_path / "data.yaml", "val: images\nnames: [cyclist]\n"))
     assert "images = 'labels' matches no image" in caplog.text
+
+
+def test_training_sample_keeps_the_detail_of_the_detectors_input(tmp_path):
+    pixels = np.random.default_rng(0).integers(256, size=INPUT_SHAPE, dtype=np.uint8)
+    Image.fromarray(pixels).save(tmp_path / "a.png")
+    image = LabelledImage(tmp_path / "a.png", build_boxes([]), build_boxes([]))
+    np.testing.assert_array_equal(select_training_sample([image], LabelledImage.read_frame).pairs, [(pixels, pixels)])

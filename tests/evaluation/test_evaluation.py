@@ -13,3 +13,10 @@ def test_each_frame_of_a_long_sequence_is_scored_once_after_a_warm_up(tmp_path):
         assert labels[:120] == [None] * 120
         scored_indexes += [boxes[0, 0] for boxes in labels[120:]]
     assert scored_indexes == list(range(650))
+
+
+def test_warm_up_shows_the_reference(tmp_path):
+    images = [LabelledImage(write_image(tmp_path / "frame.bmp"), build_boxes([]), build_boxes([]))] * 2
+    sequence = ImageSequence(images, write_image(tmp_path / "empty.bmp", color=(99, 0, 0)), is_fixed=True)
+    (footage,) = list_dataset_footage(Dataset(tmp_path, None, (), [sequence]))
+    assert [frame.pixels[0, 0, 0] for frame in footage.generate_frames()] == [99] * 450 + [0, 0]

@@ -35,9 +35,8 @@ def box_teacher(monkeypatch):
 def test_long_footage_is_labelled_in_evenly_spaced_windows(tmp_path, box_teacher, monkeypatch):
     monkeypatch.setattr(video_labels, "SAMPLING", video_labels.Sampling(48, 24, 200))
     dataset = video_labels.label_videos(video_labels.probe_videos([write_video(tmp_path / "a.mp4", 200)]), tmp_path)
-    clips = [sequence.load_clip() for sequence in dataset.sequences]
-    assert [(len(clip.frames), clip.frame_rate_hz) for clip in clips] == [(24, 15), (24, 15)]
-    np.testing.assert_allclose(clips[1].labels[3], [(2, 108, 74, 128, 124)], atol=1.5)
+    assert [(len(video.images), video.frame_rate_hz) for video in dataset.sequences] == [(24, 15), (24, 15)]
+    np.testing.assert_allclose(dataset.sequences[1].images[3].read_frame().labels, [(2, 108, 74, 128, 124)], atol=1.5)
 
 
 def test_command_trains_on_a_video(tmp_path, box_teacher):

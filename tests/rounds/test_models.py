@@ -17,6 +17,7 @@ from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.datasets.dataset import load_dataset
+from dpsplit.datasets.labelled_images import LabelledImage
 from dpsplit.detector.gradients import GradientFunction, build_examples
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_model, load_packaged_model
@@ -194,7 +195,7 @@ async def test_format_1_model_stays_exportable_and_health_says_what_to_do(cluste
 def test_validation_uses_the_operators_images_whatever_their_classes(tmp_path, class_names):
     path = write_synthetic_yolo_dataset(tmp_path / "set", clip_count=2, frame_count=4, class_names=class_names)
     network = Network(load_graphs(), load_packaged_model())
-    samples = [select_training_sample(sequence.load_clip()) for sequence in load_dataset(path).sequences]
+    samples = [select_training_sample(video.images, LabelledImage.read_frame) for video in load_dataset(path).sequences]
     if class_names != network.model.class_names:
         samples = [sample._replace(labels=label_frames(network, sample.pairs)) for sample in samples]
     examples = [example for sample in samples for example in build_examples(network, sample)[::-2]]

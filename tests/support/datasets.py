@@ -25,7 +25,8 @@ def write_synthetic_yolo_dataset(directory, *, clip_count, frame_count, class_na
     (directory / "images").mkdir(parents=True)
     for seed in range(clip_count):
         clip = render_clip(SceneSettings(seed=2**41 + seed, frame_count=frame_count))
-        Image.fromarray(clip.reference.repeat(2, 0).repeat(2, 1)).save(directory / f"reference{seed}.png")
+        empty_street = render_clip(SceneSettings(seed=2**41 + seed, frame_count=1, activity=0)).frames[0]
+        Image.fromarray(empty_street.repeat(2, 0).repeat(2, 1)).save(directory / f"reference{seed}.png")
         sequences.append(f'[[sequences]]\nimages = "clip{seed}_*"\nreference = "reference{seed}.png"\n')
         for index, (frame, labels) in enumerate(zip(clip.frames, clip.labels, strict=True)):
             Image.fromarray(frame.repeat(2, 0).repeat(2, 1)).save(directory / f"images/clip{seed}_{index}.bmp")

@@ -182,8 +182,7 @@ class Inspector:
         frames = []
         for footage in self._footage:
             for index, (pixels, labels, ignore_regions) in enumerate(footage.generate_frames()):
-                timestamp_s = (-index if footage.has_stills else index) / footage.view.fps  # a step back restarts
-                inputs = network.observe_frame(expand_frame(pixels), timestamp_s)
+                inputs = network.observe_frame(expand_frame(pixels), footage.compute_timestamp_s(index))
                 if labels is not None and index % self._frame_step == 0:
                     frames.append(_ScoredFrame(inputs, labels, ignore_regions))
         return frames

@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-from dataclasses import replace
 from typing import Any, Literal, TypeAlias, get_args
 
 import numpy as np
@@ -57,12 +56,11 @@ def build_examples(
 
     observe_frames(appearances.render_history(empty_scene))
     costs = appearances.compute_max_costs(compute_limits(target.profile, fps=FRAME_RATE_HZ), APPEARANCE_FRAME_COUNT)
+    frame_indexes = np.stack([_FRAME_INDEXES - 1, _FRAME_INDEXES], 1).ravel()
     for _ in range(APPEARANCES_PER_SCENE):
         scene = appearances.add_subjects(generator, empty_scene, scenario)
-        frame_indexes = np.stack([_FRAME_INDEXES - 1, _FRAME_INDEXES], 1).ravel()
-        frames = blank_frames = [
-            expand_frame(_render_frame(scene, frame_index)) for frame_index in frame_indexes.tolist()
-        ]
+        frame_scenes = map(scene.select_frame, frame_indexes.tolist())
+        frames = blank_frames = [expand_frame(render_frames(frame_scene)[0]) for frame_scene in frame_scenes]
         tracks = {subject: appearances.get_track(scene, subject) for subject in SUBJECTS}
         regions = {subject: appearances.compute_regions(track, frame_indexes) for subject, track in tracks.items()}
         classes = {subject: generator.randrange(len(target.galleries[subject])) for subject in SUBJECTS}
@@ -85,15 +83,6 @@ def build_examples(
                 "patch": _crop_patch(frame[region[1] : region[3], region[0] : region[2]], subject),
             }
     return rows
-
-
-def _render_frame(scene: Scene, index: int) -> Pixels:
-    tracks = [
-        replace(track, center_x=track.center_x + track.speed * index, first_phase=track.first_phase + index)
-        for track in scene.tracks
-    ]
-    settings = replace(scene.settings, seed=scene.settings.seed + index, frame_count=1)
-    return render_frames(replace(scene, settings=settings, camera_lefts=scene.camera_lefts[[index]], tracks=tracks))[0]
 
 
 def _release_appearance(target: AuditTarget, observations: list[Observation], costs: list[int]) -> list[Values]:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from PIL import Image, ImageDraw, ImageFont, ImageOps
 
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.datasets.labelled_images import open_image
 from dpsplit.detector.frames import Pixels
 from dpsplit.scenes import sprites
 
@@ -75,8 +76,5 @@ def load_faces(directory: Path) -> Gallery:
 
 
 def _load_face(path: Path) -> Image.Image:
-    try:
-        with Image.open(path) as image:
-            return ImageOps.exif_transpose(image).convert("RGBA").resize((_FACE_SIZE, _FACE_SIZE))
-    except (OSError, Image.DecompressionBombError) as error:
-        raise InvalidInputError(f"{path}: {error}") from error
+    with open_image(path) as image:
+        return ImageOps.exif_transpose(image).convert("RGBA").resize((_FACE_SIZE, _FACE_SIZE))

@@ -4,7 +4,6 @@ import sys
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
-from rich.table import Table
 
 from dpsplit.cli.model_options import (
     DataOption,
@@ -15,7 +14,7 @@ from dpsplit.cli.model_options import (
     SplitOption,
     load_detector,
 )
-from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, stdout_console
+from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, print_table
 from dpsplit.cli.source_options import FaceSizesOption
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
@@ -42,16 +41,15 @@ def _select_model_classes(dataset: "Dataset", class_names: tuple[str, ...]) -> t
     return mapped_dataset, unscored_names
 
 
-def _print_table(report: dict[str, Any]) -> None:
+def _print_report(report: dict[str, Any]) -> None:
     from dpsplit.evaluation.accuracy import RESULT_NAMES
 
     split = f" in the split {report['split']}" if report.get("split") else ""
-    stdout_console.print(f"{report['image_count']} images, {report['box_count']} boxes{split}")
-    table = Table("Result", "mAP50", "Cyclist recall at 90% precision")
-    for name in RESULT_NAMES:
-        table.add_row(name, _format_fraction(report[name]["map50"]), _format_fraction(report[name]["cyclist_recall"]))
-    stdout_console.print(table)
-    stdout_console.print(f"Each release has epsilon {report['epsilon_per_frame']:g} for the whole frame.")
+    print(f"{report['image_count']} images, {report['box_count']} boxes{split}")
+    keys = ("map50", "cyclist_recall")
+    rows = ((name, *(_format_fraction(report[name][key]) for key in keys)) for name in RESULT_NAMES)
+    print_table(("Result", "mAP50", "Cyclist recall at 90% precision"), rows)
+    print(f"Each release has epsilon {report['epsilon_per_frame']:g} for the whole frame.")
 
 
 def evaluate_model(
@@ -61,7 +59,6 @@ def evaluate_model(
     split: SplitOption = None,
     condition: Annotated[Literal["day", "night", "rain", "fog"], typer.Option(help="Of the synthetic scenes.")] = "day",
     _face_sizes: FaceSizesOption = None,
-    is_fixed: Annotated[bool, typer.Option("--fixed", help="Report --data as footage of fixed cameras.")] = False,
     min_height: Annotated[
         float, typer.Option(min=0, max=1, help="Ignore objects below this fraction of the detector input's height.")
     ] = 0,
@@ -85,8 +82,6 @@ def evaluate_model(
         raise InvalidInputError(f"--epsilon = {epsilon}: must be one of the levels {level_epsilons}")
     if data and condition != "day":
         raise InvalidInputError(f"--data = {data}: --condition applies only to synthetic scenes")
-    if is_fixed and not data:
-        raise InvalidInputError("--fixed needs --data: the synthetic scenes have both camera types")
     dataset = load_dataset(data, split) if data else None
     loaded_graphs, loaded_model = load_detector(model, graphs)
     class_names = loaded_model.class_names
@@ -94,7 +89,7 @@ def evaluate_model(
     details: dict[str, Any] = {"profile": profile}
     if dataset:
         dataset, unscored_classes = _select_model_classes(dataset, class_names)
-        footage = list_dataset_footage(dataset, is_fixed=is_fixed)
+        footage = list_dataset_footage(dataset)
         details |= {"split": dataset.split, "unscored_classes": unscored_classes}
     elif class_names == CLASS_NAMES:
         footage = list_synthetic_footage(seed=seed, clip_count=clip_count, condition=condition)
@@ -110,4 +105,4 @@ def evaluate_model(
     if as_json:
         print_json(report)
     else:
-        _print_table(report)
+        _print_report(report)

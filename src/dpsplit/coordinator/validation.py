@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 
 from dpsplit.datasets.dataset import Dataset, map_box_classes
+from dpsplit.datasets.labelled_images import LabelledImage
 from dpsplit.detector.gradients import FrameLabels, TrainingSample, build_examples
 from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.teacher import label_frames
@@ -34,7 +35,7 @@ class PublicData:
             dataset = dataset.map_classes(class_names)
             self._has_labels = bool(dataset.count_labels())
             self._windows = [
-                sequence.select_frames(start, start + SAMPLE_CLIP_LENGTH)
+                sequence.images[start : start + SAMPLE_CLIP_LENGTH]
                 for sequence in dataset.sequences
                 for start in range(0, len(sequence.images), SAMPLE_CLIP_LENGTH)
             ]
@@ -51,7 +52,7 @@ class PublicData:
 
     def _load_sample(self, index: int) -> TrainingSample:
         if self._windows:
-            return select_training_sample(self._windows[index % len(self._windows)].load_clip())
+            return select_training_sample(self._windows[index % len(self._windows)], LabelledImage.read_frame)
         sample = render_training_sample(derive_unseen_seed("public data", 0, index), is_moving=index % 2 == 1)
         class_names = self._network.model.class_names
         labels = [

@@ -1,12 +1,12 @@
-"""Labelled data sets in the YOLO and COCO formats, as clips. Images are decoded only when a clip is loaded."""
+"""Labelled data sets in the YOLO and COCO formats."""
 
 import logging
 import re
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-import numpy as np
 import pydantic
 
 from dpsplit.common.errors import InvalidInputError
@@ -17,10 +17,10 @@ from dpsplit.datasets.labelled_images import (
     drop_empty_boxes,
     list_images,
     normalize_file_name,
-    read_image,
+    open_image,
 )
 from dpsplit.datasets.yolo_format import read_label_file, read_yolo
-from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Clip, Letterbox, Pixels
+from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Letterbox
 
 SEQUENCES_FILE_NAME = "sequences.toml"
 
@@ -41,12 +41,6 @@ class SequenceSettings(Settings):
 
 class SequencesSettings(Settings):
     sequences: list[SequenceSettings]
-
-
-def _load_frame(path: Path) -> tuple[Pixels, Letterbox]:
-    image = read_image(path)
-    letterbox = Letterbox(*image.size)
-    return letterbox.resize_image(image), letterbox
 
 
 def read_input_labels(label_path: Path, class_count: int, letterbox: Letterbox) -> Boxes:
@@ -71,24 +65,6 @@ class ImageSequence:
     frame_rate_hz: float = FRAME_RATE_HZ
     is_fixed: bool = False
 
-    def select_frames(self, start: int, stop: int) -> "ImageSequence":
-        return replace(self, images=self.images[start:stop])
-
-    def load_clip(self) -> Clip:
-        frames, labels, ignore_regions, letterboxes = [], [], [], set()
-        for image in self.images:
-            frame, letterbox = _load_frame(image.path)
-            letterboxes.add(letterbox)
-            if len(letterboxes) > 1:
-                raise InvalidInputError(
-                    f"{image.path}: its size differs from that of {self.images[0].path}, in one sequence"
-                )
-            frames.append(frame)
-            labels.append(letterbox.map_labels_to_input(image.labels))
-            ignore_regions.append(letterbox.map_labels_to_input(image.ignore_regions))
-        reference = _load_frame(self.reference_path)[0] if self.reference_path else None
-        return Clip(np.stack(frames), labels, ignore_regions, reference, self.frame_rate_hz)
-
 
 @dataclass(frozen=True)
 class Dataset:
@@ -111,11 +87,8 @@ class Dataset:
 
     def count_labels(self) -> dict[str, int]:
         """Return the number of labels of each class that has any."""
-        classes = np.concatenate([image.labels[:, 0] for sequence in self.sequences for image in sequence.images])
-        counts: dict[str, int] = {}
-        for class_index, count in zip(*np.unique(classes.astype(int), return_counts=True), strict=True):
-            counts[self.class_names[class_index]] = counts.get(self.class_names[class_index], 0) + int(count)
-        return counts
+        indexes = sorted(row[0] for sequence in self.sequences for image in sequence.images for row in image.labels)
+        return dict(Counter(self.class_names[int(index)] for index in indexes))
 
 
 def _compute_natural_key(image: LabelledImage) -> list[str | int]:
@@ -128,6 +101,15 @@ def _match_pattern(path: Path, pattern: str, root: Path) -> bool:
     pattern = normalize_file_name(pattern)
     candidates = (part for part in (path, *path.parents) if not root.is_relative_to(part))
     return any(Path(normalize_file_name(str(part))).match(pattern) for part in candidates)
+
+
+def _check_sizes(images: list[LabelledImage]) -> None:
+    sizes = set()
+    for entry in images:
+        with open_image(entry.path) as image:  # This reads only the header, whereas a PNG's EXIF needs a decode.
+            sizes.add(image.size)
+        if len(sizes) > 1:
+            raise InvalidInputError(f"{entry.path}: its size differs from that of {images[0].path}, in one sequence")
 
 
 def _group_sequences(images: list[LabelledImage], settings_path: Path) -> list[ImageSequence]:
@@ -146,6 +128,7 @@ def _group_sequences(images: list[LabelledImage], settings_path: Path) -> list[I
         images = other_images
         if members:
             members.sort(key=_compute_natural_key)
+            _check_sizes(members)
             is_fixed = declaration.is_fixed or reference_path is not None
             sequences.append(ImageSequence(members, reference_path, declaration.frame_rate_hz, is_fixed))
         elif not any(_match_pattern(path, declaration.images, root) for path in list_images(root)):  # in any split

@@ -9,14 +9,14 @@ import warnings
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from PIL import ExifTags, Image, ImageFile, ImageOps
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_bounded_file
-from dpsplit.detector.frames import Boxes
+from dpsplit.detector.frames import INPUT_SCALE, Boxes, LabelledFrame, Letterbox
 
 MAX_IMAGE_PIXEL_COUNT = 2**26
 _IMAGE_SUFFIXES = {".avif", ".bmp", ".jpeg", ".jpg", ".png", ".ppm", ".tif", ".tiff", ".webp"}
@@ -24,7 +24,7 @@ _IMAGE_SUFFIXES = {".avif", ".bmp", ".jpeg", ".jpg", ".png", ".ppm", ".tif", ".t
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class LabelledImage:
     """Rows of `labels` and `ignore_regions` are (class, x0, y0, x1, y1), in fractions of the width and height."""
 
@@ -32,9 +32,15 @@ class LabelledImage:
     labels: Boxes
     ignore_regions: Boxes
 
+    def read_frame(self) -> LabelledFrame:
+        """Return the image as the detector's input, of `INPUT_SHAPE`."""
+        image = read_image(self.path)
+        letterbox = Letterbox(*image.size)
+        boxes = map(letterbox.map_labels_to_input, (self.labels, self.ignore_regions))
+        return LabelledFrame(letterbox.resize_image(image, INPUT_SCALE), *boxes)
 
-@dataclass(frozen=True)
-class LabelledImages:
+
+class LabelledImages(NamedTuple):
     class_names: tuple[str, ...]
     images: list[LabelledImage]
     split: str | None
@@ -106,7 +112,14 @@ def is_image_name(path: Path) -> bool:
 
 
 def list_images(directory: Path) -> Iterator[Path]:
-    return filter(is_image_name, directory.rglob("*"))
+    """Yield the images below `directory`. Follow symbolic links, but enter no directory twice."""
+    visited_directories = set()
+    for parent, subdirectories, names in os.walk(directory, followlinks=True):
+        if (real_parent := os.path.realpath(parent)) in visited_directories:
+            subdirectories.clear()
+        else:
+            visited_directories.add(real_parent)
+            yield from filter(is_image_name, (Path(parent, name) for name in names))
 
 
 def read_text(path: Path, max_size_bytes: int) -> str:
@@ -117,7 +130,7 @@ def read_text(path: Path, max_size_bytes: int) -> str:
 
 
 @contextlib.contextmanager
-def _open_image(path: Path) -> Iterator[ImageFile.ImageFile]:
+def open_image(path: Path) -> Iterator[ImageFile.ImageFile]:
     try:
         with (
             warnings.catch_warnings(action="ignore", category=Image.DecompressionBombWarning),
@@ -132,14 +145,14 @@ def _open_image(path: Path) -> Iterator[ImageFile.ImageFile]:
 
 def read_image_size(path: Path) -> tuple[int, int]:
     """Return the (width, height) of `read_image(path)`."""
-    with _open_image(path) as image:
+    with open_image(path) as image:
         is_transposed = image.getexif().get(ExifTags.Base.Orientation) in (5, 6, 7, 8) and image.format != "TIFF"
         return (image.height, image.width) if is_transposed else image.size
 
 
 def read_image(path: Path) -> Image.Image:
     """Return the RGB image as annotation tools display it, with its EXIF orientation applied."""
-    with _open_image(path) as image:
+    with open_image(path) as image:
         has_wide_samples = image.format in ("PNG", "TIFF") and any(";16" in str(tile.args) for tile in image.tile)
         if image.mode in ("I", "F"):
             raise ValueError(f"its mode is {image.mode}, expected 8 bits per sample, or a PNG or TIFF with 16")

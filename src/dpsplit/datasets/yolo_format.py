@@ -1,9 +1,7 @@
 """Reads a YOLO `data.yaml` with its label files, as Ultralytics, Roboflow and CVAT lay them out."""
 
 import logging
-import os
 import reprlib
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +15,7 @@ from dpsplit.datasets.labelled_images import (
     build_boxes,
     compute_polygon_bounds,
     is_image_name,
+    list_images,
     read_text,
 )
 from dpsplit.detector.frames import Boxes
@@ -49,7 +48,7 @@ def _parse_class_names(path: Path, table: dict[str, Any]) -> tuple[str, ...]:
     return tuple(names)
 
 
-def _list_images(finder: FileFinder, path: Path, key: str, entry: Any, roots: list[Path]) -> list[Path]:
+def _find_images(finder: FileFinder, path: Path, key: str, entry: Any, roots: list[Path]) -> list[Path]:
     source = None
     if isinstance(entry, str):
         # For a directory beside data.yaml, Roboflow writes "../train/images" or "DATASET/train/images".
@@ -63,7 +62,7 @@ def _list_images(finder: FileFinder, path: Path, key: str, entry: Any, roots: li
     if source is None:
         raise InvalidInputError(f"{path}: {key} = {_formatter.repr(entry)}: no such directory or list of images")
     if source.is_dir():
-        return sorted(filter(is_image_name, _walk_files(source)))
+        return sorted(list_images(source))
     image_paths = []
     for line_number, line in enumerate(read_text(source, _MAX_LIST_BYTES).splitlines(), start=1):
         if name := line.strip():
@@ -73,17 +72,6 @@ def _list_images(finder: FileFinder, path: Path, key: str, entry: Any, roots: li
                 raise InvalidInputError(f"{source}: line {line_number} = {_formatter.repr(name)}: no such image")
             image_paths.append(image_path)
     return image_paths
-
-
-def _walk_files(directory: Path) -> Iterator[Path]:
-    """Follow symbolic links, but enter no directory twice."""
-    visited_directories = set()
-    for parent, subdirectories, names in os.walk(directory, followlinks=True):
-        if (real_parent := os.path.realpath(parent)) in visited_directories:
-            subdirectories.clear()
-        else:
-            visited_directories.add(real_parent)
-            yield from (Path(parent, name) for name in names)
 
 
 def _list_label_directories(image_directory: Path) -> list[Path]:
@@ -157,7 +145,7 @@ def read_yolo(path: Path, split: str | None) -> LabelledImages:
     # `path` often names a directory of the machine that exported the data set.
     roots, finder = [path.parent / root, path.parent], FileFinder()
     entries = table[key] if isinstance(table[key], list) else [table[key]]
-    image_paths = dict.fromkeys(image for entry in entries for image in _list_images(finder, path, key, entry, roots))
+    image_paths = dict.fromkeys(image for entry in entries for image in _find_images(finder, path, key, entry, roots))
     label_paths = [
         finder.find_path(_list_label_directories(image.parent), [f"{image.stem}.txt"]) for image in image_paths
     ]

@@ -5,7 +5,7 @@ import io
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,18 +26,23 @@ Boxes: TypeAlias = NDArray[np.float32]
 
 @dataclass(frozen=True)
 class Clip:
-    """Consecutive frames of one camera. A still image is a clip of one frame.
+    """Consecutive frames of one synthetic camera.
 
     `frames` is uint8[T, 192, 256, 3] RGB. `labels` and `ignore_regions` hold one float32[n, 5] array per frame, with
     rows (class, x0, y0, x1, y1). A detection inside an ignore region of its class counts as neither true nor false.
-    `reference` is the empty scene of a fixed camera, and None for a moving camera.
     """
 
     frames: Pixels
     labels: list[Boxes]
     ignore_regions: list[Boxes]
-    reference: Pixels | None
-    frame_rate_hz: float = FRAME_RATE_HZ
+
+
+class LabelledFrame(NamedTuple):
+    """One frame, with boxes as in `Clip`."""
+
+    pixels: Pixels
+    labels: Boxes
+    ignore_regions: Boxes
 
 
 @dataclass(frozen=True)

@@ -45,8 +45,7 @@ def _observe_sessions(
     """
     observations, annotations = [], {}
     for index, (pixels, labels, ignore_regions) in enumerate(footage.generate_frames()):
-        timestamp_s = (-index if footage.has_stills else index) / footage.view.fps  # a step back resets a detector
-        observations.append(camera.observe_frame(pixels, timestamp_s=timestamp_s))
+        observations.append(camera.observe_frame(pixels, timestamp_s=footage.compute_timestamp_s(index)))
         if labels is not None:
             annotations[index] = labels, ignore_regions
     if footage.has_stills:

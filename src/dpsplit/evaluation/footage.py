@@ -2,14 +2,14 @@
 
 import functools
 from collections.abc import Callable, Iterator
-from pathlib import Path
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from dpsplit.datasets.dataset import Dataset, ImageSequence
-from dpsplit.datasets.labelled_images import read_image, read_image_size
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, INPUT_SCALE, Boxes, Letterbox, Pixels
+from dpsplit.datasets.labelled_images import LabelledImage, read_image_size
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, Boxes, Letterbox, Pixels
 from dpsplit.detector.view import CameraView
 from dpsplit.scenes.clips import Condition, SceneSettings, derive_unseen_seed, render_clip
 
@@ -40,6 +40,10 @@ class Footage(NamedTuple):
     generate_frames: Callable[[], Iterator[FootageFrame]]
     is_moving: bool = False
     has_stills: bool = False
+
+    def compute_timestamp_s(self, frame_index: int) -> float:
+        """The timestamps of stills fall, since a step back resets a detector."""
+        return (-frame_index if self.has_stills else frame_index) / self.view.fps
 
 
 def build_footage_view(index: int = 0, letterbox: Letterbox | None = None, fps: float = FRAME_RATE_HZ) -> CameraView:
@@ -76,7 +80,7 @@ def _render_frames(settings: SceneSettings, scored_indexes: range) -> Iterator[F
         yield FootageFrame(pixels, clip.labels[index] if index in scored_indexes else None, clip.ignore_regions[index])
 
 
-def list_dataset_footage(dataset: Dataset, *, is_fixed: bool = False) -> list[Footage]:
+def list_dataset_footage(dataset: Dataset) -> list[Footage]:
     """Score every image once. Before the first one, a camera sees its reference, or else the images in reverse."""
     sequences = [(sequence, False) for sequence in dataset.sequences if len(sequence.images) > 1]
     if stills := [sequence.images[0] for sequence in dataset.sequences if len(sequence.images) == 1]:
@@ -84,10 +88,7 @@ def list_dataset_footage(dataset: Dataset, *, is_fixed: bool = False) -> list[Fo
     footage = []
     for index, (sequence, has_stills) in enumerate(sequences):
         letterbox = None if has_stills else Letterbox(*read_image_size(sequence.images[0].path))
-        view, is_moving = (
-            build_footage_view(index, letterbox, sequence.frame_rate_hz),
-            not (is_fixed or sequence.is_fixed),
-        )
+        view, is_moving = build_footage_view(index, letterbox, sequence.frame_rate_hz), not sequence.is_fixed
         warm_up_count = 0 if has_stills else round((MOVING_WARM_UP_S if is_moving else FIXED_WARM_UP_S) * view.fps)
         for start in range(0, len(sequence.images), _CHUNK_IMAGE_COUNT):
             generate_frames = functools.partial(_read_frames, sequence, start, warm_up_count)
@@ -96,16 +97,9 @@ def list_dataset_footage(dataset: Dataset, *, is_fixed: bool = False) -> list[Fo
 
 
 def _read_frames(sequence: ImageSequence, start: int, warm_up_count: int) -> Iterator[FootageFrame]:
-    @functools.lru_cache(maxsize=_CACHED_IMAGE_COUNT)
-    def read_input(path: Path) -> tuple[Letterbox, Pixels]:
-        image = read_image(path)
-        letterbox = Letterbox(*image.size)
-        return letterbox, letterbox.resize_image(image, INPUT_SCALE)
-
-    images = sequence.images
+    images, read_frame = sequence.images, functools.lru_cache(_CACHED_IMAGE_COUNT)(LabelledImage.read_frame)
+    reference = replace(images[0], path=sequence.reference_path) if sequence.reference_path else None
     period = max(1, 2 * len(images) - 2)
     for index in range(start - warm_up_count, min(start + _CHUNK_IMAGE_COUNT, len(images))):
-        entry = images[min(index % period, -index % period)]
-        letterbox, pixels = read_input(sequence.reference_path if sequence.reference_path and index < 0 else entry.path)
-        labels, ignore_regions = map(letterbox.map_labels_to_input, (entry.labels, entry.ignore_regions))
-        yield FootageFrame(pixels, labels if index >= start else None, ignore_regions)
+        frame = read_frame(reference if reference and index < 0 else images[min(index % period, -index % period)])
+        yield FootageFrame(*frame) if index >= start else FootageFrame(frame.pixels)

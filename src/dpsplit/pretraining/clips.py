@@ -4,15 +4,15 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple, TypeAlias
 
-import cv2
 import numpy as np
 
-from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, INPUT_SCALE, Boxes, Pixels
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, INPUT_SCALE, Boxes, LabelledFrame, Pixels
+from dpsplit.detector.view import expand_frame
 from dpsplit.scenes.clips import FIRST_UNSEEN_SEED, Condition, SceneSettings, build_scene, render_scene
 from dpsplit.scenes.sprites import VEHICLE
-from dpsplit.scenes.street.camera import IMAGE_HEIGHT, IMAGE_WIDTH, sample_log_uniform
+from dpsplit.scenes.street.camera import sample_log_uniform
 from dpsplit.scenes.street.imaging import shift_image
-from dpsplit.scenes.street.scene import LabelledFrame, StreetScene
+from dpsplit.scenes.street.scene import StreetScene
 from dpsplit.scenes.tracks import Track
 
 PAIR_COUNT = 10
@@ -70,21 +70,12 @@ def sample_synthetic_clip(generator: np.random.Generator) -> TrainingClip:
     """Return one of the simulator's scenes, from a fixed or a moving camera. Some of its people are near."""
 
     def render_frame(time_s: float) -> LabelledFrame:
-        index = round(time_s * FRAME_RATE_HZ)
-        tracks = [
-            replace(track, center_x=center_x, first_phase=track.first_phase + index * track.is_animated)
-            for track in scene.tracks
-            if abs((center_x := track.center_x + track.speed * index) - FRAME_WIDTH / 2) < FRAME_WIDTH
-        ]
-        frame_settings, camera_lefts = replace(settings, seed=seed + index, frame_count=1), scene.camera_lefts[[index]]
-        clip = render_scene(replace(scene, settings=frame_settings, camera_lefts=camera_lefts, tracks=tracks))
-        pixels = cv2.resize(clip.frames[0], (IMAGE_WIDTH, IMAGE_HEIGHT), interpolation=cv2.INTER_NEAREST)
-        return LabelledFrame(np.asarray(pixels, np.uint8), clip.labels[0], clip.ignore_regions[0])
+        clip = render_scene(scene.select_frame(round(time_s * FRAME_RATE_HZ)))
+        return LabelledFrame(expand_frame(clip.frames[0]), clip.labels[0], clip.ignore_regions[0])
 
     seed, condition = int(generator.integers(FIRST_UNSEEN_SEED)), _CONDITIONS[generator.integers(len(_CONDITIONS))]
     frame_count = round(_DURATION_S * FRAME_RATE_HZ) + 1
-    settings = SceneSettings(seed, frame_count, condition, is_moving=generator.random() < 0.45)
-    scene = build_scene(settings)
+    scene = build_scene(SceneSettings(seed, frame_count, condition, is_moving=generator.random() < 0.45))
     if generator.random() < 0.6:
         scene = replace(scene, tracks=[_enlarge_person(generator, track) for track in scene.tracks])
     return _render_clip(generator, render_frame, generator.choice([1, 3, 7], p=(0.9, 0.07, 0.03)) / FRAME_RATE_HZ)

@@ -12,15 +12,13 @@ import cv2
 import numpy as np
 from cv2.typing import MatLike
 
-from dpsplit.detector.frames import INPUT_SCALE, Boxes, Pixels
+from dpsplit.detector.frames import INPUT_SCALE, Boxes, LabelledFrame, Pixels
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.pretraining.clips import TrainingClip, crop_boxes, scale_boxes
 from dpsplit.scenes.sprites import CYCLIST, PEDESTRIAN, VEHICLE
 from dpsplit.scenes.street import imaging
-from dpsplit.scenes.street.camera import IMAGE_HEIGHT, IMAGE_WIDTH, sample_log_uniform
-from dpsplit.scenes.street.scene import LabelledFrame
+from dpsplit.scenes.street.camera import IMAGE_HEIGHT, IMAGE_SIZE, IMAGE_WIDTH, sample_log_uniform
 
-_IMAGE_SIZE = (IMAGE_WIDTH, IMAGE_HEIGHT)
 _MAX_OBJECT_COUNT = 254
 _MIN_LABEL_SIZE_PIXELS, _MIN_FRACTION_IN_VIEW, _MIN_UNCOVERED_FRACTION = 9, 0.3, 0.3
 _MIN_CUTOUT_HEIGHT_PIXELS, _MAX_CUTOUT_SIZE_PIXELS = 36, 256
@@ -166,7 +164,7 @@ class _Collage:
                 _blend_image(layer, black, shadow_alpha, left + shift_x + shadow_x, top + shift_y + shadow_y)
             _blend_image(layer, colors, alpha, left + shift_x, top + shift_y)
         box = np.array([[class_index, left, top, left + width, top + height]], np.float32)
-        (box,), (fraction,) = crop_boxes(box, (0, 0, *_IMAGE_SIZE))
+        (box,), (fraction,) = crop_boxes(box, (0, 0, *IMAGE_SIZE))
         if self._add_label(box.tolist(), fraction):
             target, source = _find_overlap(alpha, left, top)
             is_opaque = alpha[source] > 0.5
@@ -180,7 +178,7 @@ class _Collage:
         generator = self._generator
         for _ in range(generator.poisson(1.5)):
             width, height = (round(sample_log_uniform(generator, 8, 130)) for _ in range(2))
-            corners = generator.integers(np.subtract(_IMAGE_SIZE, (width, height)), size=(2, 2))
+            corners = generator.integers(np.subtract(IMAGE_SIZE, (width, height)), size=(2, 2))
             left, top, source_left, source_top = corners.ravel().tolist()
             outline = generator.normal(0.3, 1, generator.integers(3, 9, 2)).astype(np.float32)
             alpha = np.asarray(cv2.resize(np.pad(outline, 1, constant_values=-1), (width, height)) * 6).clip(0, 1)
@@ -265,15 +263,15 @@ def _project_shadow(alpha: MatLike, shadow: Sequence[float], *, is_flat: bool) -
 
 
 def _blur_image(image: MatLike, width: int, height: int) -> MatLike:
-    return cv2.resize(cv2.resize(image[::2, ::2], (width, height), interpolation=cv2.INTER_AREA), _IMAGE_SIZE)
+    return cv2.resize(cv2.resize(image[::2, ::2], (width, height), interpolation=cv2.INTER_AREA), IMAGE_SIZE)
 
 
 def _move_camera(generator: np.random.Generator, image: MatLike, deviation: float) -> MatLike:
     """Shift and zoom `image` by about `deviation` pixels."""
-    center, zoom = generator.uniform(0.3, 0.7, 2) * _IMAGE_SIZE, math.exp(generator.normal(0, deviation / 200))
+    center, zoom = generator.uniform(0.3, 0.7, 2) * IMAGE_SIZE, math.exp(generator.normal(0, deviation / 200))
     matrix = np.array(cv2.getRotationMatrix2D(center.tolist(), generator.normal(0, deviation / 20), zoom), float)
     matrix[:, 2] += generator.normal(0, deviation, 2) * (1, 0.5)
-    return cv2.warpAffine(image, matrix, _IMAGE_SIZE, borderMode=cv2.BORDER_REFLECT)
+    return cv2.warpAffine(image, matrix, IMAGE_SIZE, borderMode=cv2.BORDER_REFLECT)
 
 
 class CollageSampler:
@@ -286,7 +284,7 @@ class CollageSampler:
         collage = _Collage(generator)
         jitter = np.pad(generator.uniform(-0.3, 0.3, (side_count - 1, 2)), ((1, 1), (0, 0)))
         xs, ys = (
-            ((np.arange(side_count + 1)[:, None] + jitter) / side_count * _IMAGE_SIZE).round().astype(int).T.tolist()
+            ((np.arange(side_count + 1)[:, None] + jitter) / side_count * IMAGE_SIZE).round().astype(int).T.tolist()
         )
         for row, column in np.ndindex(side_count, side_count):
             photograph = self._photographs[int(generator.integers(len(self._photographs)))]

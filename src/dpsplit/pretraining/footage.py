@@ -9,15 +9,14 @@ import cv2
 import numpy as np
 
 from dpsplit.datasets.dataset import Dataset, ImageSequence, map_box_classes
-from dpsplit.datasets.labelled_images import LabelledImage, read_image, read_image_size
-from dpsplit.detector.frames import INPUT_SCALE, Letterbox
+from dpsplit.datasets.labelled_images import LabelledImage, read_image_size
+from dpsplit.detector.frames import LabelledFrame
 from dpsplit.pretraining.clips import PAIR_COUNT, ClipSource, TrainingClip
 from dpsplit.pretraining.collages import CollageSampler, Photograph
 from dpsplit.pretraining.photographs import read_photograph
 from dpsplit.pretraining.sources import build_packaged_source, mix_sources
 from dpsplit.privacy.cell_grid import MAX_LOG_ASPECT
 from dpsplit.scenes.sprites import CLASS_NAMES
-from dpsplit.scenes.street.scene import LabelledFrame
 
 _CACHED_PHOTOGRAPH_COUNT = 256  # about 300 MB
 _HISTORY_DURATION_S, _HISTORY_FRAME_COUNT = 60, 5
@@ -63,18 +62,10 @@ def _sample_procedural_clip(class_names: Sequence[str], generator: np.random.Gen
 def _sample_video_clip(video: ImageSequence, generator: np.random.Generator) -> TrainingClip:
     count = min(len(video.images), max(2, round(_HISTORY_DURATION_S * video.frame_rate_hz)))
     images = video.images[generator.integers(len(video.images) - count + 1) :][:count]
-    history = [_read_frame(images[index]).pixels for index in generator.integers(count, size=_HISTORY_FRAME_COUNT)]
+    history = [images[index].read_frame().pixels for index in generator.integers(count, size=_HISTORY_FRAME_COUNT)]
     indexes = generator.integers(1, count, PAIR_COUNT)
-    return TrainingClip(
-        history, [(_read_frame(images[index - 1]).pixels, _read_frame(images[index])) for index in indexes]
-    )
-
-
-def _read_frame(entry: LabelledImage) -> LabelledFrame:
-    image = read_image(entry.path)
-    letterbox = Letterbox(*image.size)
-    labels, ignore_regions = map(letterbox.map_labels_to_input, (entry.labels, entry.ignore_regions))
-    return LabelledFrame(np.ascontiguousarray(letterbox.resize_image(image, INPUT_SCALE)), labels, ignore_regions)
+    pairs = [(images[index - 1].read_frame().pixels, images[index].read_frame()) for index in indexes]
+    return TrainingClip(history, pairs)
 
 
 class _LabelledStills(Sequence[Photograph]):

@@ -3,7 +3,7 @@
 import functools
 import math
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, TypeAlias
 
 import numpy as np
@@ -19,7 +19,6 @@ from dpsplit.scenes.tracks import SCORED_MARGIN, Track, TrackSampler
 Condition: TypeAlias = Literal["day", "night", "rain", "fog"]
 FIRST_UNSEEN_SEED = 2**40
 MAX_CAMERA_SPEED = 6.0
-REFERENCE_DRIFT = 0.15
 RAIN_STREAK_PROBABILITY, RAIN_STREAK_LENGTH, RAIN_STREAK_BRIGHTNESS = 0.03, 8, 45
 _MAX_BLOCK_COUNT = 8
 _FRAME_VALUE_COUNT = FRAME_HEIGHT * FRAME_WIDTH * 3
@@ -61,7 +60,15 @@ class Scene:
     camera_lefts: NDArray[np.int64]
     tracks: list[Track]
     lighting: Lighting
-    reference: Pixels | None
+
+    def select_frame(self, index: int) -> "Scene":
+        """Return a scene whose only frame shows what frame `index` does, with sensor noise of its own."""
+        tracks = [
+            replace(track, center_x=track.center_x + track.speed * index, first_phase=track.compute_phase(index))
+            for track in self.tracks
+        ]
+        settings = replace(self.settings, seed=self.settings.seed + index, frame_count=1)
+        return replace(self, settings=settings, camera_lefts=self.camera_lefts[[index]], tracks=tracks)
 
 
 def derive_unseen_seed(purpose: str, seed: int, index: int) -> int:
@@ -85,7 +92,7 @@ def build_scene(settings: SceneSettings) -> Scene:
     generator = random.Random(2 * settings.seed + settings.is_moving)
     background_seed, horizon_y = generator.getrandbits(64), FRAME_HEIGHT * generator.uniform(0.3, 0.5)
     lighting = sample_lighting(generator, settings.condition)
-    drift = generator.uniform(-1, 1) * REFERENCE_DRIFT
+    generator.random()  # This unused draw keeps each seed's scene equal to the one on which it was scored.
     camera_speed = generator.uniform(-MAX_CAMERA_SPEED, MAX_CAMERA_SPEED) if settings.is_moving else 0.0
 
     camera_lefts = np.floor(camera_speed * np.arange(settings.frame_count)).astype(np.int64)
@@ -96,15 +103,8 @@ def build_scene(settings: SceneSettings) -> Scene:
         camera_lefts %= background.shape[1]
         background = np.concatenate([background, background[:, :FRAME_WIDTH]], axis=1)
 
-    reference = None
-    if not settings.is_moving:
-        view = background[:, camera_lefts[0] : camera_lefts[0] + FRAME_WIDTH]
-        reference = (view * (lighting.gain * (1 + drift)) + lighting.offset).clip(0, 255).astype(np.uint8)
-        if settings.has_canary:
-            plant_canary(reference)
-
     tracks = TrackSampler(generator, horizon_y, camera_speed).sample_traffic(settings.frame_count, settings.activity)
-    return Scene(settings, background, camera_lefts, tracks, lighting, reference)
+    return Scene(settings, background, camera_lefts, tracks, lighting)
 
 
 def list_visible_frames(track: Track, frame_count: int) -> NDArray[np.int64]:
@@ -163,7 +163,7 @@ def render_frames(scene: Scene) -> Pixels:
     placements: list[list[tuple[Image.Image, tuple[int, int]]]] = [[] for _ in range(frame_count)]
     for track in scene.tracks:
         frame_indexes = list_visible_frames(track, frame_count)
-        lefts, phases = track.compute_lefts(frame_indexes).tolist(), track.compute_phases(frame_indexes).tolist()
+        lefts, phases = track.compute_lefts(frame_indexes).tolist(), [*map(track.compute_phase, frame_indexes.tolist())]
         sprites = {phase: Image.fromarray(render_sprite(track.appearance, phase)) for phase in set(phases)}
         for index, left, phase in zip(frame_indexes, lefts, phases, strict=True):
             placements[index].append((sprites[phase], (left, track.top)))
@@ -182,7 +182,7 @@ def render_frames(scene: Scene) -> Pixels:
 
 
 def render_scene(scene: Scene) -> Clip:
-    return Clip(render_frames(scene), *compute_labels(scene), scene.reference)
+    return Clip(render_frames(scene), *compute_labels(scene))
 
 
 def render_clip(settings: SceneSettings) -> Clip:

@@ -35,8 +35,8 @@ class Track:
     def compute_lefts(self, frame_indexes: NDArray[np.int64]) -> NDArray[np.int64]:
         return np.floor(self.center_x + self.speed * frame_indexes - self.appearance.width / 2).astype(np.int64)
 
-    def compute_phases(self, frame_indexes: NDArray[np.int64]) -> NDArray[np.int64]:
-        return (self.first_phase + frame_indexes * self.is_animated) % PHASE_COUNT
+    def compute_phase(self, frame_index: int) -> int:
+        return (self.first_phase + frame_index * self.is_animated) % PHASE_COUNT
 
     def compute_crossing_times(self, margin: float) -> tuple[float, float]:
         """Return the times, in frames, between which the centre is at least `margin` pixels inside the frame."""

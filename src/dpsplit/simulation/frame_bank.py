@@ -79,6 +79,6 @@ def build_frame_bank(
     frames.flags.writeable = False
     scenes: dict[int, BankCamera] = {}
     for clip_index, camera_indexes in enumerate(assignments):
-        clip = Clip(frames[clip_index], *clip_boxes[clip_index], None)
+        clip = Clip(frames[clip_index], *clip_boxes[clip_index])
         scenes |= {index: BankCamera(clip, clip_index, index) for index in camera_indexes.tolist()}
     return [scenes[index] for index in range(len(cameras))]

@@ -1,1 +1,1 @@
-"""Procedural 3D streets seen by fixed cameras at any height and angle. They train the packaged fixed-camera model."""
+"""Procedural 3D streets seen by fixed cameras at any height and angle. They are training data only."""

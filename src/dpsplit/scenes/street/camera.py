@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Points: TypeAlias = NDArray[np.float64]
-IMAGE_HEIGHT, IMAGE_WIDTH = 384, 512
+IMAGE_SIZE = IMAGE_WIDTH, IMAGE_HEIGHT = 512, 384
 PERSON_HEIGHT_M = 1.75
 MIN_PERSON_HEIGHT_PIXELS = 16
 MAX_POLE_PITCH_RADIANS = 0.7

@@ -7,17 +7,14 @@ import numpy as np
 from cv2.typing import MatLike
 
 from dpsplit.scenes.street.bodies import sample_color
-from dpsplit.scenes.street.camera import IMAGE_HEIGHT, IMAGE_WIDTH, sample_log_uniform
+from dpsplit.scenes.street.camera import IMAGE_HEIGHT, IMAGE_SIZE, IMAGE_WIDTH, sample_log_uniform
 
 UNIT_GAIN_CODE = 128
-_IMAGE_SIZE = (IMAGE_WIDTH, IMAGE_HEIGHT)
 _CROP_MARGIN = 64
 _PADDED_SIZE = (IMAGE_WIDTH + _CROP_MARGIN, IMAGE_HEIGHT + _CROP_MARGIN)
 
 
-def _sample_smooth_noise(
-    generator: np.random.Generator, grid_size: int, size: tuple[int, int] = _IMAGE_SIZE
-) -> MatLike:
+def _sample_smooth_noise(generator: np.random.Generator, grid_size: int, size: tuple[int, int] = IMAGE_SIZE) -> MatLike:
     return cv2.resize(
         generator.standard_normal((grid_size, grid_size), np.float32), size, interpolation=cv2.INTER_CUBIC
     )
@@ -48,7 +45,7 @@ def sample_background(generator: np.random.Generator) -> MatLike:
     image = np.full((IMAGE_HEIGHT, IMAGE_WIDTH, 3), ground, np.uint8)
     contrast = generator.uniform(0.25, 1)
     for radius in np.sort(np.exp(generator.uniform(1.5, 5.6, generator.integers(8, 120))))[::-1]:
-        points = generator.uniform(0, _IMAGE_SIZE) + generator.normal(0, radius, (generator.integers(2, 6), 2))
+        points = generator.uniform(0, IMAGE_SIZE) + generator.normal(0, radius, (generator.integers(2, 6), 2))
         color = ground + (contrast if radius > 40 else 1) * (np.array(sample_color(generator, 1.1)) - ground)
         cv2.fillConvexPoly(image, cv2.convexHull(points.astype(np.int32)), color.tolist(), cv2.LINE_AA)
     layers = [_sample_smooth_noise(generator, size) * generator.uniform(0, 0.1) for size in (6, 50, 250)]
@@ -82,7 +79,7 @@ class ImagingEffects:
         is_foliage = _sample_smooth_noise(generator, int(generator.integers(4, 16))) > generator.uniform(0.9, 3.5)
         self._foliage_mask = is_foliage.astype(np.uint8)
         for _ in range(generator.integers(3)):  # tapes, flags and cables in the wind
-            start = generator.uniform(0, _IMAGE_SIZE)
+            start = generator.uniform(0, IMAGE_SIZE)
             ends = np.array([start, start + generator.normal(0, (100, 30))], np.int32)
             cv2.polylines(self._foliage_mask, [ends], False, (1,), int(generator.integers(1, 5)))
         self._foliage_gains = _encode_gains(
@@ -102,7 +99,7 @@ class ImagingEffects:
         weight = 0.5 + 0.5 * math.sin(2 * math.pi * time_s / self._light_period_s)
         image = apply_gains(image, cv2.addWeighted(self._light_fields[0], weight, self._light_fields[1], 1 - weight, 0))
         if self._rain_streak_count:
-            starts = generator.uniform(0, _IMAGE_SIZE, (self._rain_streak_count, 2))
+            starts = generator.uniform(0, IMAGE_SIZE, (self._rain_streak_count, 2))
             streaks = np.stack([starts, starts + generator.normal((2, 14), 2, starts.shape)], 1).astype(np.int32)
             image = cv2.addWeighted(image, 0.7, cv2.polylines(image.copy(), list(streaks), False, (235,) * 3), 0.3, 0)
         if self._shake_pixels:
@@ -118,4 +115,4 @@ class ImagingEffects:
 
 def shift_image(image: MatLike, column_shift: float, row_shift: float) -> MatLike:
     translation = np.array([[1, 0, column_shift], [0, 1, row_shift]], np.float64)
-    return cv2.warpAffine(image, translation, _IMAGE_SIZE, borderMode=cv2.BORDER_REPLICATE)
+    return cv2.warpAffine(image, translation, IMAGE_SIZE, borderMode=cv2.BORDER_REPLICATE)

@@ -1,13 +1,12 @@
 """Renders one procedural street at any time, with its labels."""
 
 import math
-from typing import NamedTuple
 
 import cv2
 import numpy as np
 from cv2.typing import MatLike
 
-from dpsplit.detector.frames import FRAME_WIDTH, Boxes, Pixels
+from dpsplit.detector.frames import FRAME_WIDTH, Boxes, LabelledFrame, Pixels
 from dpsplit.scenes.sprites import VEHICLE
 from dpsplit.scenes.street import imaging
 from dpsplit.scenes.street.bodies import Color, Part
@@ -19,14 +18,6 @@ _MIN_DEPTH_M = 1.0
 _MIN_FRACTION_IN_VIEW, _MIN_UNOCCLUDED_FRACTION = 0.4, 0.12
 _HEADLIGHT_BEAM = np.array([(2.5, -0.8, 0), (2.5, 0.8, 0), (7, 1.8, 0), (9, 0, 0), (7, -1.8, 0)])
 _MASK_COLOR = (1.0,)
-
-
-class LabelledFrame(NamedTuple):
-    """`pixels` is 512 x 384. The boxes have rows (class, x0, y0, x1, y1) in 256 x 192 coordinates, as in `Clip`."""
-
-    pixels: Pixels
-    labels: Boxes
-    ignore_regions: Boxes
 
 
 class StreetScene:
