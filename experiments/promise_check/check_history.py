@@ -107,7 +107,7 @@ def check_accounts(history, spend):
         age_s = history.final_read_s - min(
             t.time_s for t in history.transmissions[name] if t.incarnation == incarnation
         )
-        history.check_item("B6", unspent_s <= min(31 + 2 * age_s, 1201), name, incarnation, unspent_s)
+        history.check_item("B6", unspent_s <= min(30 + 2 * age_s, 1200), name, incarnation, unspent_s)
 
 
 def check_rounds(history):

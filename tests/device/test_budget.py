@@ -52,3 +52,14 @@ def test_lease_runs_on_while_the_board_is_suspended():
     assert budget.compute_slack_s(100) == 1100
     budget.get_suspended_s = lambda: 1100
     assert (budget.lease_ends_at_s, budget.compute_slack_s(100)) == (100, 0)
+
+
+@pytest.mark.parametrize("fps", [0.01, 0.1, 0.5, 1, 15])
+def test_renewal_waits_while_unsent_releases_would_leave_its_grant_below_the_reserve(fps):
+    for unsent_count in range(13):
+        budget = Budget(compute_limits(PROFILE, fps=fps), fps=fps, is_recorded=False)
+        budget.renewal_advance, budget.spent_total = 0.25, 20 * PROFILE.cap
+        budget.get_unsent_cost = lambda count=unsent_count: count * PROFILE.cap
+        budget.granted_total = budget.build_request(None).cumulative_total
+        assert not (budget.can_renew and budget.needs_reservation)
+        assert budget.can_renew or (unsent_count > 0 and fps < 15)

@@ -14,6 +14,7 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, precondition,
 from dpsplit.common.events import Event
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import transitions
+from dpsplit.device.budget import FIRST_GRANT_S, STEADY_AGE_S
 from dpsplit.device.edge_session import MAX_UNSERVED_S
 from dpsplit.device.events import ReleaseCreated, StatusObserved
 from dpsplit.device.frames import Reason
@@ -24,7 +25,7 @@ from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile
-from dpsplit.protocol.budget_messages import MIN_LEASE_S, ReserveBudgetResponse
+from dpsplit.protocol.budget_messages import MAX_GRANT_S, MIN_LEASE_S, ReserveBudgetResponse
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
 from dpsplit.protocol.signatures import Signed
 
@@ -375,3 +376,16 @@ def test_edge_is_told_that_the_video_has_stopped():
         world.advance_clock(0.5)
         world.answer_request(world.requests[-1])
     assert {body for _, header, body in world.requests if header.kind == Kind.IDLE_REASON} == {b"no_video"}
+
+
+@pytest.mark.parametrize(("is_recorded", "lead_frame_count"), [(False, 3), (True, 12)])
+def test_renewal_reserves_one_grant_beyond_the_releases_that_have_left(is_recorded, lead_frame_count):
+    world = World(is_recorded=is_recorded)
+    world.machine.budget.initial_age_s = world.twin.budget.initial_age_s = STEADY_AGE_S
+    world.go_online().run_frames(5)
+    for index in range(lead_frame_count):
+        world.capture_frame(age_s=-index / FPS)
+    sent_total = max(header.cumulative_spend for _, header, _ in world.requests)
+    assert world.machine.budget.spent_total > sent_total
+    grant_s = FIRST_GRANT_S if is_recorded else MAX_GRANT_S
+    assert world.reserve_budget().granted_total == sent_total + grant_s * FPS * LIMITS.cap

@@ -37,6 +37,7 @@ _CLOSE_TIMEOUT_S = 1.0
 _MAX_RENEWAL_ADVANCE_FRACTION = 0.25
 _MAX_RENEWAL_INTERVAL_S, _RENEWAL_LEASE_FRACTION = 300.0, 0.4
 _SUSPENSION_POLL_INTERVAL_S = 5.0
+_UNSENT_POLL_INTERVAL_S = 0.02
 # Once every accountant has failed, a device waits for this share of the time that its grant still lasts.
 _RETRY_SLACK_FRACTION = 1 / 3
 _MAX_BACKOFF_DELAY_S = 4.0
@@ -137,6 +138,8 @@ class AccountLink:
         """Reserve until cancelled. Raise FencedError if a later run exists, and PermissionDeniedError if revoked."""
         budget, delays_s = self._budget, generate_backoff_delays(max_delay_s=_MAX_RETRY_DELAY_S)
         while True:
+            while not budget.can_renew:  # noqa: ASYNC110 (the state machine has no events to wait for)
+                await asyncio.sleep(_UNSENT_POLL_INTERVAL_S)
             lease_s = self._compute_lease_s()
             request = replace(budget.build_request(self._source_id), stored_grant=self._stored_grant, lease_s=lease_s)
             await self._reserve_budget(request)

@@ -35,6 +35,7 @@ class Budget:
         self.renewal_advance = 0.0  # the share of the interval by which it renews early, unlike other devices
         self.initial_age_s = 0.0  # a simulation starts its devices with the grants of older runs
         self.get_suspended_s: Callable[[], float] = lambda: 0.0
+        self.get_unsent_cost: Callable[[], int] = lambda: 0  # of the releases that are charged, and wait for their tick
         self.next_frame_index = 0
         self.first_frame_index = 0
         self.incarnation = 0
@@ -76,6 +77,12 @@ class Budget:
         grant, reserve = self._compute_sizes()
         return self.unspent_grant < reserve + self.renewal_advance * (grant - reserve) or self.needs_frame_limit
 
+    @property
+    def can_renew(self) -> bool:
+        """False while unsent releases would use up most of a renewal. That takes a source below about 1 frame/s."""
+        grant, reserve = self._compute_sizes()
+        return 2 * self.get_unsent_cost() <= grant - reserve
+
     def compute_slack_s(self, now_s: float) -> float:
         """Return the least time for which a live camera can release without another grant. A recording has none."""
         grant_s = self.unspent_grant / (self._fps * self.limits.cap)
@@ -95,7 +102,8 @@ class Budget:
         return self.spent_total
 
     def build_request(self, source_id: bytes | None) -> ReserveBudgetRequest:
-        total = self.spent_total + self._compute_sizes()[0]
+        """A kill forfeits the unsent releases too, so the grant counts from the last release that has left."""
+        total = self.spent_total - self.get_unsent_cost() + self._compute_sizes()[0]
         frame_limit = self.next_frame_index + 2 * self._block_frame_count if self._is_recorded else 0
         return ReserveBudgetRequest(
             self.incarnation, total, self.frame_count, source_id, frame_limit, spent_total=self.spent_total

@@ -51,6 +51,9 @@ class OffloadQueue:
         else:
             self._deliver_outcomes()
 
+    def compute_unsent_cost(self) -> int:
+        return sum(tick.header.cost for tick in self.ticks if tick.header and not tick.is_sent)
+
     def accept_cells(self, encoded: FrameEncoded) -> None:
         """Cells that arrive after the release are discarded."""
         for tick in self.ticks:

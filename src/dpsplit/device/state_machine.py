@@ -44,6 +44,7 @@ class DeviceStateMachine:
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
         self._sessions = SessionPair(self.budget, self._actions)
         self._queue = OffloadQueue(self._sessions, self._actions)
+        self.budget.get_unsent_cost = self._queue.compute_unsent_cost
         self._bucket = TokenBucket(limits)
         self._controller = NoiseController(limits)
         self._backoff = OverloadBackoff()
