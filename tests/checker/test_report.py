@@ -284,6 +284,33 @@ def test_version_that_no_device_loads_misses_l2_after_one_interval(script, remai
     assert build_report(checked_run)["metrics"]["L2"]["is_met"] is is_met
 
 
+@pytest.mark.parametrize(
+    ("own_faults", "loaded_at_s", "expected_s", "expected_missing_count"),
+    [
+        pytest.param([], 4, 3, 0, id="loads in time"),
+        pytest.param([], None, 39, 1, id="never loads"),
+        pytest.param([DEVICE_PARTITION], 25, 5, 0, id="loads after its own fault"),
+        pytest.param([DEVICE_PARTITION], None, 20, 1, id="never loads after its own fault"),
+        pytest.param([FaultRecord("kill", "device", ["camera-1"], 2, None, 1)], None, 2, 1, id="stays down"),
+    ],
+)
+def test_l2_counts_every_device_under_faults(script, own_faults, loaded_at_s, expected_s, expected_missing_count):
+    script.faults += [EDGE_KILL, *own_faults]
+    with script.record_history():
+        devices = [start_device(script, f"camera-{index}") for index in range(2)]
+        for device, time_s in zip(devices, (3, loaded_at_s), strict=True):
+            if time_s is not None:
+                script.time_s = time_s
+                device.load_version(2)  # committed at 1 s
+        script.time_s = 40
+    checked_run = check_history(script.directory)
+    checked_run.final_state.outcomes.append(RoundOutcome(1, "committed", 0, 2, 1, 1, 2))
+    report = build_report(checked_run)
+    assert report["metrics"]["L2"]["value"] == pytest.approx(expected_s, abs=0.01)
+    assert report["metrics"]["L2"]["is_met"] is (expected_s <= 10)
+    assert report["versions"][0]["missing_device_count"] == expected_missing_count
+
+
 def test_parallel_check_gives_the_same_report(script, monkeypatch):
     with script.record_history():
         for index in range(3):

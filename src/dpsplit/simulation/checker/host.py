@@ -102,6 +102,7 @@ def _check_devices(history_directory: Path, first_index: int, step: int) -> Summ
             summary.add_violation("P2", f"{device.device_id} exchanged a message outside the protocol: {error}")
         feed.check_device_feed(history, observations.get(device.device_id), summary)
         metrics.add_metrics(history, observations.get(device.device_id), summary)
+        metrics.add_load_times(history, registry.versions, summary)
     return summary
 
 

@@ -1,6 +1,7 @@
 """One device's part of the metrics that depend on free CPU: rates over time, latency and recovery. And its samples."""
 
 import math
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -10,7 +11,7 @@ from dpsplit.device.frames import Reason
 from dpsplit.protocol.budget_messages import RESERVE_BUDGET
 from dpsplit.protocol.datagrams import DEADLINE_MS, ENVELOPE_STRUCT, REPLY_STRUCT, REQUEST_STRUCT, TAG_BYTES
 from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, is_first_occurrence, join_records
-from dpsplit.simulation.checker.fault_impact import EligibleFrames, add_fault_impact, get_fault_key
+from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S, EligibleFrames, add_fault_impact, get_fault_key
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
 from dpsplit.simulation.feed_observer import DeviceObservations
 from dpsplit.simulation.history import INELIGIBLE_REASONS, FaultRecord, RunRecord
@@ -43,10 +44,22 @@ def add_metrics(history: DeviceHistory, observations: DeviceObservations | None,
         has_own_fault = history.is_during(start_s, history.own_faults, margin_s=_OWN_FAULT_MARGIN_S).any()
         if fault.role == "edge" and fault.action != "clock_skew" and not has_own_fault:
             _add_failover(history, index, fault, summary)
-    if not history.own_faults:
-        for time_s, activation in history.list_events(ModelActivated):
-            summary.add_maximum(f"activated_at_s/{activation.version}", time_s - history.run_record.start_monotonic_s)
     _add_samples(history, observations, summary)
+
+
+def add_load_times(history: DeviceHistory, versions: Iterable[int], summary: Summary) -> None:
+    """Keep when the device first held each version or a later one. If it never did, that is the end of the run.
+
+    Only the coordinator's host knows a commit's time, so the key holds the time at which the device's faults ended.
+    """
+    run_record, activations = history.run_record, history.list_events(ModelActivated)
+    for version in versions:
+        times_s = [time_s - run_record.start_monotonic_s for time_s, event in activations if event.version >= version]
+        loaded_at_s = min(times_s, default=run_record.duration_s)
+        ends_s = [fault.end_s or math.inf for fault in history.own_faults if fault.start_s < loaded_at_s]
+        recovered_at_s = max(ends_s, default=-math.inf) + RECOVERY_LIMIT_S
+        summary.add_maximum(f"loaded_at_s/{version}/{recovered_at_s}", loaded_at_s)
+        summary.add_total(f"missing_device_count/{version}", int(not times_s))
 
 
 def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> EligibleFrames:

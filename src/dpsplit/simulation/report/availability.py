@@ -139,9 +139,6 @@ def build_metrics(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, 
         add_metric("L1", max(values), max(values) <= RECOVERY_LIMIT_S, f"{max(values):.1f} s at most")
     if outcomes := checked_run.final_state.outcomes:
         values = collect_values("versions", "propagation_s")
-        if not checked_run.run_record.faults:  # a version that no device loaded counts until the end of the run
-            times_s = [version["committed_at_s"] for version in report["versions"] if version["propagation_s"] is None]
-            values += [checked_run.run_record.duration_s - time_s for time_s in times_s]
         value = max([0.0, *values])
         is_met = value <= checked_run.run_record.round_interval_s and not any(
             outcome.state == "aborted" and not (outcome.reason and checked_run.run_record.faults)

@@ -156,18 +156,20 @@ def _describe_edge_latencies(summary: Summary) -> dict[str, float | None]:
 
 
 def _describe_versions(checked_run: CheckedRun) -> list[dict[str, Any]]:
-    """`propagation_s` runs from the commit until the last device that loaded the version, and had no fault, did so."""
+    """`propagation_s` runs from the commit, or from a device's recovery, until the last device holds the version."""
     descriptions = []
     for version in checked_run.final_state.versions[1:]:
         statement, summary = version.statement, checked_run.summary
         committed_at_s = summary.facts.get("commit_times_s", {}).get(str(statement.version), version.committed_at_s)
-        activated_at_s = summary.maxima.get(f"activated_at_s/{statement.version}")
+        load_times_s = _select_by_prefix(summary.maxima, f"loaded_at_s/{statement.version}")
+        delays_s = [time_s - max(committed_at_s, float(recovered_s)) for recovered_s, time_s in load_times_s.items()]
         descriptions.append(
             {
                 "version": statement.version,
                 "committed_at_s": committed_at_s,
                 "contributor_count": statement.contributor_count,
-                "propagation_s": None if activated_at_s is None else activated_at_s - committed_at_s,
+                "propagation_s": max((delay_s for delay_s in delays_s if delay_s > 0), default=None),
+                "missing_device_count": summary.totals.get(f"missing_device_count/{statement.version}", 0),
             }
         )
     return descriptions
