@@ -1,24 +1,33 @@
 """The recorder's CPU time and disk space per frame, and the checker's speed on one host's share of the full fleet.
 
 Run it from the repository's root. One scripted device is recorded, and its history is checked under many names, so the
-checker's violations of noise independence are expected.
+checker's violations of noise independence are expected. A feed service's host has the most events of any server, so it
+is measured too.
 """
 
 import argparse
 import json
+import resource
 import sys
 import tempfile
 import time
+import types
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 from dpsplit.common.parallel import count_cores
+from dpsplit.feed.events import CrossingsStored
+from dpsplit.protocol import count_messages
 from dpsplit.simulation import recorder, recorder_network
+from dpsplit.simulation.checker import feed
 from dpsplit.simulation.checker.host import write_host_summary
+from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.final_read import load_final_state, write_final_state
 from dpsplit.simulation.history import read_run_record, write_run_record
+from dpsplit.simulation.history_events import EventLog, EventWriter
 
 from tests.support.scripted_history import FIRST_BLOCK, Script, start_device
 
@@ -70,8 +79,35 @@ def measure_history_cost(
         "history_bytes_per_frame": sum(p.stat().st_size for p in directory.glob("device/camera-0/*")) / frame_count,
         "checked_frame_count": device_count * frame_count,
         "check_s": time.perf_counter() - start_s,
+        "worker_max_rss_bytes": 1024 * resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss,
         "core_count": count_cores(),
         "summary_bytes": summary_path.stat().st_size,
+    }
+
+
+def measure_feed_check(directory: Path, *, camera_count: int, crossing_rate: int, duration_s: int) -> dict[str, float]:
+    """Check the events of one feed service that stored a report of each of 24 edges every second."""
+    generator, writer = np.random.default_rng(0), EventWriter(directory / "feed.events")
+    names = count_messages.ShapeNames(("west", "east"), ("road",))
+    cameras = np.array([count_messages.encode_camera(f"camera-{i}", names) for i in range(camera_count)], object)
+    for second in range(duration_s):
+        for district in np.array_split(cameras, 24):
+            stream_count = len(district) if second % count_messages.MAX_DEFERRED_REPORT_COUNT == 0 else 0
+            crossings = np.zeros(crossing_rate // 24, count_messages.CROSSING_DTYPE)
+            reported = generator.permutation(district)[: max(stream_count, len(crossings))].tolist()
+            crossings["stream_index"], crossings["sequence"] = np.arange(len(crossings)), 15 * second
+            streams = np.zeros(len(reported), count_messages.STREAM_DTYPE)
+            records = np.zeros(len(crossings) + 3 * stream_count, count_messages.REPORTED_RECORD_DTYPE)
+            writer.append_event(
+                0, CrossingsStored(count_messages.CountReport(reported, [], streams, records, crossings))
+            )
+    start_s = time.perf_counter()
+    summary, run_record = Summary(), types.SimpleNamespace(faults=[])
+    feed.summarize_server_runs("feed-0", [EventLog(directory / "feed.events")], run_record, summary)
+    return {
+        "feed_check_s": time.perf_counter() - start_s,
+        "feed_history_bytes": (directory / "feed.events").stat().st_size,
+        "feed_max_rss_bytes": 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss,
     }
 
 
@@ -80,6 +116,7 @@ if __name__ == "__main__":
     parser.add_argument("--device-count", type=int, default=400)
     parser.add_argument("--frame-count", type=int, default=9900)
     parser.add_argument("--interval-s", type=float, default=0, help="Sleep between frames, so that caches go cold.")
+    parser.add_argument("--crossing-rate", type=int, default=7000, help="Per second, of 40,000 cameras for 660 s.")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
@@ -88,5 +125,8 @@ if __name__ == "__main__":
             device_count=options.device_count,
             frame_count=options.frame_count,
             interval_s=options.interval_s,
+        )
+        metrics |= measure_feed_check(
+            Path(name), camera_count=40_000, crossing_rate=options.crossing_rate, duration_s=660
         )
     print(json.dumps(metrics, indent=None if options.json else 1))

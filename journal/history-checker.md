@@ -90,3 +90,11 @@ accepting an integer in a float field. P2 now compares the decoded values, and r
 
 A full fleet's pooled noise test sees a CDF error of about 1e-4, and one grid step is 5e-5. The checker's limits of each wire
 code were therefore compared with the encoder for every profile and level at 1, 5 and 15 frames/s: none differs.
+
+## The check of a feed service's host
+
+`benchmarks/history_cost.py`, one run each on 7 cores of a busy machine. A device host's 3.96 million frames take 23 to 26 s,
+which is 6 s per million, with 150 MB per worker. An edge records no frames, only the names of cameras with a crossing.
+
+The slowest host was a feed service's, with 4.6 million crossings in 1.2 GB of events. One tuple per crossing, sorted by
+line, took 66 s. One `lexsort` of nine columns takes 14 s. Both need 2.2 GB, of which the file is more than half.

@@ -1,23 +1,24 @@
 """F1 and F2: releases enter the feed once, and counts are never doubled, lost or invented."""
 
 import collections
-import itertools
+import functools
 import zlib
-from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Mapping
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.edge.reporting.edge_feed import CrossingsFound
 from dpsplit.feed.events import CrossingsStored
-from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, decode_camera, split_line_series
+from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, CountReport, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status
 from dpsplit.simulation.checker.device_history import DeviceHistory
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.feed_observer import Answer, DeviceObservations
 from dpsplit.simulation.history import RunRecord
 from dpsplit.simulation.history_events import EventLog
+from dpsplit.simulation.scenario import DISK_ACTIONS
 
 _BUCKET_COUNT = 2**16  # crossings are compared across hosts by a hash of the device's name
 _MAX_BRIDGED_GAP_S = 3.0
@@ -25,14 +26,6 @@ _MAX_FEED_DELAY_S = 4.0  # beside the lag
 _MAX_LAG_FRAME_COUNT = 15
 _FAULT_MARGIN_S = 5.0
 _HARMLESS_ACTIONS = ("clock_skew", "drop_datagrams", "pause_worker")  # they keep no report from a feed service
-_DISK_ACTIONS = ("wipe_disk", "rollback_disk")
-
-
-class _StoredCrossing(NamedTuple):
-    sequence: int
-    first_sequence: int
-    session: tuple[int, ...]
-    track_id: int
 
 
 def check_device_feed(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
@@ -101,7 +94,7 @@ def _may_lack_counts(earlier: Answer, later: Answer, record: RunRecord) -> bool:
     """
     start_s, end_s = (answer.time_s - record.start_monotonic_s for answer in (earlier, later))
     faults = [fault for fault in record.faults if fault.start_s <= end_s and fault.action not in _HARMLESS_ACTIONS]
-    losses = [fault for fault in faults if fault.action in _DISK_ACTIONS]
+    losses = [fault for fault in faults if fault.action in DISK_ACTIONS]
     active = [fault for fault in faults if not later.is_final and (fault.end_s or end_s) + _FAULT_MARGIN_S > end_s]
     recent_losses = [fault for fault in losses if fault.start_s > start_s - _FAULT_MARGIN_S]
     lacks_service_copy = any(earlier.service_name in fault.names for fault in active + recent_losses)
@@ -109,41 +102,53 @@ def _may_lack_counts(earlier: Answer, later: Answer, record: RunRecord) -> bool:
         lacks_service_copy = any(earlier.service_name in fault.names for fault in recent_losses)
     # A feed service's own kill or lost disk keeps no edge from it once it answers.
     lacks_edge_copy = any(fault.role == "edge" for fault in active + losses) or any(
-        later.service_name in fault.names and fault.action not in ("kill", *_DISK_ACTIONS) for fault in active
+        later.service_name in fault.names and fault.action not in ("kill", *DISK_ACTIONS) for fault in active
     )
     return lacks_service_copy and lacks_edge_copy
 
 
 def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, summary: Summary) -> None:
     """A service that has lost its disk stores its crossings again, so each of its runs is then checked alone."""
-    has_lost_disk = any(fault.action in _DISK_ACTIONS and name in fault.names for fault in record.faults)
+    reports = (report for events in runs for _, report in events.iterate_events(CrossingsFound))
+    found_counts = collections.Counter(device_id for report in reports for device_id in report.device_ids)
+    _add_crossings(summary, "feed/found", found_counts)
+    has_lost_disk = any(fault.action in DISK_ACTIONS and name in fault.names for fault in record.faults)
     for group in [[events] for events in runs] if has_lost_disk else [runs]:
-        _summarize_events(group, summary)
+        _check_stored_crossings(group, summary)
 
 
-def _summarize_events(runs: Iterable[EventLog], summary: Summary) -> None:
-    """Check the events of the runs of one server that shared a disk."""
-    found: collections.Counter[str] = collections.Counter()
-    stored: dict[tuple[object, ...], list[_StoredCrossing]] = collections.defaultdict(list)
-    for events in runs:
-        for _, report in events.iterate_events(CrossingsFound):
-            found.update(report.device_ids)
-        for _, batch in events.iterate_events(CrossingsStored):
-            for index, series, first_sequence, sequence, _, track_id in batch.report.crossings.view(
-                CROSSING_DTYPE
-            ).tolist():
-                incarnation, *session = batch.report.streams.view(STREAM_DTYPE)[index].tolist()[:3]
-                line_index, _, direction_index = split_line_series(series)
-                key = decode_camera(batch.report.cameras[index])[0], incarnation, line_index, direction_index
-                stored[key].append(_StoredCrossing(sequence, first_sequence, tuple(session), track_id))
-    _add_crossings(summary, "feed/found", found)
-    for (device_id, *_), items in stored.items():
-        summary.check_item("F2", len(set(items)) == len(items), f"a crossing of {device_id} was stored twice")
-        for earlier, later in itertools.pairwise(sorted(items)):
-            is_distinct = earlier.session == later.session or earlier.sequence < later.first_sequence
-            summary.check_item(
-                "F2", is_distinct, f"two edges supplied a crossing from release {earlier.sequence} of {device_id}"
-            )
+def _check_stored_crossings(runs: list[EventLog], summary: Summary) -> None:
+    """Check the runs of one service that shared a disk. The full fleet stores 5 million crossings, so use columns."""
+    device_indexes: dict[str, int] = {}
+
+    @functools.cache
+    def get_device_index(camera: bytes) -> int:
+        return device_indexes.setdefault(decode_camera(camera)[0], len(device_indexes))
+
+    def build_columns(report: CountReport) -> NDArray[np.int64]:
+        crossings = report.crossings.view(CROSSING_DTYPE)
+        streams = report.streams.view(STREAM_DTYPE)[crossings["stream_index"]]
+        devices = [get_device_index(report.cameras[index]) for index in crossings["stream_index"].tolist()]
+        line_indexes, _, direction_indexes = split_line_series(cast("int", crossings["series"]))  # elementwise
+        line_key = devices, streams["incarnation"], line_indexes, direction_indexes
+        sequences, session = (
+            (crossings["sequence"], crossings["first_sequence"]),
+            (streams["session_epoch"], streams["stream_id"]),
+        )
+        return np.array([*line_key, *sequences, *session, crossings["track_id"]], np.int64)
+
+    batches = (batch for events in runs for _, batch in events.iterate_events(CrossingsStored))
+    columns = np.hstack([np.zeros((9, 0), np.int64), *(build_columns(batch.report) for batch in batches)])
+    if not columns.size:
+        return
+    columns = columns[:, np.lexsort(columns[::-1])]
+    # Each crossing is compared with the previous one in that order.
+    is_changed, (devices, _, _, _, sequences, first_sequences, *_) = columns[:, 1:] != columns[:, :-1], columns
+    is_other_line, is_other_session = is_changed[:4].any(axis=0), is_changed[6:8].any(axis=0)
+    device_ids = np.array(list(device_indexes), object)[devices[1:]]
+    summary.check_items("F2", is_changed.any(axis=0), "a crossing of {} was stored twice", device_ids)
+    is_distinct = is_other_line | ~is_other_session | (sequences[:-1] < first_sequences[1:])
+    summary.check_items("F2", is_distinct, "two edges supplied a crossing of {} from one release", device_ids)
 
 
 def check_fleet_feed(summary: Summary) -> dict[str, Any]:
