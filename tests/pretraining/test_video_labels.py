@@ -33,8 +33,9 @@ def box_teacher(monkeypatch):
 
 
 def test_long_footage_is_labelled_in_evenly_spaced_windows(tmp_path, box_teacher, monkeypatch):
-    monkeypatch.setattr(video_labels, "SAMPLING", video_labels.Sampling(48, 24, 200))
-    dataset = video_labels.label_videos(video_labels.probe_videos([write_video(tmp_path / "a.mp4", 200)]), tmp_path)
+    for name, value in {"MAX_FRAME_COUNT": 48, "WINDOW_FRAME_COUNT": 24, "_MAX_HEIGHT_PIXELS": 200}.items():
+        monkeypatch.setattr(video_labels, name, value)
+    dataset = video_labels.label_videos([write_video(tmp_path / "a.mp4", 200)], tmp_path)
     assert [(len(video.images), video.frame_rate_hz) for video in dataset.sequences] == [(24, 15), (24, 15)]
     np.testing.assert_allclose(dataset.sequences[1].images[3].read_frame().labels, [(2, 108, 74, 128, 124)], atol=1.5)
 

@@ -14,11 +14,7 @@ from dpsplit.cli.source_options import CameraTypeOption, FaceSizesOption, check_
 from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from dpsplit.datasets.dataset import Dataset
     from dpsplit.detector.graphs import Graphs
-    from dpsplit.detector.model import Model
-    from dpsplit.detector.spec import ModelSpec
-    from dpsplit.pretraining.clips import ClipSource
     from dpsplit.pretraining.optimization import Progress
 
 _REPORT_INTERVAL_S = 10
@@ -62,10 +58,16 @@ def train_model(
     if sum(map(bool, (data, video, photographs))) > 1:
         raise InvalidInputError("--data, --video and --photographs cannot be combined")
     require_module("torch")
+    if video or photographs:
+        require_module("transformers")
     from dpsplit.common.files import write_file_atomically
+    from dpsplit.datasets.dataset import load_dataset
     from dpsplit.detector.model import load_initial_model
+    from dpsplit.pretraining.photographs import load_collages
     from dpsplit.pretraining.replicas import get_launched_replica
-    from dpsplit.pretraining.training import TrainingSettings, train_network
+    from dpsplit.pretraining.sources import build_footage_source, build_packaged_source
+    from dpsplit.pretraining.training import TrainingSettings, build_spec, train_network
+    from dpsplit.pretraining.video_labels import label_videos
 
     initial_model = None if init == "none" else load_initial_model(None if init == "packaged" else Path(init))
     output.parent.mkdir(parents=True, exist_ok=True)
@@ -74,11 +76,16 @@ def train_model(
     if resume and not checkpoint_path.is_file():
         raise InvalidInputError(f"{checkpoint_path}: no such file, so there is no run to resume")
     with tempfile.TemporaryDirectory() as image_directory:
-        dataset = _load_footage(data, video_paths, Path(image_directory))
-        spec = _build_spec(dataset if data else None, initial_model)
+        dataset = load_dataset(data, "train") if data else None
+        spec = build_spec(dataset, initial_model)
+        if video_paths:
+            dataset = label_videos(video_paths, Path(image_directory), build_progress_printer("labelling frames"))
+            counts = ", ".join(f"{name} {count}" for name, count in dataset.count_labels().items())
+            stderr_console.print(f"the teacher's labels: {counts}", soft_wrap=True)
+        collages = load_collages(photographs, build_progress_printer("labelling photographs")) if photographs else None
         settings = TrainingSettings(
             duration_s=60 * minutes,
-            source=_build_source(dataset, photographs),
+            source=build_footage_source(dataset) if dataset else build_packaged_source(collages),
             spec=spec,
             graphs=_prepare_graphs(graphs, len(spec.class_names)),
             initial_model=initial_model,
@@ -117,52 +124,6 @@ def _prepare_graphs(directory: Path | None, class_count: int) -> "Graphs":
             f"outputs; add --graphs DIRECTORY, and set model.graph_directory to it"
         )
     return graphs
-
-
-def _load_footage(data: Path | None, video_paths: list[Path], image_directory: Path) -> "Dataset | None":
-    from dpsplit.datasets.dataset import load_dataset
-    from dpsplit.pretraining.video_labels import label_videos, probe_videos
-
-    if not video_paths:
-        return load_dataset(data, "train") if data else None
-    require_module("transformers")
-    dataset = label_videos(probe_videos(video_paths), image_directory, build_progress_printer("labelling frames"))
-    counts = ", ".join(f"{name} {count}" for name, count in dataset.count_labels().items())
-    stderr_console.print(f"the teacher's labels: {counts}", soft_wrap=True)
-    return dataset
-
-
-def _build_source(dataset: "Dataset | None", photograph_directory: Path | None) -> "ClipSource":
-    from dpsplit.pretraining.collages import CollageSampler, cut_out_objects
-    from dpsplit.pretraining.footage import build_footage_source
-    from dpsplit.pretraining.photographs import label_photographs
-    from dpsplit.pretraining.sources import build_packaged_source
-
-    if photograph_directory is None:
-        return build_footage_source(dataset) if dataset else build_packaged_source()
-    require_module("transformers")
-    photographs = label_photographs(photograph_directory, build_progress_printer("labelling photographs"))
-    return build_packaged_source(CollageSampler(photographs, cut_out_objects(photographs)))
-
-
-def _build_spec(dataset: "Dataset | None", initial_model: "Model | None") -> "ModelSpec":
-    """Return the classes of `dataset` or the packaged ones, with the settings of the initial model's head."""
-    from msgspec.structs import replace
-
-    from dpsplit.detector.model import load_packaged_model
-    from dpsplit.detector.spec import check_class_names, find_default_priority_class
-    from dpsplit.pretraining.footage import measure_log_aspects
-
-    spec = load_packaged_model().spec
-    spec = replace(spec, trainable_layers=(), head=initial_model.spec.head if initial_model else spec.head)
-    if dataset is None or dataset.class_names == spec.class_names:
-        return spec
-    try:
-        check_class_names(names := dataset.class_names)
-        priority_class = find_default_priority_class(names)
-        return replace(spec, class_names=names, priority_class=priority_class, log_aspects=measure_log_aspects(dataset))
-    except ValueError as error:
-        raise InvalidInputError(f"{dataset.path}: {error}") from error
 
 
 def _build_loss_printer() -> "Callable[[Progress], None]":

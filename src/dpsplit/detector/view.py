@@ -32,12 +32,12 @@ class CameraView:
     @functools.cached_property
     def hidden_areas(self) -> list[tuple[slice, slice]]:
         """The rows and columns, in input pixels, of each mask and of the letterbox's padding."""
-        (left, top), (width, height) = self.letterbox.offset, self.letterbox.content_size
+        left, top, right, bottom = self.letterbox.picture_box
         paddings = (
             (0, 0, FRAME_WIDTH, top),
-            (0, top + height, FRAME_WIDTH, FRAME_HEIGHT),
+            (0, bottom, FRAME_WIDTH, FRAME_HEIGHT),
             (0, 0, left, FRAME_HEIGHT),
-            (left + width, 0, FRAME_WIDTH, FRAME_HEIGHT),
+            (right, 0, FRAME_WIDTH, FRAME_HEIGHT),
         )
         return [
             np.s_[y0 * INPUT_SCALE : y1 * INPUT_SCALE, x0 * INPUT_SCALE : x1 * INPUT_SCALE]

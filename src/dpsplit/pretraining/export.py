@@ -14,9 +14,8 @@ from dpsplit.detector.geometry import BOX_VALUE_COUNT
 from dpsplit.detector.gradients import FrameLabels, build_targets
 from dpsplit.detector.graphs import GRADIENT_FILE_NAME, NETWORK_FILE_NAME, write_graph_index
 from dpsplit.detector.model import Model, Weights, check_model_format
-from dpsplit.pretraining.gradient_graph import export_gradient_graph
 from dpsplit.pretraining.network import INPUT_RANGES, TRAINABLE_LAYERS, DetectorNetwork, count_class_slots
-from dpsplit.pretraining.onnx_export import call_with_weights, declare_constants, export_function
+from dpsplit.pretraining.onnx_export import call_with_weights, declare_constants, decompose_gradients, export_function
 from dpsplit.pretraining.quantized_arithmetic import QuantizedArithmetic, QuantizedMap
 
 _INPUT_SHAPES = {
@@ -69,12 +68,33 @@ def export_graphs(output_directory: Path, *, class_count: int = 1) -> None:
     example = inputs | targets | {"negative_weights": torch.ones(network.class_slot_count)}
     output_directory.mkdir(parents=True, exist_ok=True)
     network_graph = export_function(run_network, inputs | network.state_dict(), ["predictions"])
-    del network_graph.graph.value_info[:]
     for value in (*network_graph.graph.input, *network_graph.graph.output):
         if value.name not in weights:  # a camera passes only the rows that its picture covers
             value.type.tensor_type.shape.dim[1].dim_param = f"{value.name}_length"
     onnx.save(declare_constants(network_graph, weights), output_directory / NETWORK_FILE_NAME)
-    onnx.save(export_gradient_graph(network, example), output_directory / GRADIENT_FILE_NAME)
+    onnx.save(_export_gradient_graph(network, example), output_directory / GRADIENT_FILE_NAME)
     write_graph_index(
         output_directory, weights, class_slot_count=network.class_slot_count, trainable_layers=TRAINABLE_LAYERS
     )
+
+
+def _export_gradient_graph(network: DetectorNetwork, inputs: Mapping[str, Tensor]) -> onnx.ModelProto:
+    """Return the graph of `network.compute_loss(inputs)`, and of each layer's gradient as (outputs, inputs + 1)."""
+    weights = network.state_dict()
+    names = [f"{layer}.{part}" for layer in TRAINABLE_LAYERS for part in ("weight", "bias")]
+
+    @torch.enable_grad()
+    def compute_outputs(arrays: dict[str, Tensor]) -> Sequence[Tensor]:
+        trainable = {name: arrays[name].detach().requires_grad_() for name in names}
+        replacements = {name: arrays[name] for name in weights} | trainable
+        loss = call_with_weights(network, replacements, lambda: network.compute_loss(arrays))
+        parts = torch.autograd.grad(loss, list(trainable.values()))
+        matrices = [
+            torch.cat([weight.flatten(1), bias[:, None]], 1)
+            for weight, bias in zip(parts[::2], parts[1::2], strict=True)
+        ]
+        return loss.detach(), *matrices
+
+    arrays = {**inputs, **weights}
+    output_names = ["loss", *(f"{layer}.gradient" for layer in TRAINABLE_LAYERS)]
+    return export_function(decompose_gradients(compute_outputs, arrays), arrays, output_names)

@@ -6,7 +6,6 @@ from torch import Tensor
 
 from dpsplit.detector import geometry
 from dpsplit.detector.geometry import BOX_VALUE_COUNT
-from dpsplit.detector.overlap import compute_iou_from_sizes
 from dpsplit.detector.targets import IGNORED
 
 # A purely focal loss pulls clear objects and clutter towards a score of 0.5, where the emission is most sensitive.
@@ -36,7 +35,8 @@ def compute_detection_losses(predictions: Tensor, targets: Tensor, negative_weig
     box_errors = 1.5 * center_errors / (target_sizes + 2) + 0.75 * (log_sizes - target_sizes.log()).abs()
 
     overlaps = ((sizes + target_sizes) / 2 - center_errors.detach()).minimum(sizes.minimum(target_sizes)).clamp(min=0)
-    qualities = (2 * compute_iou_from_sizes(overlaps, sizes, target_sizes, axis=-2) - 0.35).clamp(0.1, 1.0)
+    intersections, areas, target_areas = (size[:, :1] * size[:, 1:] for size in (overlaps, sizes, target_sizes))
+    qualities = (2 * (intersections / (areas + target_areas - intersections)) - 0.35).clamp(0.1, 1.0)
     is_positive = (classes == torch.arange(logits.shape[1])[:, None]).float()
     scores = qualities * is_positive
     weights = ((logits.sigmoid() - scores).square() + _MIN_FOCAL_WEIGHT) * (classes != IGNORED)

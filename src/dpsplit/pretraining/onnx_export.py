@@ -7,7 +7,9 @@ from typing import Any
 
 import onnx
 import torch
+import torch.nn.functional as F
 from torch import Tensor, nn
+from torch.fx.experimental.proxy_tensor import make_fx
 
 OPSET_VERSION = 18
 
@@ -69,3 +71,42 @@ def declare_constants(model: onnx.ModelProto, names: Container[str]) -> onnx.Mod
         initializer.data_location = onnx.TensorProto.EXTERNAL
         initializer.external_data.add(key="location", value=value.name)
     return model
+
+
+def decompose_gradients(function: Callable[..., Any], inputs: dict[str, Tensor]) -> Callable[..., Any]:
+    """Return `function`, which calls autograd, as operators that ONNX has."""
+    decompositions = dict(torch.export.default_decompositions())
+    decompositions[torch.ops.aten.convolution_backward.default] = _decompose_convolution_backward
+    decompositions[torch.ops.aten.hardtanh_backward.default] = _decompose_clamp_backward
+    decompositions[torch.ops.aten.empty_permuted.default] = lambda size, _, **options: torch.zeros(size, **options)
+    return make_fx(function, decomposition_table=decompositions)(inputs)
+
+
+def _decompose_clamp_backward(gradient: Tensor, inputs: Tensor, low: float, high: float) -> Tensor:
+    return gradient * ((inputs > low) & (inputs < high)).float()
+
+
+def _decompose_convolution_backward(
+    gradient: Tensor,
+    inputs: Tensor,
+    weight: Tensor,
+    bias_sizes: object,
+    stride: list[int],
+    padding: list[int],
+    dilation: list[int],
+    is_transposed: bool,
+    output_padding: list[int],
+    groups: int,
+    is_needed: list[bool],
+) -> tuple[Tensor | None, Tensor | None, Tensor | None]:
+    """Express the gradients as forward convolutions, which ONNX has."""
+    if is_transposed or max(dilation) > 1 or (groups > 1 and is_needed[1]):
+        raise ValueError("gradients of transposed or dilated convolutions, or of grouped kernels, cannot be exported")
+    input_gradient = weight_gradient = None
+    if is_needed[0]:
+        remainders = [(inputs.shape[axis] + 2 * padding[axis] - weight.shape[axis]) % stride[axis] for axis in (-2, -1)]
+        input_gradient = F.conv_transpose2d(gradient, weight, None, stride, padding, remainders, groups)
+    if is_needed[1]:
+        products = F.conv2d(inputs.transpose(0, 1), gradient.transpose(0, 1), padding=padding, dilation=stride)
+        weight_gradient = products.transpose(0, 1)[:, :, : weight.shape[2], : weight.shape[3]]
+    return input_gradient, weight_gradient, gradient.sum((0, 2, 3)) if is_needed[2] else None

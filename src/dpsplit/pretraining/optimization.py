@@ -30,7 +30,6 @@ class Schedule(NamedTuple):
 
 
 class Progress(NamedTuple):
-    step_count: int
     fraction: float
     detection_loss: float
     identity_loss: float
@@ -98,4 +97,4 @@ def minimize_losses(
             optimizer.apply_gradients(learning_rate * min(1, step_count / _WARM_UP_STEP_COUNT))
         replica.average_tensors(statistics)
         mean_losses = torch.stack(reports).mean(0)
-        on_progress(Progress(step_count, min(1, float(elapsed_s) / schedule.duration_s), *mean_losses.tolist()))
+        on_progress(Progress(min(1, float(elapsed_s) / schedule.duration_s), *mean_losses.tolist()))

@@ -3,6 +3,7 @@
 import copy
 import functools
 import itertools
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,14 +12,17 @@ import cv2
 import numpy as np
 import safetensors.torch
 import torch
+from msgspec.structs import replace
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
+from dpsplit.datasets.dataset import Dataset
+from dpsplit.datasets.labelled_images import read_image_size
 from dpsplit.detector.basis import attach_basis
 from dpsplit.detector.gradients import FrameLabels, FramePair, TrainingSample
 from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import Model, build_model
-from dpsplit.detector.spec import ModelSpec
+from dpsplit.detector.model import Model, build_model, load_packaged_model
+from dpsplit.detector.spec import ModelSpec, check_class_names, find_default_priority_class
 from dpsplit.pretraining import backbone
 from dpsplit.pretraining.clips import ClipSource, TrainingClip
 from dpsplit.pretraining.examples import Example, generate_examples
@@ -28,6 +32,7 @@ from dpsplit.pretraining.optimization import Progress, Schedule, minimize_losses
 from dpsplit.pretraining.replay_buffer import Batch, ReplayBuffer, render_in_process
 from dpsplit.pretraining.replicas import Replica, run_replicas
 from dpsplit.pretraining.teacher import get_fast_dtype
+from dpsplit.privacy.cell_grid import MAX_LOG_ASPECT
 
 BASIS_SAMPLE_COUNT = 120
 _BATCH_SIZE, _BUFFER_CAPACITY = 4, 256  # examples per replica, of 1 MB each
@@ -56,6 +61,34 @@ class TrainingSettings:
 
     def generate_examples(self, *indexes: int) -> Iterator[Example]:
         return generate_examples(self.source, np.random.default_rng([self.seed, *indexes]), self.spec.class_names)
+
+
+def build_spec(dataset: Dataset | None, initial_model: Model | None) -> ModelSpec:
+    """Return the classes of `dataset` or the packaged ones, with the settings of the initial model's head."""
+    spec = load_packaged_model().spec
+    spec = replace(spec, trainable_layers=(), head=initial_model.spec.head if initial_model else spec.head)
+    if dataset is None or dataset.class_names == spec.class_names:
+        return spec
+    try:
+        check_class_names(names := dataset.class_names)
+        priority_class = find_default_priority_class(names)
+        return replace(
+            spec, class_names=names, priority_class=priority_class, log_aspects=_measure_log_aspects(dataset)
+        )
+    except ValueError as error:
+        raise InvalidInputError(f"{dataset.path}: {error}") from error
+
+
+def _measure_log_aspects(dataset: Dataset) -> tuple[float, ...]:
+    """Return each class's median ln(width / height), and 0 for a class without labels."""
+    log_aspects: list[list[float]] = [[] for _ in dataset.class_names]
+    for sequence in dataset.sequences:
+        width, height = read_image_size(sequence.images[0].path)
+        for image in sequence.images:
+            for class_index, x0, y0, x1, y1 in image.labels.tolist():
+                log_aspects[int(class_index)].append(math.log((x1 - x0) * width / ((y1 - y0) * height)))
+    medians = np.clip([np.median(values or [0]) for values in log_aspects], -MAX_LOG_ASPECT, MAX_LOG_ASPECT)
+    return tuple(medians.round(2).tolist())
 
 
 def train_network(
