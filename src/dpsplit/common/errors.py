@@ -65,6 +65,6 @@ class NoSpareCapacityError(DpsplitError):
 
 
 def build_error(code: str, message: str) -> DpsplitError:
-    subclasses: list[type[DpsplitError]] = [*DpsplitError.__subclasses__(), CallerRefusedError]
-    error_types = {error_type.code: error_type for error_type in subclasses}
-    return error_types.get(code, DpsplitError)(message)
+    """`DpsplitError` comes last, because a subclass without a code of its own inherits that one."""
+    error_types: list[type[DpsplitError]] = [*DpsplitError.__subclasses__(), CallerRefusedError, DpsplitError]
+    return {error_type.code: error_type for error_type in error_types}.get(code, DpsplitError)(message)
