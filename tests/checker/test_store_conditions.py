@@ -18,8 +18,6 @@ from dpsplit.store.remote_backend import (
     COMMIT_TRANSACTIONS,
     GET_ENTRIES,
     SCAN_PAGE,
-    CommitRequest,
-    GetRequest,
     ScanRequest,
 )
 from tests.support.scripted_history import ENDPOINT, PLAN, Script, ScriptedProcess
@@ -39,15 +37,15 @@ class StoreClient(ScriptedProcess):
 
     def read_key(self, revision, *, spend=None, key=KEY):
         entry = Entry(encode_account(spend or revision), revision) if revision else None
-        self.record_call(GET_ENTRIES, GetRequest([key]), [entry])
+        self.record_call(GET_ENTRIES, [key], [entry])
 
     def write_key(self, replaced_revision, revision, *, spend=None, key=KEY):
         comparisons = {} if replaced_revision is None else {key: replaced_revision}
         transaction = Transaction(comparisons, {key: encode_account(spend or revision or 0)})
-        self.record_call(COMMIT_TRANSACTIONS, CommitRequest([transaction]), [revision])
+        self.record_call(COMMIT_TRANSACTIONS, [transaction], [revision])
 
     def compare_key(self, revision):
-        self.record_call(COMMIT_TRANSACTIONS, CommitRequest([Transaction({KEY: revision}, {"other": b""})]), [99])
+        self.record_call(COMMIT_TRANSACTIONS, [Transaction({KEY: revision}, {"other": b""})], [99])
 
     def scan_keys(self, revision, snapshot_id=NEW_SNAPSHOT):
         page = Page({KEY: Entry(encode_account(revision), revision)}, 7, is_last=True)
@@ -60,7 +58,7 @@ class StoreClient(ScriptedProcess):
             yield
             return encode_message([Entry(encode_account(revision), revision)])
 
-        call = self.network.exchange(ENDPOINT, GET_ENTRIES.name, encode_message(GetRequest([KEY])), send)
+        call = self.network.exchange(ENDPOINT, GET_ENTRIES.name, encode_message([KEY]), send)
         call.send(None)
         yield
         with contextlib.suppress(StopIteration):

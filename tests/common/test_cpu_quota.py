@@ -2,7 +2,7 @@ import math
 
 import pytest
 
-from dpsplit.common.cpu_quota import read_cpu_quota
+from dpsplit.common.parallel import read_cpu_quota
 
 
 @pytest.mark.parametrize(

@@ -4,12 +4,11 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.aggregation_helper.server import run_aggregation_helper
+from dpsplit.aggregation_helper.server import open_helper_store, run_aggregation_helper
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import GET_ANSWERED_ROUND, GET_MASK_SUM, GET_VERIFIER_SHARES, HeaderList
-from dpsplit.store.embedded_backend import connect_helper_store
 from tests.support.deployment import run_role
 from tests.support.rounds import UploadFactory, list_device_ids
 
@@ -82,7 +81,7 @@ async def test_earlier_rounds_are_refused_and_their_answers_deleted(client, depl
         for request in (requests[0], requests[4]):
             with pytest.raises(ConflictError, match="round 5 has been answered"):
                 await client.call_method(GET_MASK_SUM, request)
-    async with connect_helper_store(deployment.build_runtime(Role.AGGREGATION_HELPER)) as store:
+    async with open_helper_store(deployment.build_runtime(Role.AGGREGATION_HELPER)) as store:
         assert len(await store.scan_prefix("answers/blobs/")) == 2
 
 

@@ -1,22 +1,15 @@
-import contextlib
-
+from dpsplit.aggregation_helper import server
 from dpsplit.aggregation_helper.server import ANSWER_KEY
 from dpsplit.pki.helper_keys import initialize_helper
 from dpsplit.protocol.identity import Role
 from dpsplit.store.blobs import get_blob, put_blob
-from dpsplit.store.embedded_backend import connect_helper_store
 from dpsplit.store.interface import ABSENT_REVISION, Transaction
 from dpsplit.transport.runtime import Runtime
 from tests.support.round_cluster import run_round_cluster
 
 
-@contextlib.asynccontextmanager
-async def open_helper_store(configuration):
-    store = connect_helper_store(Runtime(configuration, Role.AGGREGATION_HELPER, "helper-0"))
-    try:
-        yield store
-    finally:
-        await store.close()
+def open_helper_store(configuration):
+    return server.open_helper_store(Runtime(configuration, Role.AGGREGATION_HELPER, "helper-0"))
 
 
 async def test_helper_keeps_its_first_answer_across_a_restart_without_the_fleet_store(deployment, tmp_path):

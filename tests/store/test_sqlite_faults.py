@@ -13,7 +13,7 @@ from dpsplit.monitoring.status import StatusPoller
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import Transaction
 from dpsplit.store.server import initialize_store, run_store
-from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, Database
+from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, SqliteBackend
 from tests.support.store import open_store, serve_account_roles
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
 
@@ -48,9 +48,11 @@ async def test_full_disk_refuses_writes_and_loses_nothing(deployment):
 
 
 async def test_hung_disk_is_named_and_no_other_server_is_blamed(deployment, monkeypatch):
-    is_released, commit_batches = threading.Event(), Database.commit_batches
+    is_released, write_batches = threading.Event(), SqliteBackend._write_batches
     async with serve_account_roles(deployment):
-        monkeypatch.setattr(Database, "commit_batches", lambda *values: is_released.wait() and commit_batches(*values))
+        monkeypatch.setattr(
+            SqliteBackend, "_write_batches", lambda *values: is_released.wait() and write_batches(*values)
+        )
         try:
             status = await StatusPoller(deployment.build_runtime(Role.MONITOR)).poll_servers()
         finally:
@@ -80,7 +82,7 @@ async def test_file_of_another_format_is_refused(deployment):
     path = runtime.data_directory / DATABASE_FILE_NAME
     with contextlib.closing(sqlite3.connect(path)) as connection:
         connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(InvalidInputError, match="must be 1, got 2"):
+    with pytest.raises(InvalidInputError, match="version 1 or lower, got format version 2"):
         await run_store(runtime)
     for content, message in (b"", "must be 1, got 0"), (b"text" * 100, "not a database"):
         path.write_bytes(content)

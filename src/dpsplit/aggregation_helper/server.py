@@ -6,7 +6,7 @@ Its store holds the answer of the latest round only. Every earlier round is refu
 import asyncio
 import contextlib
 import hmac
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Literal
 
 import numpy as np
@@ -17,12 +17,7 @@ from dpsplit.aggregation import events
 from dpsplit.aggregation.field import PRIME, encode_elements
 from dpsplit.aggregation.masking import VerifiedRound, build_manifest, sum_masks
 from dpsplit.aggregation.round_state import check_contributors
-from dpsplit.common.errors import (
-    ConflictError,
-    InvalidInputError,
-    PermissionDeniedError,
-    UnavailableError,
-)
+from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import encode_message
@@ -31,9 +26,11 @@ from dpsplit.protocol.messages import MAX_ROUND_INCREMENT, Empty
 from dpsplit.protocol.round_messages import MAX_ROUND_DEVICE_COUNT, HeaderList, UploadHeader
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import get_blob, put_blob
-from dpsplit.store.embedded_backend import connect_helper_store
+from dpsplit.store.client import StoreClient
 from dpsplit.store.interface import Store, Transaction
 from dpsplit.store.records import build_key, delete_earlier_blobs, read_record
+from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, SqliteBackend
+from dpsplit.transport.credentials import ROLE_KEY_FILE_NAME
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
@@ -51,11 +48,26 @@ class AnswerRecord(Struct, frozen=True):
 
 async def run_aggregation_helper(runtime: Runtime) -> None:
     """Serve until cancelled."""
-    async with connect_helper_store(runtime) as store:
+    async with open_helper_store(runtime) as store:
         helper = _AggregationHelper(runtime, store)
         async with serve_methods(runtime, helper.handlers, check_health=helper.check_store):
             runtime.emit_event(Ready())
             await asyncio.Event().wait()
+
+
+@contextlib.asynccontextmanager
+async def open_helper_store(runtime: Runtime) -> AsyncIterator[Store]:
+    """Open the SQLite file that `dpsplit init-helper` created with the sealing key. Only this process uses it.
+
+    The fleet's operator writes the helper's configuration, so `data_directory` must not select another store.
+    """
+    credentials_directory = runtime.configuration.get_credentials_directory(runtime.role, runtime.name)
+    key_directory = (credentials_directory / ROLE_KEY_FILE_NAME).resolve().parent
+    path = key_directory.parents[2] / "data" / runtime.role / key_directory.name / DATABASE_FILE_NAME
+    if not path.exists():
+        raise InvalidInputError(f"{path}: the store is missing; mount the disk on which `dpsplit init-helper` ran")
+    async with contextlib.aclosing(SqliteBackend(path)) as backend, StoreClient(backend, runtime.role) as store:
+        yield store
 
 
 class MaskCache:
@@ -121,12 +133,9 @@ class _AggregationHelper:
         """Write to the store, so that no device pays for a round whose answer a full or read-only disk would refuse."""
         await self._store.commit_transaction(Transaction({}, {_PROBE_KEY: b"1"}))
 
-    async def _read_answer_record(self) -> tuple[AnswerRecord | None, int]:
-        return await read_record(self._store, ANSWER_KEY, AnswerRecord)
-
     async def _get_answered_round(self, caller: Identity, request: Empty) -> int:
         await self.check_store()
-        record, _ = await self._read_answer_record()
+        record, _ = await read_record(self._store, ANSWER_KEY, AnswerRecord)
         return record.round_number if record else 0
 
     async def _get_verifier_shares(self, caller: Identity, request: HeaderList) -> list[bytes]:
@@ -140,7 +149,7 @@ class _AggregationHelper:
             manifest_digest = build_manifest(request.parameters, request.headers).digest
             device_ids = [header.device_id for header in request.headers]
             blob_prefix = build_key(_BLOB_PREFIX, round_number)
-            record, revision = await self._read_answer_record()
+            record, revision = await read_record(self._store, ANSWER_KEY, AnswerRecord)
             if round_number > (last_round_number := record.round_number if record else 0) + MAX_ROUND_INCREMENT:
                 raise PermissionDeniedError(
                     f"round {round_number} is more than {MAX_ROUND_INCREMENT} above round {last_round_number}"

@@ -2,12 +2,15 @@
 
 import contextlib
 import ctypes
+import fcntl
 import itertools
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
+
+from dpsplit.common.errors import ConflictError
 
 MAX_MODEL_BYTES = 16 * 2**20
 _MAX_SMALL_FILE_BYTES = 2**16
@@ -72,7 +75,7 @@ def _rename_files(renames: Iterable[tuple[Path, Path]], file_count: int) -> None
 def _write_temporary_files(contents: Mapping[Path, bytes], directories: Iterable[Path]) -> list[Path]:
     owners = {path: (status.st_dev, status.st_uid) for path in directories for status in [path.stat()]}
     links: dict[object, list[Path]] = {}
-    temporary_paths = list(map(_get_temporary_path, contents))
+    temporary_paths = list(map(get_temporary_path, contents))
     for temporary_path, (path, content) in zip(temporary_paths, contents.items(), strict=True):
         equal_paths = links.setdefault((content, owners[path.parent]), [])
         if len(contents) >= MIN_SYNCFS_FILE_COUNT and len(equal_paths) % _MAX_LINK_COUNT:
@@ -91,7 +94,7 @@ def _open_synchronizer(directories: Iterable[Path], file_count: int) -> Iterator
     with contextlib.ExitStack() as stack:
         if file_count < MIN_SYNCFS_FILE_COUNT:
             executor = stack.enter_context(ThreadPoolExecutor())
-            yield lambda paths: list(executor.map(_synchronize_inode, paths))
+            yield lambda paths: list(executor.map(synchronize_directory, paths))
             return
         descriptors = []  # `syncfs` reports the write errors since its descriptor was opened.
         for directory in {directory.stat().st_dev: directory for directory in directories}.values():
@@ -113,9 +116,9 @@ def open_file_atomically(path: Path) -> Iterator[BinaryIO]:
             yield file
             file.flush()
             os.fsync(file.fileno())
-        _get_temporary_path(path).replace(path)
+        get_temporary_path(path).replace(path)
     finally:
-        _get_temporary_path(path).unlink(missing_ok=True)
+        get_temporary_path(path).unlink(missing_ok=True)
     synchronize_directory(path.parent)
 
 
@@ -132,12 +135,22 @@ def inherit_directory_owner(path: Path) -> None:
         os.chown(path, directory_status.st_uid, directory_status.st_gid, follow_symlinks=False)
 
 
+@contextlib.contextmanager
+def lock_directory(path: Path, user: str) -> Iterator[int]:
+    """Yield a locked descriptor of the directory. A child that inherits it holds the lock until it exits."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConflictError(f"{path} is in use by {user}") from None
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
 def synchronize_directory(path: Path) -> None:
-    """Make the creation, renaming and removal of the directory's entries durable."""
-    _synchronize_inode(path)
-
-
-def _synchronize_inode(path: Path) -> None:
+    """Make the creation, renaming and removal of the directory's entries durable. It also takes a file."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
@@ -154,12 +167,12 @@ def _create_directory(path: Path) -> list[Path]:
     return parents
 
 
-def _get_temporary_path(path: Path) -> Path:
+def get_temporary_path(path: Path) -> Path:
     return path.with_name(f".{path.name}.partial")  # one name, so that crashes leave at most one such file
 
 
 def _open_temporary_file(path: Path) -> BinaryIO:
-    temporary_path = _get_temporary_path(path)
+    temporary_path = get_temporary_path(path)
     if temporary_path.is_file() and temporary_path.lstat().st_nlink > 1:  # a crash has left a link to a file in use
         temporary_path.unlink()
     file = os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600), "wb")

@@ -1,12 +1,13 @@
 """Runs independent jobs on every core that this process may use."""
 
+import contextlib
+import math
 import multiprocessing
 import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, TypeAlias, TypeVar
-
-from dpsplit.common.cpu_quota import read_cpu_quota
 
 JobT = TypeVar("JobT")
 ResultT = TypeVar("ResultT")
@@ -19,6 +20,25 @@ _worker_state: dict[str, Any] = {}
 def count_cores() -> int:
     """Return the number of whole cores that the affinity mask and the CPU quota allow, and at least 1."""
     return max(1, int(min(len(os.sched_getaffinity(0)), read_cpu_quota())))
+
+
+def read_cpu_quota(root: Path = Path("/")) -> float:
+    """Return the lowest quota of the process's control group and its ancestors, in cores, or infinity."""
+    quotas = [math.inf]
+    with contextlib.suppress(FileNotFoundError):  # a kernel without control groups
+        for line in (root / "proc/self/cgroup").read_text().splitlines():
+            _, controllers, group = line.split(":", 2)
+            if controllers and "cpu" not in controllers.split(","):
+                continue
+            file_names = ("cpu.cfs_quota_us", "cpu.cfs_period_us") if controllers else ("cpu.max",)
+            path = Path(group.lstrip("/"))
+            for ancestor in (path, *path.parents):
+                directory = root / "sys/fs/cgroup" / controllers / ancestor
+                with contextlib.suppress(OSError):  # a container mounts its own group as the root
+                    quota, period = " ".join((directory / name).read_text() for name in file_names).split()
+                    if quota.isdigit():
+                        quotas.append(int(quota) / int(period))
+    return min(quotas)
 
 
 def _initialize_worker(function: Callable[[Any], Any], jobs: Sequence[Any]) -> None:

@@ -16,6 +16,22 @@ _WRITER_SETTINGS = f"""
 """
 
 
+def require_sqlite(min_version: tuple[int, int], user: str, *, needs_json: bool = False) -> None:
+    """Raise unless the library can run the statements of `user`."""
+    is_supported = sqlite3.sqlite_version_info >= min_version
+    if needs_json:
+        try:
+            with contextlib.closing(sqlite3.connect(":memory:")) as connection:
+                connection.execute("SELECT json('1')")
+        except sqlite3.OperationalError:
+            is_supported = False
+    if not is_supported:
+        raise InvalidInputError(
+            f"{user} needs SQLite {min_version[0]}.{min_version[1]} or later{' with JSON functions' * needs_json}, but "
+            f"this Python uses SQLite {sqlite3.sqlite_version}; install a Python with a newer library"
+        )
+
+
 @contextlib.contextmanager
 def translate_errors(subject: object) -> Iterator[None]:
     """A full or failing disk is UnavailableError, so that the process is restarted. A damaged file is invalid input."""

@@ -1,24 +1,21 @@
 """The feed service's SQLite file: its schema, its format version, and copies of it."""
 
 import contextlib
-import fcntl
 import functools
 import logging
-import os
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
-from dpsplit.common import sqlite_files
-from dpsplit.common.errors import ConflictError, InvalidInputError, UnavailableError
-from dpsplit.common.files import create_private_directory, inherit_directory_owner, synchronize_directory
-from dpsplit.common.sqlite_support import require_sqlite
+from dpsplit.common import files, sqlite_files
+from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.feed import migration
 
 FILE_NAME = "feed.sqlite"
 FORMAT_VERSION = 2
 DELETION_STEP_ROW_COUNT = 2000  # per table and maintenance pass
 _APPLICATION_ID = int.from_bytes(b"dpfd")
+_SERVICE = "a running feed service"
 _SUBJECT = "the feed's database"
 # Tables that exist already are those of format version 1, which `migration` has not set aside.
 _SCHEMA = f"""
@@ -79,9 +76,9 @@ def open_reader(path: Path) -> Iterator[sqlite3.Connection]:
 @contextlib.contextmanager
 def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
     """Yield the only writing connection, after creating a missing database or upgrading an old one."""
-    require_sqlite((3, 35), "the feed service", needs_json=True)
-    create_private_directory(path.parent)
-    with _lock_directory(path.parent):
+    sqlite_files.require_sqlite((3, 35), "the feed service", needs_json=True)
+    files.create_private_directory(path.parent)
+    with files.lock_directory(path.parent, _SERVICE):
         path.touch(0o600)
         connection, format_version = _connect(path)
         with contextlib.closing(connection):
@@ -114,8 +111,8 @@ def write_backup(path: Path, backup_path: Path) -> None:
 
 def restore_backup(path: Path, backup_path: Path) -> None:
     """Install a backup. An existing database is never replaced."""
-    create_private_directory(path.parent)
-    with _lock_directory(path.parent):
+    files.create_private_directory(path.parent)
+    with files.lock_directory(path.parent, _SERVICE):
         if existing_paths := sorted(path.parent.glob(f"{path.name}*")):
             raise InvalidInputError(f"{existing_paths[0]} exists; move the directory {path.parent} away first")
         _copy_database(backup_path, path)
@@ -124,30 +121,8 @@ def restore_backup(path: Path, backup_path: Path) -> None:
 def _copy_database(source_path: Path, target_path: Path) -> None:
     if not (source_path.is_file() and source_path.stat().st_size):
         raise InvalidInputError(f"{source_path}: expected a feed service's database, got no file or an empty one")
-    temporary_path = target_path.with_name(f".{target_path.name}.partial")
-    with contextlib.closing(_connect(source_path)[0]) as source:
-        try:
-            temporary_path.unlink(missing_ok=True)
-            temporary_path.touch(mode=0o600)
-            with sqlite_files.translate_errors(target_path):
-                source.execute("VACUUM INTO ?", [temporary_path.resolve().as_uri()])
-            with temporary_path.open("rb") as file:
-                os.fsync(file.fileno())
-            inherit_directory_owner(temporary_path)
-            temporary_path.replace(target_path)
-        finally:
-            temporary_path.unlink(missing_ok=True)
-    synchronize_directory(target_path.parent)
-
-
-@contextlib.contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise ConflictError(f"{directory} is in use by a running feed service") from error
-        yield
-    finally:
-        os.close(descriptor)
+    with contextlib.closing(_connect(source_path)[0]) as source, files.open_file_atomically(target_path):
+        temporary_path = files.get_temporary_path(target_path)
+        with sqlite_files.translate_errors(target_path):
+            source.execute("VACUUM INTO ?", [temporary_path.resolve().as_uri()])
+        files.inherit_directory_owner(temporary_path)

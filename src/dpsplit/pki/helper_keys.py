@@ -14,7 +14,7 @@ from dpsplit.configuration.rounds import parse_public_keys
 from dpsplit.pki.authority import Authority, encode_tls_key, generate_tls_key
 from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.identity import Role
-from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
+from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, create_database
 from dpsplit.transport.credentials import KEY_FILE_NAME, ROLE_KEY_FILE_NAME
 
 

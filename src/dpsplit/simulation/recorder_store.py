@@ -21,11 +21,11 @@ _MAX_PAGE_ENTRY_COUNT = 16
 def describe_store_call(method_name: str, request: bytes, response: bytes, started_at_s: float) -> StoreAnswered | None:
     """Return None for a call of another server, and for one that shows nothing about any key."""
     if method_name == GET_ENTRIES.name:
-        keys = decode_message(request, GET_ENTRIES.request_type).keys
+        keys = decode_message(request, GET_ENTRIES.request_type)
         entries = dict(zip(keys, decode_message(response, GET_ENTRIES.response_type), strict=True))
         accesses = [_describe_read(key, entry) for key, entry in entries.items()]
     elif method_name == COMMIT_TRANSACTIONS.name:
-        transactions = decode_message(request, COMMIT_TRANSACTIONS.request_type).transactions
+        transactions = decode_message(request, COMMIT_TRANSACTIONS.request_type)
         revisions = decode_message(response, COMMIT_TRANSACTIONS.response_type)
         accesses = [
             access

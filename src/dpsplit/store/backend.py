@@ -30,5 +30,3 @@ class Backend(Protocol):
 
     async def check_health(self) -> None:
         """Raise UnavailableError if writes fail or stall."""
-
-    async def close(self) -> None: ...

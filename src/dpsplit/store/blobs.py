@@ -17,22 +17,19 @@ def get_blob_prefix(prefix: str, digest: bytes) -> str:
     return f"{prefix}{digest.hex()}/"
 
 
-def split_blob(prefix: str, content: bytes) -> dict[str, bytes]:
-    """Return the chunks of `content` by key. A key ends with the chunk's index and the chunk count."""
-    blob_prefix = get_blob_prefix(prefix, hashlib.sha256(content).digest())
-    offsets = range(0, max(len(content), 1), MAX_VALUE_BYTES)
-    return {
-        f"{blob_prefix}{index:06d}-{len(offsets)}": content[offset : offset + MAX_VALUE_BYTES]
-        for index, offset in enumerate(offsets)
-    }
-
-
 async def put_blob(store: Store, prefix: str, content: bytes) -> bytes:
-    """Store `content` durably under `prefix`, such as "models/blobs/", and return its digest. Idempotent."""
-    chunks = list(split_blob(prefix, content).items())
+    """Store `content` durably under `prefix`, such as "models/blobs/", and return its digest. Idempotent.
+
+    A chunk's key ends with its index and the chunk count.
+    """
+    digest, offsets = hashlib.sha256(content).digest(), range(0, max(len(content), 1), MAX_VALUE_BYTES)
+    chunks = [
+        (f"{get_blob_prefix(prefix, digest)}{index:06d}-{len(offsets)}", content[offset : offset + MAX_VALUE_BYTES])
+        for index, offset in enumerate(offsets)
+    ]
     for start in range(0, len(chunks), _TRANSACTION_CHUNK_COUNT):
         await store.commit_transaction(Transaction({}, dict(chunks[start : start + _TRANSACTION_CHUNK_COUNT])))
-    return hashlib.sha256(content).digest()
+    return digest
 
 
 async def get_blob(store: Store, prefix: str, digest: bytes) -> bytes:

@@ -82,7 +82,6 @@ class StoreClient:
     async def close(self) -> None:
         await self._get_batcher.close()
         await self._commit_batcher.close()
-        await self.backend.close()
 
 
 def connect_store(runtime: Runtime, *, min_batch_interval_s: float = 0.0) -> StoreClient:

@@ -23,15 +23,9 @@ _FAILOVER_TIMEOUT_S = 1.0
 _READ_RETRY_PERIOD_S = 2.5
 _RETRY_DELAY_S = 0.05
 _MIN_BYTES_PER_S = 2**20
-_BATCH_LIMIT = Meta(max_length=MAX_BATCH_ITEM_COUNT)
 
-
-class GetRequest(NamedTuple):
-    keys: Annotated[list[str], _BATCH_LIMIT]
-
-
-class CommitRequest(NamedTuple):
-    transactions: Annotated[list[Transaction], _BATCH_LIMIT]
+_Keys = Annotated[list[str], Meta(max_length=MAX_BATCH_ITEM_COUNT)]
+_Transactions = Annotated[list[Transaction], Meta(max_length=MAX_BATCH_ITEM_COUNT)]
 
 
 class ScanRequest(NamedTuple):
@@ -40,13 +34,9 @@ class ScanRequest(NamedTuple):
     snapshot_id: Annotated[int, Meta(ge=NO_SNAPSHOT, le=2**63 - 1)]
 
 
-class RollbackReport(NamedTuple):
-    evidence: str
-
-
 GET_ENTRIES = Method(
     "store_get",
-    GetRequest,
+    _Keys,
     list[Entry | None],
     _CLIENT_ROLES,
     max_request_bytes=MAX_BATCH_ITEM_COUNT * (MAX_KEY_BYTES + 8),
@@ -54,13 +44,13 @@ GET_ENTRIES = Method(
 )
 COMMIT_TRANSACTIONS = Method(
     "store_commit",
-    CommitRequest,
+    _Transactions,
     list[int | None],
     _CLIENT_ROLES,
     max_request_bytes=2 * TARGET_BATCH_BYTES + MAX_TRANSACTION_KEY_COUNT * _MAX_ENTRY_BYTES,
 )
 SCAN_PAGE = Method("store_scan", ScanRequest, Page, _CLIENT_ROLES, max_response_bytes=2 * TARGET_BATCH_BYTES)
-REPORT_ROLLBACK = Method("store_report_rollback", RollbackReport, Empty, [Role.ACCOUNTANT, Role.OPERATOR])
+REPORT_ROLLBACK = Method("store_report_rollback", str, Empty, [Role.ACCOUNTANT, Role.OPERATOR])  # takes the evidence
 
 
 class RemoteBackend:
@@ -81,27 +71,24 @@ class RemoteBackend:
         return len(self._endpoints) > 1
 
     async def get_entries(self, keys: list[str]) -> list[Entry | None]:
-        return await self._read_from_any_member(GET_ENTRIES, GetRequest(keys))
+        return await self._read_from_any_member(GET_ENTRIES, keys)
 
     async def commit_transactions(self, transactions: list[Transaction]) -> list[int | None]:
         if self._is_replicated and not self._is_member_confirmed:
             await self.get_entries([])
         encodable = [Transaction(dict(t.expected_revisions), dict(t.puts), list(t.deletes)) for t in transactions]
         size_bytes = sum(len(value) for transaction in transactions for value in transaction.puts.values())
-        return await self._call_member(COMMIT_TRANSACTIONS, CommitRequest(encodable), size_bytes)
+        return await self._call_member(COMMIT_TRANSACTIONS, encodable, size_bytes)
 
     async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
         request = ScanRequest(prefix, after_key, snapshot_id)
         return await self._read_from_any_member(SCAN_PAGE, request, TARGET_BATCH_BYTES)
 
     async def report_rollback(self, evidence: str) -> None:
-        await self._read_from_any_member(REPORT_ROLLBACK, RollbackReport(evidence))
+        await self._read_from_any_member(REPORT_ROLLBACK, evidence)
 
     async def check_health(self) -> None:
         await self.commit_transactions([])
-
-    async def close(self) -> None:
-        """The connections belong to the runtime's client."""
 
     async def _read_from_any_member(
         self, method: Method[RequestT, ResponseT], request: RequestT, size_bytes: int = 0

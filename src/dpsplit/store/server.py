@@ -15,8 +15,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.etcd.directory import MemberDirectory, MemberState
 from dpsplit.store.rollback import Witness, get_witness_path
 from dpsplit.store.service import StoreService
-from dpsplit.store.sqlite_backend import SqliteBackend
-from dpsplit.store.sqlite_database import DATABASE_FILE_NAME, create_database
+from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, SqliteBackend, create_database
 from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.listener import open_listener
 from dpsplit.transport.rpc_server import serve_methods
@@ -89,13 +88,10 @@ def _list_state_paths(directory: Path) -> list[Path]:
 
 
 async def _run_sqlite_server(runtime: Runtime) -> None:
-    backend = SqliteBackend(runtime.data_directory / DATABASE_FILE_NAME)
-    try:
+    async with contextlib.aclosing(SqliteBackend(runtime.data_directory / DATABASE_FILE_NAME)) as backend:
         with contextlib.closing(Witness(get_witness_path(runtime.configuration, runtime.name))) as witness:
             service = StoreService(backend, runtime, witness)
             await service.check_witness()
             async with serve_methods(runtime, service.handlers, check_health=service.check_health):
                 runtime.emit_event(Ready())
                 await service.write_heartbeats()
-    finally:
-        await backend.close()

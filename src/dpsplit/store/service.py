@@ -14,14 +14,7 @@ from dpsplit.protocol.messages import Empty
 from dpsplit.store import access, remote_backend
 from dpsplit.store.backend import Backend, Page
 from dpsplit.store.client import StoreClient
-from dpsplit.store.interface import (
-    ABSENT_REVISION,
-    COMPLETE_KEY,
-    MIN_VERSION_KEY,
-    ROLLBACK_KEY,
-    Entry,
-    Transaction,
-)
+from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, MIN_VERSION_KEY, ROLLBACK_KEY, Entry, Transaction
 from dpsplit.store.records import decode_record
 from dpsplit.store.rollback import UPTIME_KEY, Uptime, Witness, describe_rollback, record_heartbeat
 from dpsplit.store.statement_records import HEADER_KEY, POLICY_PREFIX, decode_statement
@@ -62,7 +55,8 @@ class StoreService:
         [revision] = await self._backend.commit_transactions([Transaction({})])
         position = (self._restore_version, revision or ABSENT_REVISION)
         if self._witness and not self._refusal and position < self._witness.position:
-            await self._mark_rollback(f"it lacks the last write that {self._witness.path} records")
+            evidence = f"it lacks the last write that {self._witness.path} records"
+            await self._report_rollback(self._runtime.credentials.identity, evidence)
         elif self._refusal:
             _logger.warning("%s", self._refusal)
 
@@ -135,25 +129,23 @@ class StoreService:
         if self._refusal and caller.role is not Role.OPERATOR:
             raise UnavailableError(self._refusal)
 
-    async def _get_entries(self, caller: Identity, request: remote_backend.GetRequest) -> Sequence[Entry | None]:
-        for key in request.keys:
+    async def _get_entries(self, caller: Identity, keys: list[str]) -> Sequence[Entry | None]:
+        for key in keys:
             access.check_key(caller.role, key)
         await self._check_caller(caller)
-        return await self._backend.get_entries(request.keys)
+        return await self._backend.get_entries(keys)
 
-    async def _commit_transactions(
-        self, caller: Identity, request: remote_backend.CommitRequest
-    ) -> Sequence[int | None]:
-        for transaction in request.transactions:
+    async def _commit_transactions(self, caller: Identity, transactions: list[Transaction]) -> Sequence[int | None]:
+        for transaction in transactions:
             access.check_transaction(caller.role, transaction)
         await self._check_caller(caller)
-        if self.space_problem and caller.role is not Role.OPERATOR and any(item.puts for item in request.transactions):
+        if self.space_problem and caller.role is not Role.OPERATOR and any(item.puts for item in transactions):
             raise UnavailableError(self.space_problem)
         witness = None if self._refusal else self._witness
-        revisions = await self._backend.commit_transactions(request.transactions)
+        revisions = await self._backend.commit_transactions(transactions)
         if witness:
             witness.record_position((self._restore_version, max(filter(None, revisions), default=0)))
-        if caller.role is Role.OPERATOR and any(HEADER_KEY in item.puts for item in request.transactions):
+        if caller.role is Role.OPERATOR and any(HEADER_KEY in item.puts for item in transactions):
             self._invalidate_state()
         return revisions
 
@@ -162,16 +154,13 @@ class StoreService:
         await self._check_caller(caller)
         return await self._backend.scan_page(*request)
 
-    async def _report_rollback(self, caller: Identity, request: remote_backend.RollbackReport) -> Empty:
-        await self._mark_rollback(request.evidence)
-        return Empty()
-
-    async def _mark_rollback(self, evidence: str) -> None:
+    async def _report_rollback(self, caller: Identity, evidence: str) -> Empty:
         """The first evidence stays."""
         transaction = Transaction({ROLLBACK_KEY: ABSENT_REVISION}, {ROLLBACK_KEY: evidence.encode()})
         if await self._backend.commit_transactions([transaction]) != [None]:
             _logger.error("%s", describe_rollback(evidence))
         self._invalidate_state()
+        return Empty()
 
 
 def _describe_refusal(completion: Entry | None, rollback: Entry | None) -> str:

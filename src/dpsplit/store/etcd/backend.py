@@ -55,7 +55,7 @@ class EtcdBackend:
             # Before 3.4.32, a crash during compaction can lose a latest revision that holds only deletions.
             request.success.add().request_put.key = PROBE_KEY
         process = self._get_process()
-        response = await process.call_method(process.key_value_stub.Txn, request)
+        response = await process.send_request(request)
         await self._make_durable(process, response.header, response.header.revision)
         results = response.responses[: len(transactions)]
         return [response.header.revision if result.response_txn.succeeded else None for result in results]
@@ -77,7 +77,7 @@ class EtcdBackend:
             request = rpc.RangeRequest(
                 key=start_key, range_end=range_end, limit=_RANGE_KEY_COUNTS[range_index], revision=snapshot_id
             )
-            response = await process.call_method(process.key_value_stub.Range, request)
+            response = await process.send_request(request)
             if response.count > 4 * _BOUNDARY_INTERVAL:
                 await self._read_boundaries(process, request, response.count)
             for item in response.kvs:
@@ -92,9 +92,6 @@ class EtcdBackend:
 
     async def check_health(self) -> None:
         await self.get_entries([])
-
-    async def close(self) -> None:
-        """The process belongs to the supervisor."""
 
     async def _make_durable(self, process: EtcdProcess, header: Any, revision: int) -> None:
         """Return once two disks know that `revision`, which the response with `header` shows, is committed."""
@@ -111,7 +108,7 @@ class EtcdBackend:
     async def _read_boundaries(self, process: EtcdProcess, request: Any, key_count: int) -> None:
         """Divide the start of the range of `request`, which has `key_count` keys."""
         request.keys_only, request.limit = True, min(_BOUNDARY_INTERVAL * _BOUNDARY_COUNT, key_count // 2)
-        items = (await process.call_method(process.key_value_stub.Range, request)).kvs
+        items = (await process.send_request(request)).kvs
         new_keys = (item.key for item in items[_BOUNDARY_INTERVAL::_BOUNDARY_INTERVAL])
         self._boundary_keys = sorted({*self._boundary_keys, *new_keys})
 
@@ -120,13 +117,13 @@ class EtcdBackend:
 async def announce_promotion(process: EtcdProcess, member_id: int) -> AsyncIterator[None]:
     """Mark the part of the log in which `member_id` may be promoted. After an error, the mark stays."""
     value = b"%d" % member_id
-    await process.call_method(process.key_value_stub.Put, rpc.PutRequest(key=_PROMOTION_KEY, value=value))
+    await process.send_request(rpc.PutRequest(key=_PROMOTION_KEY, value=value))
     yield
     request = rpc.TxnRequest()
     request.compare.add(key=_PROMOTION_KEY, target=rpc.Compare.VALUE, result=rpc.Compare.EQUAL, value=value)
     request.success.add().request_delete_range.key = _PROMOTION_KEY
     request.success.add().request_put.key = PROBE_KEY
-    await process.call_method(process.key_value_stub.Txn, request)
+    await process.send_request(request)
 
 
 async def read_through_log(process: EtcdProcess, keys: list[bytes]) -> Any:
@@ -139,7 +136,7 @@ async def read_through_log(process: EtcdProcess, keys: list[bytes]) -> Any:
         request.success.add().request_range.key = key
     # Without a comparison this branch never runs, but etcd classifies the transaction as a write.
     request.failure.add().request_delete_range.key = PROBE_KEY
-    return await process.call_method(process.key_value_stub.Txn, request)
+    return await process.send_request(request)
 
 
 def _encode_transaction(transaction: Transaction, request: Any) -> None:

@@ -1,17 +1,14 @@
 """The data directory of an etcd member."""
 
-import contextlib
-import fcntl
-import os
 import shutil
-from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.common.files import read_small_file, synchronize_directory, write_file_atomically
+from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.files import lock_directory, read_small_file, synchronize_directory, write_file_atomically
 from dpsplit.store.etcd.messages import Phase
 from dpsplit.store.etcd.versions import Version
 
@@ -38,20 +35,10 @@ class MemberDirectory:
         self.kept_path = path / "etcd-kept"
         self._state_path = path / "member.json"
 
-    @contextlib.contextmanager
-    def hold_lock(self) -> Iterator[int]:
-        """Yield a locked descriptor of the directory. A child that inherits it holds the lock until it exits."""
+    def hold_lock(self) -> AbstractContextManager[int]:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.path.chmod(0o700)  # the permissions of this directory protect etcd's Unix sockets
-        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
-        try:
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise DpsplitError(f"{self.path}: another supervisor or etcd process uses this directory") from None
-            yield descriptor
-        finally:
-            os.close(descriptor)
+        return lock_directory(self.path, "another supervisor or etcd process")
 
     def read_state(self) -> MemberState:
         try:

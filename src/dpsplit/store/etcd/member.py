@@ -76,8 +76,8 @@ class LocalMember:
         used_bytes, quota_bytes = 0, self._runtime.configuration.store.quota_mib * 2**20
         with contextlib.suppress(UnavailableError):
             members = await process.list_members()
-            await _confirm_quorum(process)
-            status = await process.call_method(process.maintenance_stub.Status, rpc.StatusRequest(), _PROBE_TIMEOUT_S)
+            await process.send_request(rpc.RangeRequest(key=PROBE_KEY), _PROBE_TIMEOUT_S)  # needs a voter and a quorum
+            status = await process.send_request(rpc.StatusRequest(), _PROBE_TIMEOUT_S)
             has_quorum, is_leader, used_bytes = True, status.leader == status.header.member_id, status.dbSizeInUse
         if has_quorum and run_id == self.run_id:
             self.learner_id, self._exit_message = None, ""
@@ -144,7 +144,7 @@ class LocalMember:
 
     async def compact_member(self, caller: Identity, _: Empty) -> int:
         await compact_database(process := self.get_serving_process())
-        return (await process.call_method(process.maintenance_stub.Status, rpc.StatusRequest())).dbSizeInUse
+        return (await process.send_request(rpc.StatusRequest())).dbSizeInUse
 
     async def start_voter(self, caller: Identity, request: messages.StartRequest) -> Empty:
         """Start a cluster of this member alone. It serves once another member has become a voter."""
@@ -162,7 +162,7 @@ class LocalMember:
                     raise ConflictError(f"the disk of {self._runtime.name} is at {position}, not {request.position}")
                 await clear_space_alarms(process)
                 epoch_put = rpc.PutRequest(key=EPOCH_KEY, value=b"%d" % max(request.epoch, position.epoch + 1))
-                await process.call_method(process.key_value_stub.Put, epoch_put)
+                await process.send_request(epoch_put)
                 await self._correct_peer_url(process)
             except BaseException:
                 await process.stop()
@@ -195,11 +195,9 @@ class LocalMember:
                 raise ConflictError("another learner is joining")
             for member in members:
                 if member.is_learner or member.peer_url == peer_url:
-                    removal = rpc.MemberRemoveRequest(ID=member.member_id)
-                    await process.call_method(process.cluster_stub.MemberRemove, removal)
+                    await process.send_request(rpc.MemberRemoveRequest(ID=member.member_id))
                     self._runtime.emit_event(events.MemberRemoved())
-            addition = rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
-            response = await process.call_method(process.cluster_stub.MemberAdd, addition)
+            response = await process.send_request(rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True))
             self._admission_ends_at_s = time.monotonic() + _ADMISSION_PERIOD_S
             self._runtime.emit_event(events.LearnerAdded())
             return messages.AdmitResponse(response.member.ID, await process.list_members())
@@ -208,8 +206,7 @@ class LocalMember:
         async with self._membership_lock:
             process = self._get_process(request.run_id)
             async with announce_promotion(process, request.member_id):
-                promotion = rpc.MemberPromoteRequest(ID=request.member_id)
-                await process.call_method(process.cluster_stub.MemberPromote, promotion)
+                await process.send_request(rpc.MemberPromoteRequest(ID=request.member_id))
                 self._runtime.emit_event(events.LearnerPromoted())
         return Empty()
 
@@ -243,12 +240,9 @@ class LocalMember:
         peer_url = self._peer_urls[self._runtime.name]
         for member in sorted(await process.list_members(), key=lambda member: not member.is_learner):
             if member.is_learner and member.peer_url == peer_url:  # etcd keeps the learners of a copied snapshot
-                await process.call_method(
-                    process.cluster_stub.MemberRemove, rpc.MemberRemoveRequest(ID=member.member_id)
-                )
+                await process.send_request(rpc.MemberRemoveRequest(ID=member.member_id))
             elif not member.is_learner and member.peer_url != peer_url:
-                update = rpc.MemberUpdateRequest(ID=member.member_id, peerURLs=[peer_url])
-                await process.call_method(process.cluster_stub.MemberUpdate, update)
+                await process.send_request(rpc.MemberUpdateRequest(ID=member.member_id, peerURLs=[peer_url]))
 
     def _get_process(self, run_id: int) -> EtcdProcess:
         if self._process is None or run_id != self.run_id:
@@ -261,8 +255,3 @@ class LocalMember:
             if self._process is not None or run_id != self.run_id:
                 raise ConflictError(f"the etcd member {self._runtime.name} changed state since the request was made")
             yield
-
-
-async def _confirm_quorum(process: EtcdProcess) -> None:
-    """Make a linearizable read, which a learner refuses."""
-    await process.call_method(process.key_value_stub.Range, rpc.RangeRequest(key=PROBE_KEY), _PROBE_TIMEOUT_S)

@@ -112,23 +112,20 @@ class EtcdProcess:
         # A socket address has at most 107 bytes, which the directory's own path may exceed.
         socket_directory = f"/proc/self/fd/{lock_descriptor}"
         self._channel = grpc.aio.insecure_channel(f"unix:{socket_directory}/{_CLIENT_SOCKET_NAME}", _CHANNEL_OPTIONS)
-        self.key_value_stub = rpc.KVStub(self._channel)
-        self.cluster_stub = rpc.ClusterStub(self._channel)
-        self.maintenance_stub = rpc.MaintenanceStub(self._channel)
+        stubs = rpc.KVStub(self._channel), rpc.ClusterStub(self._channel), rpc.MaintenanceStub(self._channel)
+        self._methods = {f"{name}Request": method for stub in stubs for name, method in vars(stub).items()}
+        self._methods["CompactionRequest"] = self._methods["CompactRequest"]
         self._is_stopped = False
 
     def get_exit_status(self) -> int | None:
         return self._process.poll()
 
-    async def call_method(
-        self, stub_method: Any, request: Any, timeout_s: float = _CALL_TIMEOUT_S, *, needs_leader: bool = True
-    ) -> Any:
-        """Call a method of one of the stubs. With `needs_leader`, it fails at once while the member has no leader."""
+    async def send_request(self, request: Any, timeout_s: float = _CALL_TIMEOUT_S, *, needs_leader: bool = True) -> Any:
+        """Call the method that takes this type of request. With `needs_leader`, it fails at once without a leader."""
         self._check_running()
+        metadata = _REQUIRE_LEADER_METADATA if needs_leader else ()
         try:
-            return await stub_method(
-                request, timeout=timeout_s, metadata=_REQUIRE_LEADER_METADATA if needs_leader else ()
-            )
+            return await self._methods[type(request).__name__](request, timeout=timeout_s, metadata=metadata)
         except grpc.aio.AioRpcError as error:
             raise UnavailableError(f"etcd: {error.details()}") from error
         except asyncio.CancelledError:
@@ -139,9 +136,7 @@ class EtcdProcess:
 
     async def list_members(self) -> tuple[Member, ...]:
         """Return the configuration that this voter has applied. This needs no quorum."""
-        response = await self.call_method(
-            self.cluster_stub.MemberList, rpc.MemberListRequest(), _MEMBER_LIST_TIMEOUT_S, needs_leader=False
-        )
+        response = await self.send_request(rpc.MemberListRequest(), _MEMBER_LIST_TIMEOUT_S, needs_leader=False)
         return tuple(sorted(Member(member.ID, member.peerURLs[0], member.isLearner) for member in response.members))
 
     async def stop(self) -> None:

@@ -14,17 +14,17 @@ COMPACTION_TIMEOUT_S = 600.0
 
 async def clear_space_alarms(process: EtcdProcess) -> None:
     """End the read-only state in which the quota of an earlier release may have left the database."""
-    response = await process.call_method(process.maintenance_stub.Alarm, rpc.AlarmRequest(action=rpc.AlarmRequest.GET))
+    response = await process.send_request(rpc.AlarmRequest(action=rpc.AlarmRequest.GET))
     for alarm in response.alarms:
         if alarm.alarm == rpc.AlarmType.NOSPACE:
             request = rpc.AlarmRequest(action=rpc.AlarmRequest.DEACTIVATE, memberID=alarm.memberID, alarm=alarm.alarm)
-            await process.call_method(process.maintenance_stub.Alarm, request)
+            await process.send_request(request)
 
 
 async def compact_database(process: EtcdProcess) -> None:
     """Drop every superseded value, and shrink this member's file. The member answers no request meanwhile."""
     # The write gives a revision that no earlier compaction has reached.
-    response = await process.call_method(process.key_value_stub.Put, rpc.PutRequest(key=PROBE_KEY))
+    response = await process.send_request(rpc.PutRequest(key=PROBE_KEY))
     request = rpc.CompactionRequest(revision=response.header.revision, physical=True)
-    await process.call_method(process.key_value_stub.Compact, request, COMPACTION_TIMEOUT_S)
-    await process.call_method(process.maintenance_stub.Defragment, rpc.DefragmentRequest(), COMPACTION_TIMEOUT_S)
+    await process.send_request(request, COMPACTION_TIMEOUT_S)
+    await process.send_request(rpc.DefragmentRequest(), COMPACTION_TIMEOUT_S)
