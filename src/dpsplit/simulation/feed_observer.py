@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct
 
-from dpsplit.clients.feed_client import call_any_service, call_feed_service
+from dpsplit.clients.feed_client import call_any_service
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.tasks import run_concurrently
@@ -87,13 +87,18 @@ class FeedObserver:
         write_file_atomically(history_directory / FILE_NAME, encode_message(self._observations))
 
     async def _follow_frames(self, device_id: str) -> None:
-        request = ReadFramesRequest(device_id)
+        """After a change of service, the first answer may repeat recent frames, which `FeedReader` drops too."""
+        request, observations, last_service = ReadFramesRequest(device_id), self._observations[device_id], None
         while True:
             with contextlib.suppress(UnavailableError):
-                response = await call_feed_service(self._operator, READ_FRAMES, request, timeout_s=DEFAULT_TIMEOUT_S)
+                service, response = await call_any_service(
+                    self._operator, READ_FRAMES, request, timeout_s=DEFAULT_TIMEOUT_S
+                )
+                replayed_keys = set(observations.frames if service != last_service else ())
                 for frame in response.frames:
-                    self._observations[device_id].add_frame(frame)
-                request = ReadFramesRequest(device_id, response.cursor)
+                    if (frame.incarnation, frame.sequence) not in replayed_keys:
+                        observations.add_frame(frame)
+                request, last_service = ReadFramesRequest(device_id, response.cursor), service
             await asyncio.sleep(_FRAME_POLL_INTERVAL_S)
 
     async def _follow_counts(self, device_id: str) -> None:
