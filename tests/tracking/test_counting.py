@@ -179,6 +179,25 @@ def test_car_whose_track_rebounds_as_it_leaves_crosses_a_line_at_the_border(rebo
     assert len(counter.count_frames(TrackedFrames(frames, tracks)).crossings) == expected_count
 
 
+def test_hidden_person_who_returns_apart_from_the_companion_is_counted_once():
+    """Track 1 ends beside track 0, and returns 60 pixels below it before both cross the line."""
+    rows = [
+        (index, slot, 20 + 2 * index + 4 * slot, 60 + 60 * (slot == 1 and index > 30))
+        for index in range(80)
+        for slot in (0, 1)
+        if slot == 0 or not 25 <= index < 40
+    ]
+    frame_indexes, slots, lefts, tops = np.transpose(rows)
+    frames, tracks = np.zeros(80, FRAME_DTYPE), np.zeros(len(rows), TRACK_ROW_DTYPE)
+    frames["timestamp_ms"], frames["track_count"] = np.arange(80) * 1000 // 15, np.bincount(frame_indexes)
+    frames["track_start"] = frames["track_count"].cumsum() - frames["track_count"]
+    tracks["slot"], tracks["track_id"], tracks["score"], tracks["velocity"] = slots, slots, 0.9, (30, 0)
+    tracks["box"] = np.transpose([lefts, tops, lefts + 12, tops + 28])
+    counter = TrackCounter(1)
+    counter.set_layout(0, CameraLayout((Line("middle", ((0.6, 1), (0.6, 0))),)), FULL_PICTURE)
+    assert sorted(counter.count_frames(TrackedFrames(frames, tracks)).crossings["track_id"]) == [0, 1]
+
+
 def count_repeated_scene(segments, size):
     """Return the forward and backward crossings in `REPETITION_COUNT` repetitions of a scene of 10 s."""
     observations = observe_trajectories([build_trajectory(*segment, size=size) for segment in segments], 10, fps=10)

@@ -337,7 +337,8 @@ def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_
             _follow_track(path, layout, track, is_new, frame.timestamp_ms)
             if path.is_counted and not was_present:  # a hidden person may have reappeared
                 for other in paths:
-                    other.hidden_bits *= not (other.hidden_bits and _are_adjacent(path, other))
+                    if other.hidden_bits and (other.hidden_track_id == path.track_id or _are_adjacent(path, other)):
+                        other.hidden_bits = 0
             count += _settle_crossings(path, layout, _MARGIN, tracked.frames, frame_index, rows[count:])
             if track.score >= _MIN_STEADY_SCORE:
                 _record_steady_box(path, layout, frame.timestamp_ms)
