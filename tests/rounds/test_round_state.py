@@ -71,7 +71,7 @@ class RoundMachine(RuleBasedStateMachine):
         def build_record(previous):
             round_number = previous.round_number + increment if previous else 1
             options = {"parameters": Signed(b"", b""), "closes_at_s": 0, "blob_digest": b"", "invited_count": 300}
-            return round_state.open_round(previous, round_number=round_number, **options)
+            return round_state.open_round(previous, round_state.RoundRecord(round_number, "open", **options))
 
         self.commit_record(index, build_record)
 

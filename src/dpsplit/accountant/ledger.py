@@ -7,7 +7,7 @@ Every transition is idempotent, so a caller that does not know whether a commit 
 from collections.abc import Mapping
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from dpsplit.common.errors import (
     BudgetExhaustedError,
@@ -112,14 +112,7 @@ class Account(Struct, frozen=True, kw_only=True):
 
 
 def create_account(device_id: str, key_digest: bytes, plan: BudgetPlan) -> Account:
-    return Account(
-        device_id=device_id,
-        key_digest=key_digest,
-        feature_budget=plan.feature_budget,
-        training_budget=plan.training_budget,
-        planned_frame_count=plan.planned_frame_count,
-        usage=plan.usage,
-    )
+    return Account(device_id=device_id, key_digest=key_digest, **asdict(plan))
 
 
 def check_device_key(account: Account, key_digest: bytes) -> None:

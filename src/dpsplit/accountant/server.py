@@ -9,7 +9,7 @@ import contextlib
 import gc
 import time
 from collections.abc import Awaitable, Callable
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, TypeVar
 
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.fleet_reader import FleetReader
@@ -45,11 +45,6 @@ _ValueT = TypeVar("_ValueT")
 class ChargeCommitted(Event, frozen=True):
     device_id: str
     kind: Literal["feature", "training"]
-
-
-class _AccountState(NamedTuple):
-    account: Account
-    is_lease_expired: bool
 
 
 async def run_accountant(runtime: Runtime) -> None:
@@ -113,8 +108,8 @@ class _Accountant:
             )
         account, is_lease_expired = await self._update_account(
             caller,
-            lambda state: ledger.open_incarnation(
-                state.account, request, is_lease_expired=state.is_lease_expired, restore_version=restore_version
+            lambda account, is_lease_expired: ledger.open_incarnation(
+                account, request, is_lease_expired=is_lease_expired, restore_version=restore_version
             ),
             stored_grant=request.stored_grant,
         )
@@ -129,7 +124,7 @@ class _Accountant:
     async def close_incarnation(
         self, caller: Identity, request: budget_messages.CloseIncarnationRequest
     ) -> messages.Empty:
-        await self._update_account(caller, lambda state: ledger.close_incarnation(state.account, request.incarnation))
+        await self._update_account(caller, lambda account, _: ledger.close_incarnation(account, request.incarnation))
         return messages.Empty()
 
     async def reserve_budget(
@@ -137,8 +132,8 @@ class _Accountant:
     ) -> budget_messages.ReserveBudgetResponse:
         account, _ = await self._update_account(
             caller,
-            lambda state: ledger.reserve_budget(
-                state.account, request, is_offloading_stopped=self._runtime.fleet.statement.is_offloading_stopped
+            lambda account, _: ledger.reserve_budget(
+                account, request, is_offloading_stopped=self._runtime.fleet.statement.is_offloading_stopped
             ),
             stored_grant=request.stored_grant,
             renews_lease=True,
@@ -173,8 +168,8 @@ class _Accountant:
             self._stored_round_number = await self._round_batcher.submit_item(None)
         await self._update_account(
             caller,
-            lambda state: ledger.charge_update(
-                state.account, receipt, cost=cost, stored_round_number=self._stored_round_number
+            lambda account, _: ledger.charge_update(
+                account, receipt, cost=cost, stored_round_number=self._stored_round_number
             ),
         )
         return self._signer.sign_statement(receipt)
@@ -208,12 +203,12 @@ class _Accountant:
     async def _update_account(
         self,
         caller: Identity,
-        transition: Callable[[_AccountState], Account],
+        transition: Callable[[Account, bool], Account],
         *,
         stored_grant: Signed | None = None,
         renews_lease: bool = False,
-    ) -> _AccountState:
-        """Return the state with the caller's account after `transition`, once that is durable."""
+    ) -> tuple[Account, bool]:
+        """Return `transition(account, is_lease_expired)` once that is durable, and whether the lease had expired."""
         key = records.get_account_key(caller.name)
         fleet = self._runtime.fleet
         await fleet.wait_until_current()
@@ -227,15 +222,15 @@ class _Accountant:
             if fleet.is_revoked(caller):  # the operator's write of the account is still to come
                 raise PermissionDeniedError(f"device {caller.name} is revoked")
             lease_s = max(account.lease_s, budget_messages.MIN_LEASE_S)
-            state = _AccountState(account, self._lease_clock.is_expired(entry.revision, lease_s=lease_s))
-            new_account = transition(state)
+            is_lease_expired = self._lease_clock.is_expired(entry.revision, lease_s=lease_s)
+            new_account = transition(account, is_lease_expired)
             if new_account == account and not renews_lease:
-                return state
+                return account, is_lease_expired
             if await self._store.commit_transaction(
                 Transaction({key: entry.revision}, {key: encode_message(new_account)})
             ):
                 self._report_charge(account, new_account)
-                return state._replace(account=new_account)
+                return new_account, is_lease_expired
         raise UnavailableError(f"the account of {caller.name} changed during {_MAX_COMMIT_ATTEMPT_COUNT} attempts")
 
     def _report_charge(self, account: Account, new_account: Account) -> None:

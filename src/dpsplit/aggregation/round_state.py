@@ -40,7 +40,7 @@ class RoundRecord(Struct, frozen=True):
     closes_at_s: float
     blob_digest: bytes
     invited_count: int
-    ordinal: int  # counts rounds, whereas a restore from a backup skips round numbers
+    ordinal: int = 1  # counts rounds, whereas a restore from a backup skips round numbers
     contributor_count: int = 0
     format_version: Literal[1, 2, 3] = 3
 
@@ -58,28 +58,14 @@ class FixedSum(Statement, frozen=True):
     rejected_ids: tuple[str, ...] = ()
 
 
-def open_round(
-    previous: RoundRecord | None,
-    *,
-    round_number: int,
-    parameters: Signed,
-    closes_at_s: float,
-    blob_digest: bytes,
-    invited_count: int,
-) -> RoundRecord:
-    if previous is not None:
-        _require_state(previous, "committed", "aborted")
-        if round_number <= previous.round_number:
-            raise ConflictError(f"round_number must exceed {previous.round_number}, got {round_number}")
-    return RoundRecord(
-        round_number,
-        "open",
-        parameters,
-        closes_at_s,
-        blob_digest,
-        invited_count,
-        previous.ordinal + 1 if previous else 1,
-    )
+def open_round(previous: RoundRecord | None, record: RoundRecord) -> RoundRecord:
+    """Return the open `record` as the successor of `previous`."""
+    if previous is None:
+        return record
+    _require_state(previous, "committed", "aborted")
+    if record.round_number <= previous.round_number:
+        raise ConflictError(f"round_number must exceed {previous.round_number}, got {record.round_number}")
+    return replace(record, ordinal=previous.ordinal + 1)
 
 
 def fix_manifest(record: RoundRecord, fixed_sum: FixedSum, blob_digest: bytes) -> RoundRecord:

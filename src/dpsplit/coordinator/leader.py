@@ -186,14 +186,15 @@ class Leader:
             noise_multiplier=plan.noise_multiplier,
             planned_count=len(plan.invited_ids),
         )
-        record = round_state.open_round(
-            previous.record if previous else None,
+        record = round_state.RoundRecord(
             round_number=parameters.round_number,
+            state="open",
             parameters=self._signer.sign_statement(parameters),
             closes_at_s=closes_at_s,
             blob_digest=await self._log.write_blob(parameters.round_number, encode_message(plan.invited_ids)),
             invited_count=len(plan.invited_ids),
         )
+        record = round_state.open_round(previous.record if previous else None, record)
         await self._log.commit_transition(previous, record)
         self._runtime.emit_event(
             events.RoundOpened(parameters.round_number, parameters=parameters, invited_count=record.invited_count)

@@ -59,11 +59,8 @@ def read_class_sets(connection: sqlite3.Connection) -> dict[int, tuple[str, ...]
 
 def read_hour(connection: sqlite3.Connection, request: HourRequest) -> HourPage:
     parameters = [request.hour, request.first_layout_id, _PAGE_LAYOUT_COUNT]
-    selection = (
-        _SELECT_ALL_LAYOUTS
-        if connection.execute(_HAS_UNARCHIVED_COUNTS, [request.hour]).fetchone()
-        else _SELECT_STORED_LAYOUTS
-    )
+    has_unarchived_counts = connection.execute(_HAS_UNARCHIVED_COUNTS, [request.hour]).fetchone()
+    selection = _SELECT_ALL_LAYOUTS if has_unarchived_counts else _SELECT_STORED_LAYOUTS
     query = f"SELECT layout_id, device_id, names FROM layouts WHERE layout_id IN ({selection} ORDER BY 1 LIMIT ?3)"
     layouts = {row[0]: row[1:] for row in connection.execute(query, parameters)}
     next_layout_id = max(layouts) + 1 if len(layouts) == _PAGE_LAYOUT_COUNT else None
@@ -87,9 +84,7 @@ def merge_hour(connection: sqlite3.Connection, writer: CountWriter, page: HourPa
     """Add a page to `copied_counts`. This never lowers a count, and repeating it changes nothing."""
     records = count_records.decompress_records([(camera.layout_id, camera.records) for camera in page.cameras])
     count_records.check_records(records["series"], records["total"], records["peak"])
-    if (records["minute"] // 60 != page.hour).any() or not set(records["class_set_id"].tolist()) <= set(
-        page.class_sets
-    ):
+    if (records["minute"] // 60 != page.hour).any() or set(records["class_set_id"].tolist()) - page.class_sets.keys():
         raise InvalidInputError(f"a page of hour {page.hour} has records of another hour, or of unknown classes")
     for class_set_id, class_names in page.class_sets.items():
         writer.add_class_set(class_set_id, class_names)

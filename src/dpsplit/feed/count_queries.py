@@ -82,9 +82,8 @@ def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict
         WHERE device_id IN (SELECT value FROM json_each(?))
     """
     layouts: dict[str, list[tuple[int, bytes, int]]] = {}
-    for device_id, is_current, layout_id, names in sorted(
-        json.loads(connection.execute(query, [json.dumps(device_ids)]).fetchone()[0])
-    ):
+    (text,) = connection.execute(query, [json.dumps(device_ids)]).fetchone()
+    for device_id, is_current, layout_id, names in sorted(json.loads(text)):
         layouts.setdefault(device_id, []).append((layout_id, bytes.fromhex(names), is_current))
     return layouts
 
@@ -110,15 +109,12 @@ def _build_plan(sources: tuple[_Source, ...], shape_name: str | None) -> _Plan:
 
 
 def _list_series(names: ShapeNames, class_names: tuple[str, ...]) -> Iterator[tuple[_SeriesKey, int]]:
-    for (line_index, line), (class_index, class_name) in itertools.product(
-        enumerate(names.lines), enumerate(class_names)
-    ):
+    classes = list(enumerate(class_names))
+    for (line_index, line), (class_index, class_name) in itertools.product(enumerate(names.lines), classes):
         for direction_index, direction in enumerate(DIRECTIONS):
             series = count_messages.get_line_series(line_index, class_index, direction_index)
             yield _SeriesKey("line", line, class_name, direction), series
-    for (zone_index, zone), (class_index, class_name) in itertools.product(
-        enumerate(names.zones), enumerate(class_names)
-    ):
+    for (zone_index, zone), (class_index, class_name) in itertools.product(enumerate(names.zones), classes):
         yield _SeriesKey("zone", zone, class_name, None), count_messages.get_zone_series(zone_index, class_index)
 
 

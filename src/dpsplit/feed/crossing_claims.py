@@ -90,10 +90,8 @@ class CrossingClaims:
             self._logged_count += len(claims)
 
     def _claim_stream(self, device_index: int, stream: np.void, crossings: NDArray[np.void]) -> list[bool]:
-        session, ranges = (
-            [int(stream[name]) for name in _SESSION_FIELDS],
-            crossings[["first_sequence", "sequence"]].tolist(),
-        )
+        session = [int(stream[name]) for name in _SESSION_FIELDS]
+        ranges = crossings[["first_sequence", "sequence"]].tolist()
         own_index, other_ranges = 0, []
         for index in (indexes := self._device_claims.setdefault(device_index, [])):
             _, *other_session, first, last, _ = self._claims[index].tolist()
@@ -110,17 +108,14 @@ class CrossingClaims:
             else:
                 indexes.append(own_index := self._add_claim())
             self._claims[own_index] = self._device_keys[device_index], *session, first, last, stream["minute"]
-            self._newest[device_index], self._other_ends[own_index] = (
-                own_index,
-                max([-1, *(end for _, end in other_ranges)]),
-            )
+            self._newest[device_index] = own_index
+            self._other_ends[own_index] = max((end for _, end in other_ranges), default=-1)
             self._changed_indexes.append(own_index)
         return is_duplicate
 
     def _add_claim(self) -> int:
         if self._count == len(self._claims):
-            self._claims, self._other_ends = (
-                np.resize(item, 2 * self._count) for item in (self._claims, self._other_ends)
-            )
+            self._claims = np.resize(self._claims, 2 * self._count)
+            self._other_ends = np.resize(self._other_ends, 2 * self._count)
         self._count += 1
         return self._count - 1

@@ -65,7 +65,7 @@ async def watch_servers(runtime: Runtime, thread: StateThread, catch_up: CatchUp
 async def _watch_server(
     runtime: Runtime, thread: StateThread, endpoint: Endpoint, is_listed: Callable[[], bool]
 ) -> None:
-    role, name, incidents = endpoint.role, endpoint.name, thread.state.incidents
+    role, name, incidents, table = endpoint.role, endpoint.name, thread.state.incidents, thread.state.table
     failure_count, outdated_ids = -_START_FAILURE_COUNT, set[str]()
     for poll_index in itertools.count():
         record: Callable[[float], None] | None = None
@@ -77,16 +77,13 @@ async def _watch_server(
             if health.outdated_device_count != len(outdated_ids) or (
                 outdated_ids and poll_index % _OUTDATED_POLL_COUNT == 0
             ):
-                known_ids, outdated_ids = (
-                    outdated_ids,
-                    set(await runtime.client.call_method(endpoint, LIST_OUTDATED_DEVICES, Empty())),
-                )
-                await thread.run_function(functools.partial(thread.state.table.mark_outdated, outdated_ids - known_ids))
+                listed_ids = set(await runtime.client.call_method(endpoint, LIST_OUTDATED_DEVICES, Empty()))
+                await thread.run_function(functools.partial(table.mark_outdated, listed_ids - outdated_ids))
+                outdated_ids = listed_ids
         except DpsplitError:
             failure_count += 1
         if role is Role.EDGE:
-            edge_names = thread.state.table.unreachable_edges
-            (edge_names.add if failure_count else edge_names.discard)(name)
+            (table.unreachable_edges.add if failure_count else table.unreachable_edges.discard)(name)
         is_removed = not is_listed() and failure_count > _MAX_UNLISTED_FAILURE_COUNT
         if failure_count > 0 and (role, name) != (runtime.role, runtime.name):
             record = functools.partial(incidents.remove_server if is_removed else incidents.record_silence, role, name)

@@ -1,4 +1,4 @@
-"""The layout of detection datagrams. Each layout is a NumPy record type, and a `struct` format derived from it.
+"""The layout of detection datagrams. Each header's class gives its `struct` format and its NumPy record type.
 
 A datagram is an envelope, then an AES-GCM ciphertext and its tag. The nonce is `NONCE_PREFIX` and the envelope, whose
 counter rises with each datagram. Its top bit is set from edge to device, so the two directions never share a nonce.
@@ -7,7 +7,7 @@ The envelope's first byte is the session's protocol version, in every version of
 
 import enum
 import struct
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
 
@@ -50,31 +50,17 @@ class Status(enum.IntEnum):
     STOPPED = 7
 
 
-ENVELOPE_DTYPE = np.dtype([("protocol_version", "u1"), ("session_id", "<u2"), ("counter", "<u4")])
-REQUEST_DTYPE = np.dtype(
-    [
-        ("kind", "u1"),
-        ("sequence", "<u8"),
-        ("digest_prefix", "<u8"),
-        ("cost", "<u4"),
-        ("cumulative_spend", "<u8"),
-        ("timestamp_ms", "<u4"),
-        ("session_epoch", "<u4"),
-        ("remaining_ms", "u1"),
-    ]
-)
-REPLY_DTYPE = np.dtype(
-    [
-        ("kind", "u1"),
-        ("sequence", "<u8"),
-        ("status", "u1"),
-        ("edge_latency_ms", "u1"),
-        ("covered_total", "<u8"),
-        ("latest_version", "<u4"),
-        ("invited_round", "<u4"),
-        ("should_move", "u1"),
-    ]
-)
+# Unsigned integers, with their sizes in bytes.
+UInt8 = Annotated[int, 1]
+UInt16 = Annotated[int, 2]
+UInt32 = Annotated[int, 4]
+UInt64 = Annotated[int, 8]
+
+
+class Envelope(NamedTuple):
+    protocol_version: UInt8
+    session_id: UInt16
+    counter: UInt32
 
 
 class RequestHeader(NamedTuple):
@@ -84,36 +70,36 @@ class RequestHeader(NamedTuple):
     session must not count, such as a hedged release. The last two fields may differ between a release's transmissions.
     """
 
-    kind: int
-    sequence: int
-    digest_prefix: int = 0
-    cost: int = 0
-    cumulative_spend: int = 0
-    timestamp_ms: int = 0  # on the source's own time axis, modulo TIMESTAMP_MODULUS
-    session_epoch: int = 0
-    remaining_ms: int = 0
+    kind: UInt8
+    sequence: UInt64
+    digest_prefix: UInt64 = 0
+    cost: UInt32 = 0
+    cumulative_spend: UInt64 = 0
+    timestamp_ms: UInt32 = 0  # on the source's own time axis, modulo TIMESTAMP_MODULUS
+    session_epoch: UInt32 = 0
+    remaining_ms: UInt8 = 0
 
 
 class ReplyHeader(NamedTuple):
-    kind: int
-    sequence: int
-    status: int
-    edge_latency_ms: int  # from the request's arrival at the edge's socket to the reply
-    covered_total: int
-    latest_version: int
-    invited_round: int  # 0 if the device is not invited to an open round
-    should_move: int = False  # the edge is overloaded or unhealthy, and asks this device to try another
+    kind: UInt8
+    sequence: UInt64
+    status: UInt8
+    edge_latency_ms: UInt8  # from the request's arrival at the edge's socket to the reply
+    covered_total: UInt64
+    latest_version: UInt32
+    invited_round: UInt32  # 0 if the device is not invited to an open round
+    should_move: UInt8 = False  # the edge is overloaded or unhealthy, and asks this device to try another
 
 
-def _build_struct(dtype: np.dtype[np.void]) -> struct.Struct:
-    return struct.Struct(
-        "<" + "".join({1: "B", 2: "H", 4: "I", 8: "Q"}[dtype[name].itemsize] for name in dtype.names or ())
-    )
+def _build_layout(header_type: type) -> tuple[struct.Struct, np.dtype[np.void]]:
+    sizes = {name: annotation.__metadata__[0] for name, annotation in header_type.__annotations__.items()}
+    codes = "".join({1: "B", 2: "H", 4: "I", 8: "Q"}[size] for size in sizes.values())
+    return struct.Struct(f"<{codes}"), np.dtype([(name, f"<u{size}") for name, size in sizes.items()])
 
 
-ENVELOPE_STRUCT = _build_struct(ENVELOPE_DTYPE)
-REQUEST_STRUCT = _build_struct(REQUEST_DTYPE)
-REPLY_STRUCT = _build_struct(REPLY_DTYPE)
+ENVELOPE_STRUCT, ENVELOPE_DTYPE = _build_layout(Envelope)
+REQUEST_STRUCT, REQUEST_DTYPE = _build_layout(RequestHeader)
+REPLY_STRUCT, REPLY_DTYPE = _build_layout(ReplyHeader)
 HEARTBEAT_REPLY_STRUCT = struct.Struct("<Q")  # the `device_number` of the edge's fleet statement
 
 

@@ -112,9 +112,8 @@ class GetModelResponse(Struct, frozen=True):
     version: Signed
     content: bytes
     delta: bytes = b""
-    transfer_digest: Annotated[bytes, Meta(max_length=32)] = (
-        b""  # identifies the version and the whole content or delta
-    )
+    # Identifies the version and the whole content or delta.
+    transfer_digest: Annotated[bytes, Meta(max_length=32)] = b""
     remaining_bytes: Count = 0  # after this part
     approval: Signed | None = None
 

@@ -20,7 +20,7 @@ from dpsplit.store.rollback import UPTIME_KEY, Uptime, Witness, describe_rollbac
 from dpsplit.store.statement_records import HEADER_KEY, POLICY_PREFIX, decode_statement
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
-from dpsplit.transport.statement_relay import StatementServer
+from dpsplit.transport.statement_relay import serve_statement
 
 _STATE_LIFETIME_S = 1.0
 _HEARTBEAT_INTERVAL_S = 5.0
@@ -116,7 +116,7 @@ class StoreService:
     async def _get_statement(self, caller: Identity, request: StatementRequest) -> StatementResponse:
         with contextlib.suppress(UnavailableError):
             await self.refresh_state()
-        return await StatementServer(self._runtime).get_statement(caller, request)
+        return await serve_statement(self._runtime.fleet, caller, request)
 
     def _invalidate_state(self) -> None:
         self._state_change_count += 1

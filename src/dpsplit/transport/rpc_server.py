@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import re
 import secrets
@@ -29,6 +30,7 @@ from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S,
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import PROTOCOL_VERSION, Method
+from dpsplit.transport import statement_relay
 from dpsplit.transport.binding import bind_sockets
 from dpsplit.transport.caller_limits import CallerLimits
 from dpsplit.transport.certificate_validity import EXPIRY_WARNING_S, CallerCertificates, OwnValidity
@@ -37,7 +39,6 @@ from dpsplit.transport.http_connection import HttpConnection, RequestHead, Respo
 from dpsplit.transport.listener import accept_connections, open_listeners
 from dpsplit.transport.rpc_client import ERROR_CODE_HEADER, KEEPALIVE_TIMEOUT_S, MAX_ERROR_BYTES
 from dpsplit.transport.runtime import Runtime
-from dpsplit.transport.statement_relay import StatementServer, follow_statement_on_server, synchronize_server
 from dpsplit.transport.tls_stream import TlsStream
 
 Handler = Callable[[Identity, Any], Awaitable[Any]]
@@ -79,8 +80,8 @@ async def serve_methods(
         coroutines += [serve_datagram_calls(runtime, item, server.answer_datagram_call) for item in udp_sockets]
         tasks = [asyncio.create_task(coroutine) for coroutine in (*coroutines, server.log_certificate_expiry())]
         try:
-            await synchronize_server(runtime)
-            tasks.append(asyncio.create_task(follow_statement_on_server(runtime)))
+            await statement_relay.synchronize_server(runtime)
+            tasks.append(asyncio.create_task(statement_relay.follow_statement_on_server(runtime)))
             yield
         finally:
             for task in tasks:
@@ -106,12 +107,11 @@ class _Server:
         self._started_at_s = time.monotonic()
         self._limits = CallerLimits()
         self._caller_certificates = CallerCertificates()
-        statement_server = StatementServer(runtime)
         handlers = {
             GET_HEALTH: self._get_health,
             LIST_OUTDATED_DEVICES: self._list_outdated_devices,
-            GET_STATEMENT: statement_server.get_statement,
-            PUSH_STATEMENT: statement_server.push_statement,
+            GET_STATEMENT: functools.partial(statement_relay.serve_statement, runtime.fleet),
+            PUSH_STATEMENT: functools.partial(statement_relay.accept_statement, runtime.fleet),
             **handlers,
         }
         self._routes = {method.path: (method, handler) for method, handler in handlers.items()}

@@ -19,6 +19,7 @@ from dpsplit.protocol.fleet_statement import (
     StatementResponse,
 )
 from dpsplit.protocol.identity import Identity, Role
+from dpsplit.transport.fleet_state import FleetState
 from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
@@ -42,24 +43,18 @@ _DEVICE_TIMEOUT_S = 3.0
 _logger = logging.getLogger(__name__)
 
 
-class StatementServer:
-    """The handlers of `GET_STATEMENT` and `PUSH_STATEMENT`."""
+async def serve_statement(fleet: FleetState, caller: Identity, request: StatementRequest) -> StatementResponse:
+    signed = fleet.signed if fleet.statement.number >= request.min_number else None
+    if signed and caller.role is Role.DEVICE:
+        signed = replace(signed, revoked_devices=b"")
+    return StatementResponse(fleet.statement.number, fleet.current.is_set(), signed)
 
-    def __init__(self, runtime: Runtime) -> None:
-        self._fleet = runtime.fleet
 
-    async def get_statement(self, caller: Identity, request: StatementRequest) -> StatementResponse:
-        fleet = self._fleet
-        signed = fleet.signed if fleet.statement.number >= request.min_number else None
-        if signed and caller.role is Role.DEVICE:
-            signed = replace(signed, revoked_devices=b"")
-        return StatementResponse(fleet.statement.number, fleet.current.is_set(), signed)
-
-    async def push_statement(self, caller: Identity, signed: SignedFleetStatement) -> int:
-        """A server that is not current may not know that the signer is revoked, so it accepts nothing."""
-        await self._fleet.wait_until_current()
-        await self._fleet.adopt_statement(signed)
-        return self._fleet.statement.number
+async def accept_statement(fleet: FleetState, caller: Identity, signed: SignedFleetStatement) -> int:
+    """A server that is not current may not know that the signer is revoked, so it accepts nothing."""
+    await fleet.wait_until_current()
+    await fleet.adopt_statement(signed)
+    return fleet.statement.number
 
 
 async def fetch_statement(runtime: Runtime, endpoint: Endpoint, *, timeout_s: float = _QUERY_TIMEOUT_S) -> int:
@@ -119,11 +114,8 @@ async def synchronize_server(runtime: Runtime, *, edge_count: int | None = None)
     if runtime.role not in _SOURCE_ROLES:
         return
     sources = list(fleet.get_endpoints(_SOURCE_ROLES[runtime.role]))
-    edges = []
-    if runtime.role in _EDGE_POLLING_ROLES:
-        edges = [
-            edge for edge in fleet.get_endpoints(Role.EDGE) if (edge.role, edge.name) != (runtime.role, runtime.name)
-        ]
+    all_edges = fleet.get_endpoints(Role.EDGE) if runtime.role in _EDGE_POLLING_ROLES else ()
+    edges = [edge for edge in all_edges if (edge.role, edge.name) != (runtime.role, runtime.name)]
     errors: dict[Endpoint, str] = {}
     numbers = await poll_servers(runtime, sources + _shuffle_endpoints(edges)[:edge_count], errors.__setitem__)
     fleet.source_error = min(errors.get(source, "") for source in sources)
