@@ -1,8 +1,6 @@
 """`dpsplit train` and `dpsplit export-graphs`."""
 
 import tempfile
-import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -17,7 +15,6 @@ if TYPE_CHECKING:
     from dpsplit.detector.graphs import Graphs
     from dpsplit.pretraining.optimization import Progress
 
-_REPORT_INTERVAL_S = 10
 # One network serves every camera and profile, so these options are accepted and have no effect.
 _UnusedOption = Annotated[list[str] | None, typer.Option("--profile", "--camera", hidden=True)]
 
@@ -93,7 +90,7 @@ def train_model(
             seed=seed,
             process_count=processes,
         )
-        model = train_network(settings, _build_loss_printer(), resume=resume)
+        model = train_network(settings, _print_progress, resume=resume)
     if get_launched_replica().index == 0:
         write_file_atomically(output, model.content)
         stderr_console.print(f"wrote {output}", soft_wrap=True)
@@ -126,14 +123,6 @@ def _prepare_graphs(directory: Path | None, class_count: int) -> "Graphs":
     return graphs
 
 
-def _build_loss_printer() -> "Callable[[Progress], None]":
-    start_time = report_time = time.monotonic()
-
-    def print_losses(progress: "Progress") -> None:
-        nonlocal report_time
-        if time.monotonic() - report_time >= _REPORT_INTERVAL_S:
-            report_time = time.monotonic()
-            losses = f"detection loss {progress.detection_loss:.1f}, identity loss {progress.identity_loss:.2f}"
-            stderr_console.print(f"{progress.fraction:4.0%} after {report_time - start_time:.0f} s, {losses}")
-
-    return print_losses
+def _print_progress(progress: "Progress") -> None:
+    losses = f"detection loss {progress.detection_loss:.1f}, identity loss {progress.identity_loss:.2f}"
+    stderr_console.print(f"{progress.fraction:6.1%} of the schedule, {losses}")

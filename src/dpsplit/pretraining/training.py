@@ -29,7 +29,7 @@ from dpsplit.pretraining.examples import Example, generate_examples
 from dpsplit.pretraining.export import extract_weights, load_network
 from dpsplit.pretraining.network import DetectorNetwork, count_class_slots
 from dpsplit.pretraining.optimization import Progress, Schedule, minimize_losses
-from dpsplit.pretraining.replay_buffer import Batch, ReplayBuffer, render_in_process
+from dpsplit.pretraining.replay_buffer import start_replay_buffer
 from dpsplit.pretraining.replicas import Replica, run_replicas
 from dpsplit.pretraining.teacher import get_fast_dtype
 from dpsplit.privacy.cell_grid import MAX_LOG_ASPECT
@@ -149,10 +149,6 @@ def _train_replica(
     on_progress: Callable[[Progress], None],
     replica: Replica,
 ) -> None:
-    def sample_batch() -> Batch:
-        collect_examples(buffer)
-        return buffer.sample_batch(_BATCH_SIZE)
-
     def report_progress(progress: Progress) -> None:
         if replica.index % replica.host_replica_count == 0:
             tensors = {name: tensor.contiguous() for name, tensor in network.state_dict().items()}
@@ -164,13 +160,12 @@ def _train_replica(
     torch.manual_seed(int(np.random.default_rng([settings.seed, replica.index]).integers(2**62)))
     torch.set_flush_denormal(True)
     network = copy.deepcopy(shared_network).to(memory_format=torch.channels_last)  # type: ignore[call-overload]
-    buffer = ReplayBuffer(_BUFFER_CAPACITY)
     # A resumed training draws other examples than its first part did.
     examples = settings.generate_examples(replica.index, round(1e6 * start_fraction))
-    with render_in_process(examples) as collect_examples, replica.join_group():
+    with start_replay_buffer(examples, _BUFFER_CAPACITY) as sample_batch, replica.join_group():
         minimize_losses(
             network,
-            sample_batch,
+            functools.partial(sample_batch, _BATCH_SIZE),
             settings.schedule,
             dtype=get_fast_dtype(),
             replica=replica,
