@@ -33,7 +33,9 @@ def test_every_appended_record_survives_sigkill(tmp_path):
 
 def test_each_field_of_a_record_is_read_back(tmp_path):
     fields = {name: index for index, name in enumerate(RECORD_DTYPE.names[1:-1], start=10)}
-    FrameWriter(tmp_path / "frames").append_record(RecordKind.RESULT, 0.5, **fields)
+    arguments = fields | {"body_digest": fields["body_digest"].to_bytes(32, "little")}
+    arguments["model_digest"] = arguments.pop("model_prefix").to_bytes(32, "little")
+    FrameWriter(tmp_path / "frames").append_record(RecordKind.RESULT, 0.5, **arguments)
     assert read_records(tmp_path / "frames").tolist() == [(0.5, *fields.values(), RecordKind.RESULT)]
 
 

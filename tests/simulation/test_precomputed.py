@@ -7,7 +7,7 @@ from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
-from dpsplit.simulation.precomputed import PrecomputedDetector, observe_clip
+from dpsplit.simulation.precomputed import observe_clip, select_draw
 from dpsplit.simulation.scenario import Scenario
 
 
@@ -39,14 +39,12 @@ def test_short_rounds_spread_precomputed_devices_over_more_processes(round_inter
 def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):
     scene = build_frame_bank([CameraKind()], seed=0, frame_count=150)[0]
     arguments = (load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=b"a"))
-    precomputed = PrecomputedDetector(observe_clip(CameraDetector(*arguments), scene), scene, *arguments)
-    full_draws, precomputed_draws = (
-        [
-            detector.draw_objects(detector.observe_frame(scene.get_frame(index), timestamp_s=index / 15)).states[:, :2]
-            for index in range(300)
-        ][150:]
-        for detector in (CameraDetector(*arguments), precomputed)
-    )
+    draws, detector = observe_clip(CameraDetector(*arguments), scene), CameraDetector(*arguments)
+    full_draws = [
+        detector.draw_objects(detector.observe_frame(scene.get_frame(index), timestamp_s=index / 15)).states[:, :2]
+        for index in range(300)
+    ][150:]
+    precomputed_draws = [select_draw(draws, scene, index / 15).states[:, :2] for index in range(150, 300)]
 
     def measure_distance(frame_offset):
         pairs = zip(full_draws, precomputed_draws[frame_offset:], strict=False)

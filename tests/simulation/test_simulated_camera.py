@@ -111,14 +111,12 @@ async def test_timer_wheel_runs_each_uncancelled_timer_once_and_never_early():
     wheel, expiries, has_finished = TimerWheel(0.005), [], asyncio.Event()
     for index in range(200):
         due_at_s = time.monotonic() + index / 5000
-        timer = wheel.call_later(
-            index / 5000, lambda args=(index, due_at_s): expiries.append((*args, time.monotonic()))
-        )
+        timer = wheel.call_at(due_at_s, lambda args=(index, due_at_s): expiries.append((*args, time.monotonic())))
         if index % 2:
             timer.cancel()
         if index == 100:
-            wheel.call_later(index / 5000, lambda: 1 / 0)
-    wheel.call_later(0.1, has_finished.set)
+            wheel.call_at(due_at_s, lambda: 1 / 0)
+    wheel.call_at(time.monotonic() + 0.1, has_finished.set)
     await has_finished.wait()
     assert sorted(index for index, _, _ in expiries) == list(range(0, 200, 2))
     assert all(time_s >= due_at_s for _, due_at_s, time_s in expiries)

@@ -10,11 +10,10 @@ import logging
 import math
 import time
 from collections.abc import Callable
-from typing import Protocol
 
+from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.model import Model
-from dpsplit.detector.view import CameraView
 from dpsplit.device import link_messages
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
@@ -23,7 +22,7 @@ from dpsplit.device.pacing import Pacing
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
-from dpsplit.privacy.emission import EmittedObjects, Observation, encode_objects
+from dpsplit.privacy.emission import Observation, encode_objects
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import Profile
 from dpsplit.privacy.release import CleanCells
@@ -46,27 +45,6 @@ class SourceKind(enum.Enum):
     CALLS = enum.auto()  # live, and the next frame comes only after the previous frame's result
 
 
-class FrameDetector(Protocol):
-    """The part of `CameraDetector` that a device uses."""
-
-    view: CameraView
-
-    @property
-    def model(self) -> Model: ...
-
-    def prepare_model(self, model: Model) -> None: ...
-
-    def load_model(self, model: Model) -> None: ...
-
-    def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation: ...
-
-    def extrapolate_observation(self, timestamp_s: float) -> Observation | None: ...
-
-    def draw_objects(self, observation: Observation) -> EmittedObjects: ...
-
-    def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes: ...
-
-
 @dataclasses.dataclass(slots=True)
 class _PendingFrame:
     frame: Frame
@@ -81,7 +59,7 @@ class CameraStateMachine:
 
     def __init__(
         self,
-        detector: FrameDetector,
+        detector: CameraDetector,
         profile: Profile,
         pacing: Pacing,
         source_kind: SourceKind,

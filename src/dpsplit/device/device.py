@@ -9,8 +9,8 @@ from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import Graphs, load_graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.camera_state import CameraStateMachine, FrameDetector, SourceKind
-from dpsplit.device.driver import CallLater, Driver, lock_device_key
+from dpsplit.device.camera_state import CameraStateMachine, SourceKind
+from dpsplit.device.driver import CallAt, Driver, lock_device_key
 from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.model_work import ModelWork, UpdateRunner
 from dpsplit.device.models import load_first_model
@@ -34,15 +34,15 @@ class Device:
         home_edge: str,
         graphs: Graphs | None = None,
         run_update: UpdateRunner | None = None,
-        create_detector: Callable[[Graphs, Model, CameraView], FrameDetector] = CameraDetector,
-        call_later: CallLater | None = None,
+        create_detector: Callable[[Graphs, Model, CameraView], CameraDetector] = CameraDetector,
+        call_at: CallAt | None = None,
     ) -> None:
         graphs = graphs or load_graphs(runtime.configuration.model.graph_directory)
         held, self.detector = load_first_model(runtime, lambda model: create_detector(graphs, model, camera.view))
-        self._runtime = runtime
+        self._runtime, self._on_result = runtime, on_result
         self._tick_s = 0.0
         self.driver = Driver(
-            runtime, camera, held, home_edge=home_edge, send_message=self._send_to_camera, call_later=call_later
+            runtime, camera, held, home_edge=home_edge, send_message=self._send_to_camera, call_at=call_at
         )
         self.camera = CameraStateMachine(
             self.detector,

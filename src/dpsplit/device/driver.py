@@ -20,6 +20,7 @@ from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.models import HeldModel, ModelUpdater
 from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.device.trainer import Trainer
+from dpsplit.device.transitions import DeliverResult, EncodeFrame, SendDatagram
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
@@ -35,7 +36,7 @@ class Cancellable(Protocol):
     def cancel(self) -> None: ...
 
 
-CallLater = Callable[[float, Callable[[], None]], Cancellable]
+CallAt = Callable[[float, Callable[[], None]], Cancellable]
 
 
 @contextlib.contextmanager
@@ -71,14 +72,14 @@ class Driver:
         home_edge: str,
         send_message: Callable[[object], None],
         read_messages: Callable[[], None] = lambda: None,
-        call_later: CallLater | None = None,
+        call_at: CallAt | None = None,
     ) -> None:
         self._runtime = runtime
         self._send_message = send_message
         self._read_messages = read_messages
         self._model_check: link_messages.ModelChecked | None = None
         self._update: link_messages.UpdateComputed | None = None
-        self._call_later: CallLater = call_later or asyncio.get_running_loop().call_later
+        self._call_at: CallAt = call_at or asyncio.get_running_loop().call_at
         self._timer: Cancellable | None = None
         self._timer_s = math.inf
         self._offloaded_at_s = time.monotonic()
@@ -161,12 +162,12 @@ class Driver:
                 self._timer.cancel()
             self._timer_s = timer_s
             if timer_s < math.inf:
-                self._timer = self._call_later(timer_s - time.monotonic(), self._expire_timer)
+                self._timer = self._call_at(timer_s, self._expire_timer)
 
     def handle_message(self, message: object) -> None:
         match message:
-            case transitions.FrameEncoded():
-                self.handle_input(message)
+            case transitions.FrameEncoded():  # it moves no timer
+                self._perform_actions(self.machine.handle_input(message, 0))
             case link_messages.ModelChecked():
                 self._model_check = message
             case link_messages.UpdateComputed():
@@ -193,27 +194,31 @@ class Driver:
 
     def _perform_actions(self, actions: list[transitions.Action]) -> None:
         for action in actions:
-            match action:
-                case Event():
-                    self._runtime.emit_event(action)
-                case transitions.SendDatagram():
-                    self._link.send_message(action.session_number, action.plaintext)
-                case transitions.EncodeFrame():
-                    self._send_message(action)
-                case transitions.DeliverResult():
-                    self._send_message(action)
-                    self._log_outcome(action.reason)
-                case transitions.ReserveBudget():
-                    self._account.request_reservation()
-                case transitions.FollowAnnouncement():
-                    self._models.observe_version(action.latest_version)
-                    self.trainer.observe_invitation(action.invited_round)
-                case transitions.LeaveEdge():
-                    self._link.leave_edge(action.fault)
-                case transitions.CloseSession():
-                    self._link.close_session(action.session_number)
-                case transitions.PromoteStandby():
-                    self._link.promote_standby(action.fault)
+            if type(action) is SendDatagram:
+                self._link.send_message(action.session_number, action.plaintext)
+            elif type(action) is EncodeFrame:
+                self._send_message(action)
+            elif type(action) is DeliverResult:
+                self._send_message(action)
+                self._log_outcome(action.reason)
+            elif isinstance(action, Event):
+                self._runtime.on_event(action)
+            else:
+                self._perform_control_command(action)
+
+    def _perform_control_command(self, action: transitions.Command) -> None:
+        match action:
+            case transitions.ReserveBudget():
+                self._account.request_reservation()
+            case transitions.FollowAnnouncement():
+                self._models.observe_version(action.latest_version)
+                self.trainer.observe_invitation(action.invited_round)
+            case transitions.LeaveEdge():
+                self._link.leave_edge(action.fault)
+            case transitions.CloseSession():
+                self._link.close_session(action.session_number)
+            case transitions.PromoteStandby():
+                self._link.promote_standby(action.fault)
 
     def _log_outcome(self, reason: Reason | None) -> None:
         if reason is None:

@@ -9,7 +9,8 @@ import math
 import random
 import time
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError, NoSpareCapacityError, UnavailableError
@@ -54,7 +55,7 @@ def rank_edges(edges: Sequence[Endpoint], *, device_id: str, home_edge: Endpoint
     )
 
 
-class _Session(NamedTuple):
+class _Session(Struct, frozen=True):
     number: int
     edge: Endpoint
     identity: Identity | None
@@ -127,17 +128,15 @@ class EdgeLink:
                 self._close_channel(session)
 
     def send_message(self, session_number: int, plaintext: bytes) -> None:
-        for session in (self._primary, self._standby):
-            if session and session.number == session_number:
-                session.channel.send_message(plaintext)
+        if session := self._find_session(session_number):
+            session.channel.send_message(plaintext)
 
     def close_session(self, session_number: int) -> None:
         """End a session whose edge does not answer."""
-        for session in (self._primary, self._standby):
-            if session and session.number == session_number:
-                self._problems.log_problem(f"the session with {session.edge.name} has ended: it answers no datagram")
-                self._failure_times_s[session.edge.name] = time.monotonic()
-                self._close_channel(session)
+        if session := self._find_session(session_number):
+            self._problems.log_problem(f"the session with {session.edge.name} has ended: it answers no datagram")
+            self._failure_times_s[session.edge.name] = time.monotonic()
+            self._close_channel(session)
 
     def promote_standby(self, fault: str) -> None:
         assert self._standby is not None
@@ -159,6 +158,11 @@ class EdgeLink:
         for session in filter(None, (self._standby, self._primary)):
             if session.identity and self._runtime.fleet.is_revoked(session.identity):
                 self._close_channel(session)
+
+    def _find_session(self, number: int) -> _Session | None:
+        if self._primary and self._primary.number == number:
+            return self._primary
+        return self._standby if self._standby and self._standby.number == number else None
 
     def _close_channel(self, session: _Session) -> None:
         """The device's state machine answers the end of a primary session with the promotion of any standby."""

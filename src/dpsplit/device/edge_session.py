@@ -23,6 +23,7 @@ _MIN_MISSED_RELEASE_COUNT = 10
 HEARTBEAT_RETRY_S = 0.25
 MAX_UNSERVED_S = 2.0
 _MIN_UNSERVED_COUNT = 3
+_SERVED_STATUSES = (Status.OK, Status.STOPPED)
 
 
 class EdgeSession:
@@ -49,10 +50,10 @@ class EdgeSession:
         """Make a heartbeat due at once, so that an edge that no longer answers is found within seconds."""
         self._silent_interval_count, self.timer_s = 1, now_s
 
-    def send_release(self, header: RequestHeader, release: Release, now_s: float) -> None:
+    def send_release(self, header: bytes, release: Release, now_s: float) -> None:
         if not isinstance(release, Release):
             raise TypeError(f"only a Release may be sent, got {type(release).__name__}")
-        self._actions.append(SendDatagram(REQUEST_STRUCT.pack(*header) + release.payload, self.number))
+        self._actions.append(SendDatagram(header + release.payload, self.number))
         if not self._unserved_count:
             self._unserved_since_s, self._refusal_status = now_s, None
         self._unserved_count += 1
@@ -91,10 +92,12 @@ class EdgeSession:
     def receive_header(self, header: ReplyHeader) -> None:
         self._silent_interval_count = 0
         self._covered_total = header.covered_total
-        if header.kind == Kind.RELEASE and header.status in (Status.OK, Status.STOPPED):
-            self._unserved_count = 0
-        elif header.kind == Kind.RELEASE:
-            self._refusal_status = header.status
-        self.is_edge_stopping |= header.should_move == EDGE_STOPPING
-        if header.should_move and self.epoch and not self.is_edge_stopping:
-            self._actions.append(LeaveEdge(None))
+        if header.kind == Kind.RELEASE:
+            if header.status in _SERVED_STATUSES:
+                self._unserved_count = 0
+            else:
+                self._refusal_status = header.status
+        if header.should_move:
+            self.is_edge_stopping |= header.should_move == EDGE_STOPPING
+            if self.epoch and not self.is_edge_stopping:
+                self._actions.append(LeaveEdge(None))

@@ -2,7 +2,8 @@
 
 import collections
 import math
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from dpsplit.device.events import ReleaseCreated
 from dpsplit.device.frames import Reason
@@ -18,8 +19,7 @@ REPLY_TIMEOUT_S = DEADLINE_MS / 1000 - 0.015
 _REFUSAL_REASONS = {status.value: Reason[f"REFUSED_{status.name}"] for status in Status if status is not Status.OK}
 
 
-@dataclass(slots=True, eq=False)
-class Tick:
+class Tick(Struct, eq=False):
     """A tick without a `reason` has a `header`. Every transmission sends the same header and release."""
 
     number: int

@@ -5,13 +5,22 @@ journal/edge-failover.md has the measurements.
 """
 
 import math
-from dataclasses import dataclass, field
+
+from msgspec import Struct
 
 from dpsplit.device.budget import Budget
 from dpsplit.device.edge_session import EdgeSession
 from dpsplit.device.transitions import Action, CloseSession, LeaveEdge, PromoteStandby
 from dpsplit.privacy.release import Release
-from dpsplit.protocol.datagrams import DEADLINE_MS, EDGE_STOPPING, Kind, ReplyHeader, RequestHeader, Status
+from dpsplit.protocol.datagrams import (
+    DEADLINE_MS,
+    EDGE_STOPPING,
+    REQUEST_STRUCT,
+    Kind,
+    ReplyHeader,
+    RequestHeader,
+    Status,
+)
 
 MAX_TRANSMISSION_COUNT = 3
 # Both sessions get heartbeats from `_FIRST_PROBE_S` after an unanswered release. The standby takes over at the time of
@@ -28,14 +37,13 @@ _MIN_RETRY_MARGIN_S = 0.02
 _SMOOTHING_FACTOR = 1 / 8
 
 
-@dataclass(slots=True)
-class _SentRelease:
+class _SentRelease(Struct):
     header: RequestHeader
     release: Release
     timeout_at_s: float
     sent_at_s: float
-    sessions: list[EdgeSession] = field(default_factory=list)  # one per transmission; the first one counts the release
-    is_on_time: dict[EdgeSession, bool] = field(default_factory=dict)  # by the sessions that have answered
+    sessions: list[EdgeSession] = []  # one per transmission; the first one counts the release
+    is_on_time: dict[EdgeSession, bool] = {}  # by the sessions that have answered
     is_scored: bool = False
 
 
@@ -96,8 +104,10 @@ class SessionPair:
         if self.primary:
             self._transmit_release(sent, self.primary, now_s)
             is_missing = self._missed_fraction > _MIN_MISSED_FRACTION and self._hedge_credit > _RESERVED_HEDGE_COUNT
-            overdue_s = min(self.retry_timeout_s + self._response_time_s, _MAX_OVERDUE_S)  # a retry has failed too
-            if is_missing or now_s > self._silent_since_s + overdue_s:
+            silence_s = now_s - self._silent_since_s  # above the limit, a retry has failed too
+            if is_missing or (
+                silence_s and silence_s > min(self.retry_timeout_s + self._response_time_s, _MAX_OVERDUE_S)
+            ):
                 self._hedge_release(sent, now_s)
 
     def retry_release(self, sequence: int, now_s: float) -> None:
@@ -144,11 +154,13 @@ class SessionPair:
                 self._promote_standby("it is stopping", now_s)
         if header.kind != Kind.RELEASE or not (sent := self._sent.get(header.sequence)):
             return header.kind == Kind.RELEASE
-        if session := next((item for item in sent.sessions if item.number == number), None):
-            if session is primary is sent.sessions[0] and sent.sessions.count(session) == 1:
-                self._record_response_time(now_s - sent.sent_at_s, header)
-            sent.is_on_time.setdefault(session, header.status == Status.OK and now_s <= sent.timeout_at_s)
-        return header.status == Status.OK or all(item in sent.is_on_time for item in sent.sessions)
+        is_served = header.status == Status.OK
+        for session in sent.sessions:
+            if session.number == number:
+                if session is primary is sent.sessions[0] and sent.sessions.count(session) == 1:
+                    self._record_response_time(now_s - sent.sent_at_s, header)
+                sent.is_on_time.setdefault(session, is_served and now_s <= sent.timeout_at_s)
+        return is_served or sent.is_on_time.keys() >= set(sent.sessions)
 
     def _prepare_departure(self, primary: EdgeSession, now_s: float) -> None:
         """The standby takes over from a stopping edge only once it answers, since its own edge may have restarted."""
@@ -195,7 +207,7 @@ class SessionPair:
         sent.sessions.append(session)
         remaining_ms = min(max(0, int((sent.timeout_at_s - now_s - self.round_trip_s) * 1000)), DEADLINE_MS)
         epoch = session.epoch if session is sent.sessions[0] else 0
-        session.send_release(RequestHeader._make((*sent.header[:-2], epoch, remaining_ms)), sent.release, now_s)
+        session.send_release(REQUEST_STRUCT.pack(*sent.header[:-2], epoch, remaining_ms), sent.release, now_s)
         if session is self.primary and self._silent_since_s == math.inf:
             self._silent_since_s, self._probe_at_s = now_s, now_s + _FIRST_PROBE_S
 

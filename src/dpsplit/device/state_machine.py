@@ -16,6 +16,7 @@ from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue, Tick
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.session_pair import SessionPair
+from dpsplit.device.transitions import DatagramReceived, FrameDue, FrameEncoded, TimerExpired
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.spending import SpendingLimits, TokenBucket
@@ -32,6 +33,7 @@ from dpsplit.protocol.datagrams import (
 NO_VIDEO_REASON = "no_video"
 _MIN_IDLE_DURATION_S = 2.0  # and at least three frames
 _IDLE_REPORT_INTERVAL_S = 2.0
+_RESERVE_CHECK_INTERVAL_S = 0.5
 
 
 class DeviceStateMachine:
@@ -58,6 +60,8 @@ class DeviceStateMachine:
         self._announcement = (0, 0)
         self._max_gap_s = max(_MIN_IDLE_DURATION_S, 3 / limits.fps)
         self._reply_sequence = 0
+        self._is_recorded = is_recorded
+        self._reserve_check_interval = math.ceil(_RESERVE_CHECK_INTERVAL_S * limits.fps)
         self._status_ticks: collections.deque[Tick] = collections.deque()
         self.training_times_s: list[float] = []  # the earliest time of each frame that the trainer still needs
         self._ticked_at_s = self._released_at_s = self._idle_reported_at_s = now_s
@@ -77,19 +81,28 @@ class DeviceStateMachine:
 
     def handle_input(self, event: transitions.Input, now_s: float) -> list[transitions.Action]:
         """Return the actions that `event` causes. A `now_s` below an earlier one counts as that earlier one."""
-        self._now_s = now_s = max(now_s, self._now_s)
+        if now_s > self._now_s:
+            self._now_s = now_s
+        # Each frame has these four inputs, and a class pattern takes several times as long as `is`.
+        if type(event) is FrameDue:
+            self._start_tick(event)
+        elif type(event) is FrameEncoded:
+            self._queue.accept_cells(event)
+        elif type(event) is DatagramReceived:
+            self._receive_datagram(event)
+        elif type(event) is TimerExpired:
+            self._queue.run_timers(self._now_s)
+            if self._sessions.timer_s <= self._now_s:
+                self._sessions.run_timers(self._now_s)
+                self._report_idle_reason()
+        else:
+            self._handle_control_input(event, self._now_s)
+        actions = self._actions.copy()
+        self._actions.clear()
+        return actions
+
+    def _handle_control_input(self, event: transitions.Input, now_s: float) -> None:
         match event:
-            case transitions.TimerExpired():
-                self._queue.run_timers(now_s)
-                if self._sessions.timer_s <= now_s:
-                    self._sessions.run_timers(now_s)
-                    self._report_idle_reason()
-            case transitions.FrameDue():
-                self._start_tick(event)
-            case transitions.FrameEncoded():
-                self._queue.accept_cells(event)
-            case transitions.DatagramReceived():
-                self._receive_datagram(event)
             case transitions.SessionOpened():
                 self._sessions.open_session(event.session_number, now_s, is_standby=event.is_standby)
             case transitions.SessionClosed():
@@ -111,25 +124,23 @@ class DeviceStateMachine:
                 self.budget.next_frame_index = event.frame_index
                 if self.budget.needs_frame_limit:
                     self._actions.append(transitions.ReserveBudget())
-        actions = self._actions.copy()
-        self._actions.clear()
-        return actions
 
     def find_local_reason(self, frame_index: int) -> Reason | None:
         """Return what prevents the frame's release at present, apart from the rate limits."""
         budget, reserved_indexes = self.budget, self.budget.reserved_indexes
+        is_grant_spent = budget.unspent_grant < budget.limits.levels[0]
         if self._is_refused or self._sessions.is_stopped:
             return Reason.OFFLOADING_STOPPED
         if budget.is_closed:
             return Reason.BUDGET_CLOSED
-        if budget.is_exhausted:
+        if is_grant_spent and budget.is_exhausted:
             return Reason.BUDGET_EXHAUSTED
         if self._model.version is None or budget.grant is None:
             return Reason.STARTING
         if frame_index < budget.first_frame_index:
             return Reason.REPEATED_FRAME
         is_reserved = reserved_indexes is None or frame_index in reserved_indexes
-        if budget.unspent_grant < budget.limits.levels[0] or not is_reserved or self._now_s >= budget.lease_ends_at_s:
+        if is_grant_spent or not is_reserved or self._now_s >= budget.lease_ends_at_s:
             return Reason.BUDGET_UNAVAILABLE
         return None if self._sessions.primary else Reason.EDGE_UNREACHABLE
 
@@ -138,10 +149,11 @@ class DeviceStateMachine:
         self.budget.forfeit_grant()
         self._queue.flush_ticks()
 
-    def _start_tick(self, frame: transitions.FrameDue) -> None:
+    def _start_tick(self, frame: FrameDue) -> None:
         self._tick_number += 1
         self._timestamp_s, self._ticked_at_s = max(frame.timestamp_s, self._timestamp_s), self._now_s
-        self._observe_statuses()
+        if self._status_ticks:
+            self._observe_statuses()
         budget = self.budget
         cost, reason = self._choose_cost(frame)
         tick = Tick(self._tick_number, frame.frame_index, frame.captured_at_s, budget.incarnation, self._model, reason)
@@ -158,7 +170,10 @@ class DeviceStateMachine:
                 self._status_ticks.append(tick)
         else:
             self._idle_reason = reason
-        if budget.needs_reservation:
+        # A live source's reserve lasts for at least 10 s, so it need not be computed for every frame.
+        if (
+            reason or self._is_recorded or tick.number % self._reserve_check_interval == 0
+        ) and budget.needs_reservation:
             self._actions.append(transitions.ReserveBudget())
         if is_training_frame := bool(self.training_times_s) and self.training_times_s[0] <= self._now_s:
             del self.training_times_s[0]
@@ -178,14 +193,14 @@ class DeviceStateMachine:
                 self._controller.observe_status(statuses=statuses)
                 self._actions.append(StatusObserved(statuses, tick.header.sequence))
 
-    def _choose_cost(self, frame: transitions.FrameDue) -> tuple[int, Reason | None]:
+    def _choose_cost(self, frame: FrameDue) -> tuple[int, Reason | None]:
         """Return the frame's cost, or 0 and the reason why it has no release."""
         budget, now_s = self.budget, self._now_s
         if frame.frame_index <= self._frame_index or frame.captured_at_s < self._first_capture_s:
             return 0, Reason.REPEATED_FRAME
         self._frame_index = budget.next_frame_index = frame.frame_index
         reason = self.find_local_reason(frame.frame_index)
-        if (reserved_indexes := budget.reserved_indexes) is not None and frame.frame_index not in reserved_indexes:
+        if reason and (indexes := budget.reserved_indexes) is not None and frame.frame_index not in indexes:
             return 0, reason  # An earlier run may have spent this frame's tokens.
         max_bucket_cost = self._bucket.add_frame(self._timestamp_s)
         remaining_frame_count = budget.remaining_frame_count
@@ -205,7 +220,7 @@ class DeviceStateMachine:
         self._actions.append(CostChosen(arguments, cost))
         return cost, None if cost else Reason.BUDGET_UNAVAILABLE
 
-    def _receive_datagram(self, datagram: transitions.DatagramReceived) -> None:
+    def _receive_datagram(self, datagram: DatagramReceived) -> None:
         if len(datagram.plaintext) < REPLY_STRUCT.size:
             return
         header = ReplyHeader._make(REPLY_STRUCT.unpack_from(datagram.plaintext))

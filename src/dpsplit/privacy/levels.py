@@ -64,7 +64,7 @@ class Level:
         slot_count = self.max_cell_count + math.ceil(decoy_count + _SLOT_MARGIN_DEVIATIONS * math.sqrt(decoy_count))
         return min(slot_count, _MAX_PAYLOAD_BYTES // self.index_dtype.itemsize)
 
-    @property
+    @functools.cached_property
     def payload_size_bytes(self) -> int:
         return self.slot_count * self.index_dtype.itemsize
 

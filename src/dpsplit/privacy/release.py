@@ -38,8 +38,8 @@ def create_release(clean_cells: CleanCells | None, *, cost: int, layout: Release
     """
     level, missed_cells = layout.get_level(cost), layout.missed_cells
     cell_indexes = sample_cells(missed_cells if clean_cells is None else clean_cells, level)
-    sent_indexes = cell_indexes[cell_indexes < layout.cell_count]
-    reports_miss = len(sent_indexes) < len(cell_indexes)
+    reports_miss = len(cell_indexes) > 0 and cell_indexes.item(-1) == layout.cell_count
+    sent_indexes = cell_indexes[:-1] if reports_miss else cell_indexes
     return Release(encode_payload(sent_indexes, level), cost, reports_miss, _CONSTRUCTION_TOKEN)
 
 

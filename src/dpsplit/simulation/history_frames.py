@@ -45,7 +45,7 @@ RECORD_DTYPE = np.dtype(
         ("kind", "u1"),
     ]
 )
-_RECORD_STRUCT = struct.Struct("<ddqQQQQQIIIBHB")
+_RECORD_STRUCT = struct.Struct("<ddqQ8s8sQQIIIBHB")  # it keeps the first 8 bytes of each digest
 _WINDOW_BYTES = _RECORD_STRUCT.size * max(1024, mmap.ALLOCATIONGRANULARITY // 16)
 
 
@@ -67,8 +67,8 @@ class FrameWriter:
         value: float = 0,
         frame_index: int = -1,
         sequence: int = 0,
-        body_digest: int = 0,
-        model_prefix: int = 0,
+        body_digest: bytes = b"",
+        model_digest: bytes = b"",
         cost: int = 0,
         spend: int = 0,
         version: int = 0,
@@ -81,7 +81,7 @@ class FrameWriter:
             self._window_start += _WINDOW_BYTES
             self._window, self._offset = self._map_window(), 0
         _RECORD_STRUCT.pack_into(
-            self._window, self._offset, time_s, value, frame_index, sequence, body_digest, model_prefix, cost, spend,
+            self._window, self._offset, time_s, value, frame_index, sequence, body_digest, model_digest, cost, spend,
             version, channel, size, status, reason, kind,
         )  # fmt: skip
         self._offset += _RECORD_STRUCT.size

@@ -84,7 +84,7 @@ class Host:
             if placement.is_local(role, index)
         } | {(Role.DEVICE, plan.name): [device.device_id for device in plan.devices] for plan in plans}
         self._device_process_count = len(plans)
-        if plans and not scenario.fleet.forks_for_training:
+        if any(plan.is_precomputed or not scenario.fleet.forks_for_training for plan in self._devices):
             self._names_by_process |= {(Role.DEVICE, name): [] for name in list_trainer_names(len(self._devices))}
         if hosts.host_index == 0 and len(fleet.devices) >= MIN_CONTRIBUTOR_COUNT:
             self._names_by_process[Role.OPERATOR, APPROVER_NAME] = []

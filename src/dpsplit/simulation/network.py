@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import math
+import operator
 import random
 import time
 from collections.abc import Awaitable, Callable, Mapping
@@ -10,7 +11,8 @@ from typing import NamedTuple
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.device.driver import CallLater
+from dpsplit.device.driver import CallAt
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import SessionTicket
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.scenario import NetworkSettings
@@ -43,10 +45,10 @@ class SimulatedNetwork(Network):
         row: int,
         server_rows: Mapping[str, int],
         latency: NetworkSettings | None,
-        call_later: CallLater | None = None,
+        call_at: CallAt | None = None,
     ) -> None:
         self._table = table
-        self._call_later = call_later
+        self._call_at = call_at
         self._row = row
         self._server_rows = server_rows
         self._is_device = latency is not None
@@ -59,7 +61,7 @@ class SimulatedNetwork(Network):
         server_row = self._server_rows[endpoint.name]
         if delay_s := self._draw_delay_s() + self._queue_bytes(server_row, len(request), is_request=True):
             await asyncio.sleep(delay_s)
-        while self._is_dropped(self._table.request_drop_counts, server_row):  # noqa: ASYNC110 (a shared table)
+        while self._is_request_dropped(server_row):  # noqa: ASYNC110 (a shared table)
             await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
         try:
             response = await send()
@@ -78,14 +80,19 @@ class SimulatedNetwork(Network):
         on_message: Callable[[bytes], None],
         on_broken: Callable[[], None],
     ) -> Channel:
-        server_row = self._server_rows[endpoint.name]
+        table, server_row = self._table, self._server_rows[endpoint.name]
+        # These cells repeat `_has_fault` and `is_link_cut` for a device and an edge, so that one call reads them all.
+        rows = (self._row, server_row) * 4
+        columns = [table.get_partition_counts(Role.EDGE), table.get_partition_counts(Role.DEVICE)]
+        columns += [table.partition_counts] * 2 + [table.datagram_drop_counts] * 2
+        request_columns, reply_columns = columns + [table.request_drop_counts] * 2, columns + [table.drop_counts] * 2
 
         def deliver_message(plaintext: bytes) -> None:
-            if not self._is_datagram_dropped(self._table.drop_counts, server_row):
+            if not any(map(operator.getitem, reply_columns, rows)):
                 on_message(plaintext)
 
         def transmit_message(plaintext: bytes) -> None:
-            if not self._is_datagram_dropped(self._table.request_drop_counts, server_row):
+            if not any(map(operator.getitem, request_columns, rows)):
                 channel.send_message(plaintext)
 
         def send_message(plaintext: bytes) -> None:
@@ -93,9 +100,9 @@ class SimulatedNetwork(Network):
             if not (delay_s := queue_s + self._draw_delay_s()):
                 transmit_message(plaintext)
             elif queue_s <= _MAX_DATAGRAM_QUEUE_S:
-                call_later(delay_s, functools.partial(transmit_message, plaintext))
+                call_at(time.monotonic() + delay_s, functools.partial(transmit_message, plaintext))
 
-        call_later: CallLater = self._call_later or asyncio.get_running_loop().call_later
+        call_at: CallAt = self._call_at or asyncio.get_running_loop().call_at
         channel = super().open_channel(endpoint, ticket, deliver_message, on_broken)
         return _SimulatedChannel(send_message, channel.close)
 
@@ -117,13 +124,9 @@ class SimulatedNetwork(Network):
             self._idle_times_s[key] = now_s + delay_s
         return delay_s
 
-    def _is_datagram_dropped(self, drop_counts: "memoryview[float]", server_row: int) -> bool:
-        """`drop_counts` is the table's column for the datagram's direction."""
-        is_udp_dropped = self._has_fault(self._table.datagram_drop_counts, server_row)
-        return is_udp_dropped or self._is_dropped(drop_counts, server_row)
-
-    def _is_dropped(self, drop_counts: "memoryview[float]", server_row: int) -> bool:
-        return self._has_fault(drop_counts, server_row) or self._table.is_link_cut(self._row, server_row)
+    def _is_request_dropped(self, server_row: int) -> bool:
+        table = self._table
+        return self._has_fault(table.request_drop_counts, server_row) or table.is_link_cut(self._row, server_row)
 
     def _has_fault(self, counts: "memoryview[float]", server_row: int) -> bool:
         """A server's fault affects the calls to it, and a device's fault the calls that it makes."""

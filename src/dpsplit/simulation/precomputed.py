@@ -1,27 +1,35 @@
 """Pixel work that is computed once per clip, ahead of a run, for the devices of `fleet.precomputed_fraction`.
 
-Such a device runs the production grid, decoys, state machine, sessions and rounds. Its objects are one of a few draws
-from the initial model's candidates, and its results have no boxes, so the report's accuracy leaves it out.
+Such a device runs the production grid, decoys, state machine, sessions and rounds, but not the camera's half. Its
+objects are one of a few draws from the initial model's candidates, and its results have no boxes, so the report's
+accuracy leaves it out.
 """
 
+import collections
 import random
+import time
+from typing import Any
 
 import numpy as np
 
-from dpsplit.detector.boxes import fuse_reply
 from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Pixels
+from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
-from dpsplit.privacy.emission import EmittedObjects, Observation
+from dpsplit.device.device import Device
+from dpsplit.device.frames import DetectionResult, Frame, Reason
+from dpsplit.device.training_data import TrainingFrame
+from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameDue, FrameEncoded
+from dpsplit.privacy.emission import EmittedObjects, encode_objects
+from dpsplit.protocol.datagrams import DEADLINE_MS
 from dpsplit.simulation.frame_bank import BankCamera
 from dpsplit.simulation.simulated_camera import get_scene_index
+from dpsplit.transport.runtime import Runtime
 
 _WARM_UP_STRIDE = 5  # every fifth frame of the clip gives the network its background
 _DRAW_COUNT = 4
-_NO_OBSERVATION = Observation(np.zeros((0, 6), np.float32))
-_NO_BOXES = fuse_reply(_NO_OBSERVATION.candidates, None)
+_NO_BOXES = np.zeros((0, 7), np.float32)
 
 
 def observe_clip(detector: CameraDetector, scene: BankCamera) -> list[list[EmittedObjects]]:
@@ -34,31 +42,64 @@ def observe_clip(detector: CameraDetector, scene: BankCamera) -> list[list[Emitt
     return [[detector.draw_objects(observation) for _ in range(_DRAW_COUNT)] for observation in observations]
 
 
-class PrecomputedDetector:
-    """A device's `FrameDetector` that looks its outputs up."""
+def select_draw(draws: list[list[EmittedObjects]], scene: BankCamera, timestamp_s: float) -> EmittedObjects:
+    return draws[scene.locate_frame(get_scene_index(timestamp_s))][int(random.random() * _DRAW_COUNT)]
 
-    def __init__(
-        self, draws: list[list[EmittedObjects]], scene: BankCamera, graphs: Graphs, model: Model, view: CameraView
-    ) -> None:
-        self._timestamp_s = 0.0
-        self._draws, self._scene, self.model, self.view = draws, scene, model, view
+
+class _IdleDetector:
+    """Holds the model, and runs no network."""
+
+    def __init__(self, graphs: Graphs, model: Model, view: CameraView) -> None:
+        self.model, self.view = model, view
 
     def prepare_model(self, model: Model) -> None:
-        """No network runs, so there is nothing to prepare."""
+        pass
 
     def load_model(self, model: Model) -> None:
         self.model = model
 
-    def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation:
-        self._timestamp_s = timestamp_s
-        return _NO_OBSERVATION
 
-    def extrapolate_observation(self, timestamp_s: float) -> None:
-        """Every frame is observed."""
+class PrecomputedDevice(Device):
+    """Answers each tick's messages itself. It needs a `run_update` that reads the training frames' pixels by index."""
 
-    def draw_objects(self, observation: Observation) -> EmittedObjects:
-        """Return a draw for the latest frame."""
-        return random.choice(self._draws[self._scene.locate_frame(get_scene_index(self._timestamp_s))])
+    def __init__(self, draws: list[list[EmittedObjects]], scene: BankCamera, runtime: Runtime, **options: Any) -> None:
+        super().__init__(runtime, create_detector=_IdleDetector, **options)  # type: ignore[arg-type]
+        self._draws, self._scene = draws, scene
+        self._pending: collections.deque[tuple[Frame, Model]] = collections.deque()
 
-    def decode_result(self, observation: Observation, reply: bytes | None) -> Boxes:
-        return _NO_BOXES
+    def submit_frame(self, frame: Frame) -> None:
+        self._pending.append((frame, self.detector.model))
+        self.driver.handle_input(FrameDue(frame.index, frame.timestamp_s, frame.captured_at_s))
+
+    def _send_to_camera(self, message: object) -> None:
+        if type(message) is EncodeFrame:
+            frame, model = self._pending[-1]
+            if message.is_training_frame:
+                self.camera.training_frames.append(TrainingFrame(frame.pixels, frame.pixels, frame.index, frame.labels))
+            if message.release_cost:
+                objects = select_draw(self._draws, self._scene, frame.timestamp_s)
+                cells = encode_objects(objects, layout=model.spec.layout, sequence=message.sequence)
+                self.driver.handle_message(FrameEncoded(message.tick_number, cells))
+        elif type(message) is DeliverResult:
+            self._deliver_result(message, *self._pending.popleft())
+        else:
+            super()._send_to_camera(message)
+
+    def _deliver_result(self, outcome: DeliverResult, frame: Frame, model: Model) -> None:
+        reason, reply, latency_ms = outcome.reason, outcome.reply, (time.monotonic() - frame.captured_at_s) * 1000
+        if reply is not None and latency_ms > DEADLINE_MS:
+            reason, reply = Reason.TIMEOUT, None
+        self._on_result(
+            DetectionResult(
+                frame.index,
+                frame.timestamp_s,
+                "local" if reply is None else "offloaded",
+                reason,
+                outcome.model_version,
+                model.digest,
+                max(latency_ms, 0),
+                _NO_BOXES,
+                outcome.sequence,
+                reply,
+            )
+        )

@@ -21,7 +21,6 @@ from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
-from dpsplit.device.events import CostChosen, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.launcher import roles
@@ -37,8 +36,8 @@ from dpsplit.simulation.history import INELIGIBLE_REASONS
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.peer_relay import relay_peer_traffic
-from dpsplit.simulation.precomputed import PrecomputedDetector, observe_clip
-from dpsplit.simulation.recorder import Recorder
+from dpsplit.simulation.precomputed import PrecomputedDevice, observe_clip
+from dpsplit.simulation.recorder import CONTROLLER_EVENT_TYPES, Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
 from dpsplit.simulation.timer_wheel import MIN_RESOLUTION_S, TimerWheel
@@ -51,9 +50,9 @@ START_POLL_INTERVAL_S = 0.5
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
 _PRECOMPUTED_RESOLUTION_S = 0.005  # of the timers; a coarser one saves no more CPU time
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
-_CONTROLLER_EVENT_TYPES = (CostChosen, ScoresObserved, StatusObserved)  # recorded only for a few full devices
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
+    "ready": (),
     "leadership_acquired": (),
     "worker_crashed": (),
     "version_committed": ("version", "contributor_count"),
@@ -134,17 +133,15 @@ class SimulationProgram:
         self, role: Role, name: str, row: int, notify: Callable[..., None], *, is_precomputed: bool = False
     ) -> tuple[Runtime, Recorder]:
         recorder = Recorder(self._layout.history_directory, role, name, is_precomputed=is_precomputed)
-        trigger_indexes = self._table.trigger_indexes
+        trigger_indexes, is_device = self._table.trigger_indexes, role is Role.DEVICE
 
         def on_event(event: Event) -> None:
-            if is_precomputed and isinstance(event, _CONTROLLER_EVENT_TYPES):
+            if is_precomputed and type(event) in CONTROLLER_EVENT_TYPES:
                 return
             recorder.record_event(event)
-            if event.name in _FORWARDED_EVENTS:
+            if not is_device and event.name in _FORWARDED_EVENTS:
                 notify(event.name, **{key: getattr(event, key) for key in _FORWARDED_EVENTS[event.name]})
-            elif isinstance(event, Ready) and role is not Role.DEVICE:
-                notify(Ready.name)
-            elif event.name in device_memory.RELEASE_EVENTS and not is_precomputed:
+            elif not is_precomputed and event.name in device_memory.RELEASE_EVENTS:
                 device_memory.release_free_memory()
             if (fault_index := int(trigger_indexes[row])) != NO_TRIGGER:
                 fault = self._scenario.faults[fault_index]
@@ -153,9 +150,9 @@ class SimulationProgram:
                     notify(FAULT_TRIGGERED, fault_index=fault_index)
                     os.killpg(0, signal.SIGSTOP if fault.action is Action.PAUSE else signal.SIGKILL)
 
-        latency = self._scenario.network if role is Role.DEVICE else None
-        call_later = self._timers.call_later if is_precomputed else None
-        network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, latency, call_later))
+        latency = self._scenario.network if is_device else None
+        call_at = self._timers.call_at if is_precomputed else None
+        network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, latency, call_at))
         get_wall_time_s = functools.partial(self._table.get_wall_time_s, row, self._scenario.duration_s)
         return Runtime(self._configuration, role, name, network, get_wall_time_s, on_event=on_event), recorder
 
@@ -185,25 +182,25 @@ class SimulationProgram:
 
         clip_index = self._scenes[plan.index].clip_index if plan.is_precomputed else None
         compute_in_pool = functools.partial(self._trainer_pool.compute_update, plan.index, clip_index)
-        device = Device(
+        create_device = (
+            Device if clip_index is None else functools.partial(PrecomputedDevice, self._clip_draws[clip_index], scene)
+        )
+        device = create_device(
             runtime,
             camera=Camera(view=CameraView(fps=fps, warp_secret=derive_warp_secret(runtime.credentials.key_path))),
             on_result=record_result,
             home_edge=self._configuration.edges[plan.district].name,
             graphs=self._graphs,
-            run_update=None if self._scenario.fleet.forks_for_training else compute_in_pool,
-            create_detector=CameraDetector
-            if clip_index is None
-            else functools.partial(PrecomputedDetector, self._clip_draws[clip_index], scene),
-            call_later=self._timers.call_later if plan.is_precomputed else None,
+            run_update=None if self._scenario.fleet.forks_for_training and not plan.is_precomputed else compute_in_pool,
+            call_at=self._timers.call_at if plan.is_precomputed else None,
         )
 
         if self._scenario.fleet.has_steady_grants:
             device.driver.machine.budget.initial_age_s = STEADY_AGE_S
         recorder.get_candidates = device.camera.get_candidates
 
-        def submit_frame(frame: Frame) -> None:
-            device.submit_frame(frame if self._scenario.fleet.has_labels else frame._replace(labels=None))
+        def submit_unlabelled_frame(frame: Frame) -> None:
+            device.submit_frame(frame._replace(labels=None))
 
         async def report_online_state() -> None:
             await device.wait_until_online()
@@ -213,6 +210,7 @@ class SimulationProgram:
         async def capture_frames() -> None:
             while math.isinf(self._table.header.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
                 await asyncio.sleep(START_POLL_INTERVAL_S)
+            submit_frame = device.submit_frame if self._scenario.fleet.has_labels else submit_unlabelled_frame
             camera = SimulatedCamera(scene, recorder, submit_frame, self._shedder, self._timers, plan.phase_s, fps)
             await camera.capture_frames(self._table.header.start_monotonic_s, self._scenario.duration_s)
 

@@ -15,14 +15,13 @@ from dpsplit.detector.frames import Boxes
 from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved, UploadCreated
 from dpsplit.device.frames import DetectionResult, Frame
 from dpsplit.privacy.layout import STATUS_INTERVAL
-from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import recorded_events
 from dpsplit.simulation.history import list_process_runs, read_udp_drop_count
 from dpsplit.simulation.history_events import EventWriter
 from dpsplit.simulation.history_frames import FrameWriter, RecordKind
 from dpsplit.simulation.masked_values import compute_checksum, get_high_bytes
-from dpsplit.simulation.recorder_network import RecordingNetwork, compute_body_digest
+from dpsplit.simulation.recorder_network import RecordingNetwork
 from dpsplit.transport.network import Network
 
 ACCURACY_SAMPLE_FRACTION = 1 / 8
@@ -30,6 +29,7 @@ RELEASE_SAMPLE_INTERVAL = 61  # a prime, so that the samples have every phase of
 # The first devices of a host also record pixels and controller inputs, which are large.
 DETAILED_DEVICE_COUNT = 16
 _DETAILED_RELEASE_COUNTS = (2, 4, 8, 64, 128, 192, 256, 512)
+CONTROLLER_EVENT_TYPES = frozenset((CostChosen, ScoresObserved, StatusObserved))
 MAX_CONTROLLER_EVENT_COUNT = 4096
 _MAX_PENDING_LABEL_COUNT = 64
 
@@ -47,7 +47,7 @@ class Recorder:
         )
         if self._is_detailed:
             (marker_directory / name).touch()
-        self._sample_fraction = 0 if is_precomputed else ACCURACY_SAMPLE_FRACTION
+        self._is_sampled = not is_precomputed
         (role_directory / name).mkdir(exist_ok=True)
         path = role_directory / name / f"{len(list_process_runs(role_directory / name)):06}.events"
         self._scanned_directory = history_directory / "scanned"
@@ -70,9 +70,9 @@ class Recorder:
         return self._network
 
     def record_event(self, event: Event) -> None:
-        if isinstance(event, ReleaseCreated):
+        if type(event) is ReleaseCreated:
             self._record_release(event)
-        elif isinstance(event, (CostChosen, ScoresObserved, StatusObserved)):
+        elif type(event) in CONTROLLER_EVENT_TYPES:
             if self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT:
                 self._controller_event_count += 1
                 if isinstance(event, ScoresObserved):
@@ -96,25 +96,29 @@ class Recorder:
             frame_index=frame.index,
             spend=round(frame.timestamp_s * 1e6) % 2**64,
         )
-        if random.random() < self._sample_fraction and len(self._labels_by_frame_index) < _MAX_PENDING_LABEL_COUNT:
+        if (
+            self._is_sampled
+            and random.random() < ACCURACY_SAMPLE_FRACTION
+            and len(self._labels_by_frame_index) < _MAX_PENDING_LABEL_COUNT
+        ):
             self._labels_by_frame_index[frame.index] = (frame.labels, ignore_regions, True)
 
     def record_skipped_frames(self, first_index: int, count: int) -> None:
         self._append_record(RecordKind.SKIP, time.monotonic(), frame_index=first_index, size=count)
 
     def record_result(self, result: DetectionResult) -> None:
-        reason = str(result.reason or "")
+        reason = result.reason or ""
         if reason not in self._reason_indexes:
             self._reason_indexes[reason] = len(self._reason_indexes)
-            self._append_event(recorded_events.ReasonNamed(reason))
+            self._append_event(recorded_events.ReasonNamed(str(reason)))
         self._append_record(
             RecordKind.RESULT,
             time.monotonic(),
             value=result.latency_ms,
             frame_index=result.frame_index,
             sequence=result.sequence or 0,
-            body_digest=compute_body_digest(result.reply.rstrip(b"\0")) if result.reply is not None else 0,
-            model_prefix=get_digest_prefix(result.model_digest),
+            body_digest=b"" if result.reply is None else hashlib.sha256(result.reply.rstrip(b"\0")).digest(),
+            model_digest=result.model_digest,
             version=result.model_version or 0,
             status=result.source == "offloaded",
             reason=self._reason_indexes[reason],
@@ -134,8 +138,8 @@ class Recorder:
             value=event.incarnation,
             frame_index=event.frame_index,
             sequence=event.sequence,
-            body_digest=compute_body_digest(release.payload),
-            model_prefix=get_digest_prefix(event.digest),
+            body_digest=hashlib.sha256(release.payload).digest(),
+            model_digest=event.digest,
             cost=release.cost,
             spend=event.cumulative_spend,
             version=event.version,
@@ -154,7 +158,7 @@ class Recorder:
         if has_details and frame and frame.index == event.frame_index:
             pixels = frame.pixels
             self._labels_by_frame_index.setdefault(frame.index, (frame.labels, None, False))
-        candidates = self.get_candidates(event.frame_index) if self._sample_fraction else None
+        candidates = self.get_candidates(event.frame_index) if self._is_sampled else None
         fields = (event.frame_index, event.sequence, release.cost, release.payload, event.layout.log_aspects)
         self._append_event(recorded_events.ReleaseSampled(*fields, event.clean_cells, pixels, candidates))
 

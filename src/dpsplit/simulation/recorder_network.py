@@ -11,7 +11,7 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.common.events import Event
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, ReplyHeader, RequestHeader, get_digest_prefix
+from dpsplit.protocol.datagrams import DIGEST_PREFIX_BYTES, REPLY_STRUCT, REQUEST_STRUCT, get_digest_prefix
 from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelResponse, SessionTicket
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.round_messages import SEND_UPLOAD, SUM_UPLOADS, SumUploadsRequest, Upload
@@ -21,7 +21,7 @@ from dpsplit.simulation.recorder_store import describe_store_call
 from dpsplit.transport.network import Channel, Network
 
 MAX_RECORDED_BODY_BYTES = 4096
-MALFORMED_KIND = 255
+_MALFORMED_HEADER = b"\xff".ljust(REQUEST_STRUCT.size, b"\0")  # no datagram has this kind
 _SCAN_REPORT_INTERVAL = 1024
 
 AppendEvent = Callable[[Event], None]
@@ -54,7 +54,7 @@ class RecordingNetwork(Network):
         self, endpoint: Endpoint, method_name: str, request: bytes, send: Callable[[], Awaitable[bytes]]
     ) -> bytes:
         call_id = next(self._call_ids)
-        self._scan_message(request, method_name)
+        self.scan_message(request, method_name)
         if call_id & (call_id - 1) == 0 or call_id % _SCAN_REPORT_INTERVAL == 0:
             self._append_event(recorded_events.CallsScanned(call_id - self._reported_call_count))
             self._reported_call_count = call_id
@@ -67,13 +67,13 @@ class RecordingNetwork(Network):
         try:
             response = await self._network.exchange(endpoint, method_name, request, send)
         except DpsplitError as error:
-            self._scan_message(str(error).encode(), method_name)
+            self.scan_message(str(error).encode(), method_name)
             self._record_call(recorded_events.CallFailed(call_id, error.code, str(error)))
             raise
         if method_name == GET_MODEL.name:
             self._record_download(decode_message(request, GetModelRequest), response)
         else:
-            self._scan_message(response, method_name)
+            self.scan_message(response, method_name)
         if method_name == SUM_UPLOADS.name:
             listing, masked_sum = decode_message(request, SumUploadsRequest), decode_message(response, bytes)
             self._append_event(
@@ -95,15 +95,11 @@ class RecordingNetwork(Network):
         channel_id = next(self._channel_ids)
         self._append_event(recorded_events.ChannelOpened(channel_id, endpoint.name))
 
-        def deliver_message(plaintext: bytes) -> None:
-            self.latest_reply_body = plaintext[REPLY_STRUCT.size :]
-            on_message(plaintext)
-
-        channel = _RecordingChannel(channel_id, self._frame_writer, self._scan_message, deliver_message)
+        channel = _RecordingChannel(channel_id, self._frame_writer, self, on_message)
         channel.inner_channel = self._network.open_channel(endpoint, ticket, channel.receive_message, on_broken)
         return channel
 
-    def _scan_message(self, message: bytes, link_name: str) -> None:
+    def scan_message(self, message: bytes, link_name: str) -> None:
         if (encoding := find_canary(message)) is not None:
             self._append_event(recorded_events.CanaryFound(link_name, encoding))
 
@@ -111,7 +107,7 @@ class RecordingNetwork(Network):
         """Every device receives the same bytes, and scanning them takes 15 ms, so one device per host does it."""
         marker_path = self._scanned_directory / hashlib.sha256(response).hexdigest()
         if not marker_path.exists():
-            self._scan_message(response, GET_MODEL.name)
+            self.scan_message(response, GET_MODEL.name)
             self._scanned_directory.mkdir(exist_ok=True)
             marker_path.touch()
         if not (request.is_parent or request.offset_bytes):  # the device may have abandoned the same transfer
@@ -141,55 +137,51 @@ class _RecordingChannel:
     inner_channel: Channel
 
     def __init__(
-        self,
-        channel_id: int,
-        frame_writer: FrameWriter,
-        scan_message: Callable[[bytes, str], None],
-        on_message: Callable[[bytes], None],
+        self, channel_id: int, frame_writer: FrameWriter, network: RecordingNetwork, on_message: Callable[[bytes], None]
     ) -> None:
         self._channel_id = channel_id
         self._append_record = frame_writer.append_record
-        self._scan_message = scan_message
+        self._network = network
         self._on_message = on_message
 
     def send_message(self, plaintext: bytes) -> None:
-        is_complete = len(plaintext) >= REQUEST_STRUCT.size
-        header = RequestHeader(*REQUEST_STRUCT.unpack_from(plaintext) if is_complete else (MALFORMED_KIND, 0))
+        header = plaintext if len(plaintext) >= REQUEST_STRUCT.size else _MALFORMED_HEADER
+        kind, sequence, digest_prefix, cost, spend, _, _, remaining_ms = REQUEST_STRUCT.unpack_from(header)
         body = plaintext[REQUEST_STRUCT.size :]
         self._append_record(
             RecordKind.REQUEST,
             time.monotonic(),
-            value=header.remaining_ms,
-            sequence=header.sequence,
-            body_digest=compute_body_digest(body),
-            model_prefix=header.digest_prefix,
-            cost=header.cost,
-            spend=header.cumulative_spend,
+            value=remaining_ms,
+            sequence=sequence,
+            body_digest=hashlib.sha256(body).digest(),
+            model_digest=digest_prefix.to_bytes(DIGEST_PREFIX_BYTES, "little"),
+            cost=cost,
+            spend=spend,
             channel=self._channel_id,
             size=len(body),
-            status=header.kind,
+            status=kind,
         )
-        self._scan_message(plaintext, "request datagram")
+        self._network.scan_message(plaintext, "request datagram")
         self.inner_channel.send_message(plaintext)
 
     def receive_message(self, plaintext: bytes) -> None:
-        is_complete = len(plaintext) >= REPLY_STRUCT.size
-        header = ReplyHeader(*REPLY_STRUCT.unpack_from(plaintext) if is_complete else (MALFORMED_KIND, *[0] * 6))
-        body = plaintext[REPLY_STRUCT.size :]
+        header = plaintext if len(plaintext) >= REPLY_STRUCT.size else _MALFORMED_HEADER
+        kind, sequence, status, edge_latency_ms, covered_total, latest_version, _, _ = REPLY_STRUCT.unpack_from(header)
+        self._network.latest_reply_body = body = plaintext[REPLY_STRUCT.size :]
         self._append_record(
             RecordKind.REPLY,
             time.monotonic(),
-            value=header.edge_latency_ms,
-            sequence=header.sequence,
-            body_digest=compute_body_digest(body.rstrip(b"\0")),
-            spend=header.covered_total,
-            version=header.latest_version,
+            value=edge_latency_ms,
+            sequence=sequence,
+            body_digest=hashlib.sha256(body.rstrip(b"\0")).digest(),
+            spend=covered_total,
+            version=latest_version,
             channel=self._channel_id,
             size=len(body),
-            status=header.status,
-            reason=header.kind,
+            status=status,
+            reason=kind,
         )
-        self._scan_message(plaintext, "reply datagram")
+        self._network.scan_message(plaintext, "reply datagram")
         self._on_message(plaintext)
 
     def close(self) -> None:

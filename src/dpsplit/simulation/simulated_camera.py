@@ -1,6 +1,7 @@
 """An open-loop frame source: the capture schedule never waits for the device."""
 
 import asyncio
+import functools
 import math
 import random
 import time
@@ -96,7 +97,7 @@ class SimulatedCamera:
 
         def schedule_capture() -> None:
             if index < frame_count:
-                self.timers.call_later(ticker.request_at_s - time.monotonic(), capture_frame)
+                self.timers.call_at(ticker.request_at_s, capture_frame)
             else:
                 completion.set_result(None)
 
@@ -109,12 +110,13 @@ class SimulatedCamera:
                 tick = early_tick or ticker.take_tick(now_s)
                 assert tick is not None
                 # After a stall, the ticker requests the next tick before a live source would have its frame.
-                if (delay_s := tick.captured_at_s - LIVE_LEAD_S - now_s) > 0:
-                    self.timers.call_later(delay_s, lambda: capture_frame(tick))
+                if now_s < tick.captured_at_s - LIVE_LEAD_S:
+                    self.timers.call_at(tick.captured_at_s - LIVE_LEAD_S, functools.partial(capture_frame, tick))
                     return
                 tick_index = round((tick.timestamp_s - self.phase_s) * self.fps)
                 is_shed = self.shedder.decide_skip(now_s - self.timers.due_at_s) and tick_index == index
-                skip_frames_before(tick_index + int(is_shed))
+                if is_shed or tick_index > index:
+                    skip_frames_before(tick_index + int(is_shed))
                 if tick_index < frame_count and not is_shed:
                     self._submit_frame(tick_index, start_monotonic_s)
                 index = tick_index + 1

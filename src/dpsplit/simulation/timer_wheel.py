@@ -7,13 +7,14 @@ import random
 import time
 from collections.abc import Callable
 
+from msgspec import Struct
+
 MIN_RESOLUTION_S = 0.001  # that of the event loop
 
 _logger = logging.getLogger(__name__)
 
 
-class Timer:
-    __slots__ = ("callback",)
+class Timer(Struct, gc=False):
     callback: Callable[[], None] | None
 
     def cancel(self) -> None:
@@ -31,10 +32,8 @@ class TimerWheel:
         self._slots: dict[int, list[Timer]] = {}
         self.due_at_s = 0.0  # of the slot that is running
 
-    def call_later(self, delay_s: float, callback: Callable[[], None]) -> Timer:
-        index = math.ceil((time.monotonic() + delay_s - self._offset_s) / self._resolution_s)
-        timer = Timer()
-        timer.callback = callback
+    def call_at(self, time_s: float, callback: Callable[[], None]) -> Timer:
+        index, timer = math.ceil((time_s - self._offset_s) / self._resolution_s), Timer(callback)
         if index in self._slots:
             self._slots[index].append(timer)
         else:
