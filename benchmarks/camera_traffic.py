@@ -83,7 +83,7 @@ async def measure_traffic(directory: Path, detect_arguments: list) -> dict[str, 
     for endpoint in (*table["edges"], *table["accountants"]):
         endpoint["host"] = SERVER_ADDRESS
     await asyncio.to_thread(initialize_deployment, directory, table)
-    async with run_servers(directory, directory / "logs"):
+    async with run_servers(directory):
         return await asyncio.to_thread(measure_camera, directory, detect_arguments)
 
 

@@ -38,10 +38,10 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device import account_link, transitions
 from dpsplit.device.budget import Budget
 from dpsplit.device.frames import Camera
-from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME, OPERATOR_NAME, initialize_deployment
+from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.roles import raise_open_file_limit
-from dpsplit.pki.authority import Authority
+from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol.budget_messages import RESERVE_BUDGET

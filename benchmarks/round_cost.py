@@ -24,11 +24,11 @@ from dpsplit.common.files import write_file_atomically
 from dpsplit.common.parallel import count_cores
 from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME, OPERATOR_NAME, initialize_synthetic_deployment
+from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import raise_open_file_limit
-from dpsplit.pki.authority import Authority
+from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime

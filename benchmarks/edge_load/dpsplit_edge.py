@@ -8,10 +8,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME, initialize_deployment
+from dpsplit.launcher.initialization import initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import run_servers
-from dpsplit.pki.authority import Authority
+from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.datagrams import PROTOCOL_VERSION
 from dpsplit.protocol.identity import Role
@@ -62,7 +62,7 @@ async def serve_edges(
     for edge, cores in zip(table["edges"], core_groups, strict=True):
         edge["worker_count"] = len(cores) - has_control_core
     configuration = await asyncio.to_thread(initialize_deployment, directory, table | {"rounds": {"enabled": False}})
-    async with run_servers(directory, directory / "logs") as launcher:
+    async with run_servers(directory) as launcher:
         processes = [process for role, process in launcher.list_group_members() if role is Role.EDGE]
         group_ids = {
             item.laddr.port: os.getpgid(process.pid) for process in processes for item in process.net_connections("tcp")

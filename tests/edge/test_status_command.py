@@ -11,7 +11,7 @@ from tests.support.command import run_command_async
 
 async def test_status_names_a_hung_store_and_blames_no_other_server(tmp_path):
     initialize_deployment(directory := tmp_path / "fleet", build_local_table())
-    async with run_servers(directory, directory / "logs") as launcher:
+    async with run_servers(directory) as launcher:
         assert (await run_command_async(directory, "status", "--json"))["budgets"]["device_count"] == 0
         launcher.processes[Role.STORE, "store-0"].send_signal(signal.SIGSTOP)
         text = await run_command_async(directory, "status", expected_status=1)

@@ -32,9 +32,9 @@ from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, build_model
 from dpsplit.detector.spec import MAX_CLASS_NAME_LENGTH
-from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME, initialize_synthetic_deployment
+from dpsplit.launcher.initialization import initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table
-from dpsplit.pki.authority import Authority
+from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import SceneSettings, render_clip
 

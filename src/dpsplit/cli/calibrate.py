@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from dpsplit.cli.output import JsonOption, print_json
+from dpsplit.cli.output import Result, print_note
 from dpsplit.cli.source_options import (
     CameraTypeOption,
     FaceSizesOption,
@@ -25,11 +25,10 @@ def calibrate_camera(
         typer.Option("--mask", metavar="X,Y,WIDTH,HEIGHT", help="No layer reads this rectangle. Repeatable."),
     ] = None,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Save without a preview or a prompt.")] = False,
-    as_json: JsonOption = False,
     face_size_texts: FaceSizesOption = None,
     is_fixed: CameraTypeOption = None,
     duration_s: Annotated[float | None, typer.Option("--duration", hidden=True)] = None,
-) -> None:
+) -> Result:
     """Record the parts of a camera's picture that the detector must not read. Other cameras need no calibration."""
     source = parse_source_argument(source_text)
     from dpsplit.camera.calibration import build_calibration, load_calibration, parse_mask, save_calibration
@@ -45,18 +44,14 @@ def calibrate_camera(
     with contextlib.suppress(InvalidInputError):  # `output_path` holds no calibration
         for mask in load_calibration(output_path).masks:
             if mask not in parsed_masks:
-                typer.echo(
-                    f"this removes the mask {mask} from {output_path}; repeat it with --mask to keep it", err=True
-                )
+                print_note(f"this removes the mask {mask} from {output_path}; repeat it with --mask to keep it")
     if not is_confirmed:
         _confirm_preview(preview_path, encode_png(draw_preview(image, calibration)))
     save_calibration(output_path, calibration)
     width, height = letterbox.source_width, letterbox.source_height
-    if as_json:
-        details = {"source_width": width, "source_height": height, "mask_count": len(parsed_masks)}
-        print_json({"calibration": str(output_path)} | details)
-    else:
-        print(f"wrote {output_path}: frames of {width} x {height} pixels, masks: {len(parsed_masks)}")
+    details = {"source_width": width, "source_height": height, "mask_count": len(parsed_masks)}
+    text = f"wrote {output_path}: frames of {width} x {height} pixels, masks: {len(parsed_masks)}"
+    return Result({"calibration": str(output_path)} | details, text)
 
 
 def _confirm_preview(path: Path, content: bytes) -> None:

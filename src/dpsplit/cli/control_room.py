@@ -1,32 +1,27 @@
 """`dpsplit counts`, `devices`, `acknowledge`, `lines` and `sign-in`."""
 
-import sys
-from collections.abc import Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, BinaryIO, TypeVar
+from typing import TYPE_CHECKING, Annotated, BinaryIO
 
 import typer
 
-from dpsplit.cli.operator import DevicesArgument, ReasonOption, build_operator_runtime
-from dpsplit.cli.option_groups import add_option_groups
-from dpsplit.cli.output import (
-    ConfigurationOption,
-    JsonOption,
-    format_time,
-    print_changes,
-    print_json,
-    print_table,
+from dpsplit.cli.adapter import CommandGroup
+from dpsplit.cli.operator import (
+    ConfigurationGroup,
+    DevicesArgument,
+    MonitorRuntime,
+    OperatorRuntime,
+    ReasonOption,
+    build_monitor_runtime,
+    run_calls,
 )
+from dpsplit.cli.output import JsonOption, Result, describe_changes, format_table, format_time, print_note, print_table
 from dpsplit.common.errors import DpsplitError
 
 if TYPE_CHECKING:
     from dpsplit.protocol.control_room_messages import CameraStatus
-    from dpsplit.transport.runtime import Runtime
 
-ResultT = TypeVar("ResultT")
-MonitorNameOption = Annotated[str, typer.Option(help="The name of the monitor's credentials.")]
-
-lines_app = typer.Typer(help="Import and export the cameras' counting lines and zones.", no_args_is_help=True)
+lines_app = CommandGroup("Import and export the cameras' counting lines and zones.")
 _TIME_HELP = "A local time such as 2027-01-31T08:00, or an age such as 2h or 7d."
 _DEVICE_COLUMNS = (
     *("Device", "State", "Alerts", "Last release", "Releases/s", "Edge", "Model", "Software", "Profile"),
@@ -34,32 +29,8 @@ _DEVICE_COLUMNS = (
 )
 
 
-def build_monitor_runtime(
-    configuration_path: ConfigurationOption = Path(),
-    name: MonitorNameOption = "monitor",
-) -> "Runtime":
-    from dpsplit.configuration.deployment import load_configuration
-    from dpsplit.protocol.identity import Role
-    from dpsplit.transport.runtime import Runtime
-
-    return Runtime(load_configuration(configuration_path), Role.MONITOR, name)
-
-
-def run_calls(runtime: "Runtime", coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
-    import uvloop
-
-    async def run_coroutine() -> ResultT:
-        try:
-            return await coroutine
-        finally:
-            await runtime.client.close()
-
-    return uvloop.run(run_coroutine())
-
-
-@add_option_groups(runtime=build_monitor_runtime)
 def print_counts(
-    *,
+    runtime: MonitorRuntime,
     device_id: Annotated[str | None, typer.Option("--device", help="Only this camera.")] = None,
     shape_name: Annotated[
         str | None, typer.Option("--line", "--zone", help="Only the line or zone of this name.")
@@ -68,7 +39,6 @@ def print_counts(
     until: Annotated[str | None, typer.Option(help="As --since. By default, now.")] = None,
     interval: Annotated[str, typer.Option(help="The length of a row's interval, such as 1m, 1h or 1d.")] = "15m",
     csv_path: Annotated[Path | None, typer.Option("--csv", help="Write the rows to this file.")] = None,
-    runtime: "Runtime",
     as_json: JsonOption = False,
 ) -> None:
     """Print stored line crossings and zone occupancy. Time without a feed is missing, never zero."""
@@ -95,7 +65,7 @@ def print_counts(
                 typer.echo((b"," if row_count else b'{"rows":[') + content[1:-1], nl=False)
             elif page.series and not csv_file:
                 rows = map(msgspec.structs.astuple, counts.generate_rows(page, boundaries, now_s))
-                cells = (["-" if value in (None, "") else value for value in row] for row in rows)
+                cells = ([None if value == "" else value for value in row] for row in rows)
                 print_table(counts.CountRow.__struct_fields__, cells)
             row_count += len(page.series) * (len(boundaries) - 1)
         return row_count
@@ -109,18 +79,15 @@ def print_counts(
     elif csv_path:
         print(f"wrote {row_count:,} rows to {csv_path}")
     if not row_count:
-        print("nothing has been counted: draw lines on the page, or run `dpsplit lines import`", file=sys.stderr)
+        print_note("nothing has been counted: draw lines on the page, or run `dpsplit lines import`")
 
 
-@add_option_groups(runtime=build_monitor_runtime)
-def print_devices(
+def list_devices(
+    runtime: MonitorRuntime,
     device_ids: DevicesArgument = None,
-    *,
     search: Annotated[str, typer.Option(help="Part of a name, or an edge, profile, state or alert.")] = "",
     has_alert: Annotated[bool, typer.Option("--alerts", help="Only cameras with an alert.")] = False,
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Print each camera's state, alerts, versions, certificate and budget."""
     import msgspec
 
@@ -128,12 +95,8 @@ def print_devices(
     from dpsplit.protocol.control_room_messages import CamerasRequest
 
     response = run_calls(runtime, fetch_cameras(runtime, CamerasRequest(device_ids or None, search, has_alert)))
-    if as_json:
-        print_json({"devices": msgspec.to_builtins(response.cameras)})
-    else:
-        print_table(_DEVICE_COLUMNS, map(_format_camera, response.cameras))
-    if response.accounts_problem:
-        print(response.accounts_problem, file=sys.stderr)
+    table = format_table(_DEVICE_COLUMNS, map(_format_camera, response.cameras))
+    return Result({"devices": msgspec.to_builtins(response.cameras)}, table, response.accounts_problem)
 
 
 def _format_camera(camera: "CameraStatus") -> list[object]:
@@ -151,14 +114,11 @@ def _format_camera(camera: "CameraStatus") -> list[object]:
     return [cell or "-" for cell in cells]
 
 
-@add_option_groups(runtime=build_operator_runtime)
 def acknowledge_alerts(
     device_ids: Annotated[list[str], typer.Argument(metavar="DEVICE...")],
-    *,
+    runtime: OperatorRuntime,
     reason: ReasonOption = "",
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Acknowledge the current alerts of cameras. An alert returns when its cause occurs again."""
     from dpsplit.clients.feed_client import call_feed_service
     from dpsplit.pki.enrollment import check_name
@@ -166,30 +126,25 @@ def acknowledge_alerts(
 
     request = ChangeRequest(acknowledged_device_ids=list(map(check_name, device_ids)), reason=reason)
     changed_ids = run_calls(runtime, call_feed_service(runtime, CHANGE_CAMERAS, request))
-    print_changes("acknowledged", changed_ids, len(set(device_ids)), as_json=as_json)
+    return describe_changes("acknowledged", changed_ids, len(set(device_ids)))
 
 
 @lines_app.command("import")
-@add_option_groups(runtime=build_operator_runtime)
 def import_layouts(
     path: Annotated[Path, typer.Argument(metavar="FILE", help="A JSON file, as `lines export` prints it.")],
-    *,
+    runtime: OperatorRuntime,
     reason: ReasonOption = "",
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Replace the lines and zones of each camera in the file. Other cameras keep theirs."""
     from dpsplit.monitoring.cameras import apply_layouts, read_layout_file
 
     layouts = read_layout_file(path)
-    print_changes(
-        "changed", run_calls(runtime, apply_layouts(runtime, layouts, reason=reason)), len(layouts), as_json=as_json
-    )
+    changed_ids = run_calls(runtime, apply_layouts(runtime, layouts, reason=reason))
+    return describe_changes("changed", changed_ids, len(layouts))
 
 
 @lines_app.command("export")
-@add_option_groups(runtime=build_monitor_runtime)
-def export_layouts(device_ids: DevicesArgument = None, *, runtime: "Runtime", as_json: JsonOption = False) -> None:
+def export_layouts(runtime: MonitorRuntime, device_ids: DevicesArgument = None, as_json: JsonOption = False) -> None:
     """Print the lines and zones of the named cameras, or of all, as JSON."""
     from dpsplit.clients.feed_client import call_feed_service
     from dpsplit.monitoring.cameras import format_layout_file
@@ -201,13 +156,10 @@ def export_layouts(device_ids: DevicesArgument = None, *, runtime: "Runtime", as
     typer.echo(format_layout_file(layouts).encode())  # `lines import` reads UTF-8 in any locale
 
 
-@add_option_groups(runtime=build_operator_runtime)
-def print_sign_in_link(
-    *,
+def create_sign_in_link(
+    runtime: OperatorRuntime,
     url: Annotated[str | None, typer.Option(help="The page's address, if it is not the one that `up` prints.")] = None,
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Print a secret link that signs one browser in as this operator for 12 hours, for live tracks and changes."""
     from dpsplit.clients.feed_client import call_feed_service
     from dpsplit.configuration.endpoints import LOOPBACK_HOST
@@ -215,20 +167,15 @@ def print_sign_in_link(
     from dpsplit.protocol.messages import Empty
 
     token = run_calls(runtime, call_feed_service(runtime, ISSUE_TOKEN, Empty()))
-    url = url or f"http://{LOOPBACK_HOST}:{_get_page_port(runtime)}/"
+    url = url or f"http://{LOOPBACK_HOST}:{_get_page_port(runtime.configuration)}/"
     link = f"{url}#/sign-in/{token.token}"
-    if as_json:
-        print_json({"url": link, "expires_at_s": token.expires_at_s})
-    else:
-        print(link)
+    return Result({"url": link, "expires_at_s": token.expires_at_s}, link)
 
 
-@add_option_groups(runtime=build_monitor_runtime)
 def serve_page(
-    *,
+    runtime: MonitorRuntime,
     host: Annotated[str, typer.Option(help="Whoever reaches this address can read the page.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65535)] = 8470,
-    runtime: "Runtime",
 ) -> None:
     """Serve the control room's page: the fleet, every camera, live tracks, counts and outages."""
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
@@ -238,22 +185,21 @@ def serve_page(
     run_until_terminated(run_status_page(runtime, host=host, port=port, on_ready=_print_page_address))
 
 
-async def serve_deployment_page(configuration_path: Path) -> None:
+async def serve_deployment_page(configuration: ConfigurationGroup) -> None:
     """Serve the page beside the servers of `dpsplit up`. Its failure does not stop them."""
     from dpsplit.configuration.endpoints import LOOPBACK_HOST
     from dpsplit.monitoring.status_page import run_status_page
 
-    runtime = build_monitor_runtime(configuration_path)
-    port = _get_page_port(runtime)
+    runtime, port = build_monitor_runtime(configuration), _get_page_port(configuration)
     try:
         await run_status_page(runtime, host=LOOPBACK_HOST, port=port, on_ready=_print_page_address)
     except DpsplitError as error:
-        print(f"warning: {error}", file=sys.stderr)
+        print_note(f"warning: {error}")
 
 
-def _get_page_port(runtime: "Runtime") -> int:
-    return next((endpoint.page_port for endpoint in runtime.configuration.feed_services), 0)
+def _get_page_port(configuration: ConfigurationGroup) -> int:
+    return next((endpoint.page_port for endpoint in configuration.feed_services), 0)
 
 
 def _print_page_address(url: str) -> None:
-    print(f"the page is at {url}", file=sys.stderr)
+    print_note(f"the page is at {url}")

@@ -7,7 +7,8 @@ import typer
 
 from dpsplit.cli.camera import ModelOption, ProfileOption
 from dpsplit.cli.control_room import serve_deployment_page
-from dpsplit.cli.output import JsonOption, print_json, stderr_console
+from dpsplit.cli.operator import read_configuration
+from dpsplit.cli.output import Result, print_note
 from dpsplit.common.errors import InvalidInputError
 
 DirectoryArgument = Annotated[Path, typer.Argument(help="The deployment's directory.")]
@@ -26,8 +27,7 @@ def create_deployment(
     is_detection_only: Annotated[
         bool, typer.Option("--detection-only", help="Run no training rounds, even once a helper is configured.")
     ] = False,
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Create a deployment's configuration, certificate authority, server credentials and store."""
     from dpsplit.common.parallel import count_cores
     from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, load_configuration
@@ -52,11 +52,8 @@ def create_deployment(
         table = read_toml_file(template_path)
     initialize_deployment(directory, table, file_content=file_content)
     configuration_path = directory / CONFIGURATION_FILE_NAME
-    if as_json:
-        print_json({"configuration": str(configuration_path)})
-    else:
-        hint = "docs/deployment.md says what each host gets" if template_path else f"next: dpsplit up {directory}"
-        print(f"created {configuration_path}\n{hint}")
+    hint = "docs/deployment.md says what each host gets" if template_path else f"next: dpsplit up {directory}"
+    return Result({"configuration": str(configuration_path)}, f"created {configuration_path}\n{hint}")
 
 
 def create_helper(
@@ -64,37 +61,34 @@ def create_helper(
     name: Annotated[str, typer.Option(help="The value of aggregation_helper.name.")] = "helper",
     host: Annotated[str, typer.Option(help="The address at which the coordinators reach this machine.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=1, max=65535)] = 7430,
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Create the keys and the store of an aggregation helper, on the machine of the party that operates it."""
     import tomli_w
 
     from dpsplit.pki.helper_keys import initialize_helper
 
     public_keys = initialize_helper(directory, name)
-    if as_json:
-        print_json({"name": name, "public_keys": public_keys})
-    else:
-        table = {"name": name, "host": host, "port": port, "public_keys": public_keys}
-        print("\n# For every copy of the fleet's dpsplit.toml\n" + tomli_w.dumps({"aggregation_helper": table}), end="")
+    table = tomli_w.dumps(
+        {"aggregation_helper": {"name": name, "host": host, "port": port, "public_keys": public_keys}}
+    )
+    text = f"\n# For every copy of the fleet's dpsplit.toml\n{table.rstrip()}"
+    return Result({"name": name, "public_keys": public_keys}, text)
 
 
 def run_deployment(directory: DirectoryArgument) -> None:
     """Run every server of a one-machine deployment but the helper until Ctrl-C, and restart any that stops."""
     from dpsplit.common.tasks import run_concurrently
-    from dpsplit.configuration.deployment import get_deployment_directory, load_configuration
-    from dpsplit.launcher.processes import LOG_DIRECTORY_NAME, run_servers
+    from dpsplit.launcher.processes import run_servers
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
 
-    log_directory = get_deployment_directory(directory) / LOG_DIRECTORY_NAME
-
     async def run_cluster() -> None:
-        async with run_servers(directory, log_directory) as launcher:
-            message = f"{len(launcher.processes)} servers are ready, with logs in {log_directory}; Ctrl-C stops them"
-            stderr_console.print(message, soft_wrap=True)
-            if reason := load_configuration(directory).rounds_disabled_reason:
-                stderr_console.print(reason, soft_wrap=True, markup=False)
-            await run_concurrently(launcher.restart_exited_processes(), serve_deployment_page(directory))
+        async with run_servers(directory) as launcher:
+            server_count, log_directory = len(launcher.processes), launcher.log_directory
+            print_note(f"{server_count} servers are ready, with logs in {log_directory}; Ctrl-C stops them")
+            configuration = read_configuration(directory)
+            if configuration.rounds_disabled_reason:
+                print_note(configuration.rounds_disabled_reason)
+            await run_concurrently(launcher.restart_exited_processes(), serve_deployment_page(configuration))
 
     configure_logging("up")
     run_until_terminated(run_cluster())

@@ -6,39 +6,37 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from dpsplit.cli.adapter import CommandGroup, OptionGroup
 from dpsplit.cli.confirmation import YesOption, confirm_changes
 from dpsplit.cli.operator import (
+    BudgetGroup,
+    ConfigurationGroup,
+    ConfigurationOption,
     CsvOption,
     DevicesArgument,
+    OperatorRuntime,
     ReasonOption,
-    build_budget_options,
     build_operator_runtime,
+    run_calls,
     run_with_client,
     select_devices,
 )
-from dpsplit.cli.option_groups import add_option_groups
 from dpsplit.cli.output import (
-    ConfigurationOption,
-    JsonOption,
-    print_changes,
-    print_json,
-    stderr_console,
+    Result,
+    describe_changes,
+    print_note,
 )
 from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from dpsplit.accountant.budget_options import BudgetOptions
     from dpsplit.accountant.ledger import BudgetPlan
     from dpsplit.administration.operator_client import Enrollment
     from dpsplit.pki.authority import Authority
-    from dpsplit.transport.runtime import Runtime
 
-app = typer.Typer(help="Issue and renew credentials, and open accounts.", no_args_is_help=True)
+app = CommandGroup("Issue and renew credentials, and open accounts.")
 
-RoleOption = Annotated[
-    Literal["device", "edge", "accountant", "coordinator", "feed", "store", "operator", "monitor"],
-    typer.Option("--role"),
-]
+_RoleName = Literal["device", "edge", "accountant", "coordinator", "feed", "store", "operator", "monitor"]
+RoleOption = Annotated[_RoleName, typer.Option("--role")]
 AuthorityOption = Annotated[
     Path | None,
     typer.Option("--authority", help="The certificate authority's directory. [default: beside the configuration]"),
@@ -49,49 +47,52 @@ BundlesArgument = Annotated[
 OutputDirectoryOption = Annotated[Path, typer.Option("--output-dir", help="The directory for the files written.")]
 
 
+def _open_authority(
+    authority_directory: AuthorityOption = None, configuration_path: ConfigurationOption = Path()
+) -> "Authority":
+    from dpsplit.configuration.deployment import get_deployment_directory
+    from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
+
+    return Authority(authority_directory or get_deployment_directory(configuration_path) / AUTHORITY_DIRECTORY_NAME)
+
+
+AuthorityGroup = Annotated["Authority", OptionGroup(_open_authority)]
+
+
 @app.command("request")
 def write_request(
     name: str,
+    configuration: ConfigurationGroup,
     role_name: RoleOption = "device",
     output_directory: OutputDirectoryOption = Path(),
-    configuration_path: ConfigurationOption = Path(),
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """On the device or server: generate its key, and write NAME.csr for the operator."""
-    from dpsplit.configuration.deployment import load_configuration
     from dpsplit.pki.certificate_requests import REQUEST_SUFFIX, create_request
     from dpsplit.protocol.identity import Role
 
-    content, identity = create_request(load_configuration(configuration_path), Role(role_name), name)
+    content, identity = create_request(configuration, Role(role_name), name)
     output_directory.mkdir(parents=True, exist_ok=True)
-    path = output_directory / f"{name}{REQUEST_SUFFIX}"
+    path, key_digest = output_directory / f"{name}{REQUEST_SUFFIX}", identity.key_digest.hex()
     path.write_bytes(content)
-    if as_json:
-        print_json({"request": str(path), "key_digest": identity.key_digest.hex()})
-    else:
-        print(f"wrote {path} for the key {identity.key_digest.hex()}")
-        print(f"next, as the operator: dpsplit enroll sign {path.name} --role {role_name}")
+    hint = f"next, as the operator: dpsplit enroll sign {path.name} --role {role_name}"
+    return Result({"request": str(path), "key_digest": key_digest}, f"wrote {path} for the key {key_digest}\n{hint}")
 
 
 @app.command("sign")
-@add_option_groups(options=build_budget_options, runtime=build_operator_runtime)
 def sign_requests(
-    *,
     request_paths: Annotated[list[Path], typer.Argument(metavar="REQUEST...", help="Files, or directories of them.")],
+    options: BudgetGroup,
+    runtime: OperatorRuntime,
+    authority: AuthorityGroup,
     role_name: RoleOption = "device",
     csv_path: CsvOption = None,
     is_replacement: Annotated[
         bool, typer.Option("--replace", help="Move existing accounts to new boards, and revoke the old keys.")
     ] = False,
     output_directory: OutputDirectoryOption = Path(),
-    options: "BudgetOptions",
     reason: ReasonOption = "",
     is_confirmed: YesOption = False,
-    authority_directory: AuthorityOption = None,
-    configuration_path: Path,
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """As the operator: open an account for each request, and write NAME.bundle. With --csv, only for its rows."""
     from dpsplit.accountant.budget_options import BudgetOptions, build_plans
     from dpsplit.administration.operator_client import Enrollment
@@ -100,7 +101,6 @@ def sign_requests(
     from dpsplit.protocol.identity import Role
 
     role = Role(role_name)
-    authority = open_authority(configuration_path, authority_directory)
     applicants = certificate_requests.read_requests(request_paths, role)
     output_directory.mkdir(parents=True, exist_ok=True)
     if role is Role.DEVICE:
@@ -108,7 +108,7 @@ def sign_requests(
         if missing_ids := sorted(devices.keys() - applicants.keys()):
             raise InvalidInputError(f"{csv_path}: {len(missing_ids)} devices have no request, first {missing_ids[:5]}")
         if ignored_ids := sorted(applicants.keys() - devices.keys()):
-            stderr_console.print(f"{len(ignored_ids)} requests are not in {csv_path}, first {ignored_ids[:5]}")
+            print_note(f"{len(ignored_ids)} requests are not in {csv_path}, first {ignored_ids[:5]}")
         applicants = {device_id: applicants[device_id] for device_id in devices}
         expires_at_s = int(time.time()) + CERTIFICATE_LIFETIME_DAYS * 86400
         enrollments = {
@@ -129,11 +129,13 @@ def sign_requests(
         run_with_client(runtime, lambda client: enrollment.log_certificates(client, identities, reason))
         changed_ids = list(applicants)
     certificate_requests.write_bundles(runtime.configuration, authority, [*applicants.values()], output_directory)
-    print_changes("replaced" if is_replacement else "enrolled", changed_ids, len(applicants), as_json=as_json)
-    stderr_console.print(f"bundles are in {output_directory}; next, on each host: dpsplit enroll install NAME.bundle")
+    note = f"bundles are in {output_directory}; next, on each host: dpsplit enroll install NAME.bundle"
+    return describe_changes("replaced" if is_replacement else "enrolled", changed_ids, len(applicants), note)
 
 
-def _confirm_replacements(runtime: "Runtime", enrollments: "dict[str, Enrollment]", *, is_confirmed: bool) -> None:
+def _confirm_replacements(
+    runtime: OperatorRuntime, enrollments: "dict[str, Enrollment]", *, is_confirmed: bool
+) -> None:
     """A file's frame limit is stored under an identifier that only the old key can compute."""
     accounts = run_with_client(runtime, lambda client: client.read_accounts(enrollments))
     if changes := [
@@ -150,164 +152,112 @@ def _print_caps(plans: "list[BudgetPlan]") -> None:
     from dpsplit.privacy.profiles import PROFILE_EPSILONS
 
     for name in sorted({plan.usage.profile for plan in plans if plan.usage}):
-        stderr_console.print(f"profile {name}: a release has at most epsilon {PROFILE_EPSILONS[name]}, faces included")
+        print_note(f"profile {name}: a release has at most epsilon {PROFILE_EPSILONS[name]}, faces included")
 
 
 @app.command("install")
 def install_bundle(
-    bundle_path: Annotated[Path, typer.Argument(metavar="BUNDLE")],
-    configuration_path: ConfigurationOption = Path(),
-    as_json: JsonOption = False,
-) -> None:
+    bundle_path: Annotated[Path, typer.Argument(metavar="BUNDLE")], configuration: ConfigurationGroup
+) -> Result:
     """On the device or server: install the operator's answer. A running process uses it after its next start."""
-    from dpsplit.configuration.deployment import load_configuration
     from dpsplit.pki import certificate_requests
     from dpsplit.protocol.identity import read_identity
 
-    certificate = certificate_requests.install_bundle(load_configuration(configuration_path), bundle_path)
+    certificate = certificate_requests.install_bundle(configuration, bundle_path)
     identity, expiry_date = read_identity(certificate), certificate.not_valid_after_utc.date().isoformat()
-    if as_json:
-        print_json({"role": identity.role, "name": identity.name, "expires_on": expiry_date})
-    else:
-        print(f"installed the credentials of {identity.role} {identity.name}, which expire on {expiry_date}")
+    text = f"installed the credentials of {identity.role} {identity.name}, which expire on {expiry_date}"
+    return Result({"role": identity.role, "name": identity.name, "expires_on": expiry_date}, text)
 
 
 @app.command("local")
-@add_option_groups(options=build_budget_options, runtime=build_operator_runtime)
 def enroll_devices_locally(
-    *,
+    options: BudgetGroup,
+    runtime: OperatorRuntime,
+    authority: AuthorityGroup,
     device_ids: DevicesArgument = None,
     csv_path: CsvOption = None,
-    options: "BudgetOptions",
     reason: ReasonOption = "",
-    authority_directory: AuthorityOption = None,
-    configuration_path: Path,
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Request, sign and install in one step, for devices that run on the operator's own machine."""
-    import uvloop
-
     from dpsplit.accountant.budget_options import build_plans
     from dpsplit.pki.enrollment import enroll_local_devices
 
-    authority = open_authority(configuration_path, authority_directory)
     plans = build_plans(runtime.configuration, select_devices(device_ids, csv_path, options))
-    changed_ids = uvloop.run(enroll_local_devices(runtime, authority, plans, reason=reason))
+    changed_ids = run_calls(runtime, enroll_local_devices(runtime, authority, plans, reason=reason))
     _print_caps([plans[device_id] for device_id in changed_ids])
-    print_changes("enrolled", changed_ids, len(plans), as_json=as_json)
+    return describe_changes("enrolled", changed_ids, len(plans))
 
 
 @app.command("operator")
 def create_operator(
-    name: str,
-    reason: ReasonOption = "",
-    authority_directory: AuthorityOption = None,
-    configuration_path: ConfigurationOption = Path(),
-    as_json: JsonOption = False,
-) -> None:
+    name: str, configuration: ConfigurationGroup, authority: AuthorityGroup, reason: ReasonOption = ""
+) -> Result:
     """With the authority alone: create an operator on this machine, after every other is lost or revoked."""
-    from dpsplit.configuration.deployment import load_configuration
     from dpsplit.pki.enrollment import check_name, log_certificates
     from dpsplit.protocol.identity import Role, read_identity
 
-    directory = load_configuration(configuration_path).get_credentials_directory(Role.OPERATOR, check_name(name))
-    authority = open_authority(configuration_path, authority_directory)
+    directory = configuration.get_credentials_directory(Role.OPERATOR, check_name(name))
     identity = read_identity(authority.issue_credentials(directory, Role.OPERATOR, name))
-    runtime = build_operator_runtime(configuration_path, name)
+    runtime = build_operator_runtime(configuration, name)
     run_with_client(runtime, lambda client: log_certificates(client, [identity], reason), allows_rollback=True)
-    print_changes("enrolled", [name], 1, as_json=as_json)
-    stderr_console.print(f"next: pass --operator {name}, and revoke each lost or stolen key", soft_wrap=True)
+    return describe_changes("enrolled", [name], 1, f"next: pass --operator {name}, and revoke each lost or stolen key")
 
 
 @app.command("helper")
-@add_option_groups(runtime=build_operator_runtime)
-def replace_helper(
-    *,
-    reason: ReasonOption = "",
-    authority_directory: AuthorityOption = None,
-    configuration_path: Path,
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+def replace_helper(runtime: OperatorRuntime, authority: AuthorityGroup, reason: ReasonOption = "") -> Result:
     """As the operator: trust aggregation_helper.public_keys in place of the earlier helper, and certify them."""
     from dpsplit.pki.helper_keys import enroll_helper
 
-    authority = open_authority(configuration_path, authority_directory)
     directory = run_with_client(runtime, lambda client: enroll_helper(client, authority, reason))
-    if as_json:
-        print_json({"credentials_directory": str(directory)})
-    else:
-        print(
-            f"wrote {directory}\nnext: send it and dpsplit.toml to the helper's operator, "
-            "copy dpsplit.toml to every server and device, and restart them"
-        )
+    return Result(
+        {"credentials_directory": str(directory)},
+        f"wrote {directory}\nnext: send it and dpsplit.toml to the helper's operator, "
+        "copy dpsplit.toml to every server and device, and restart them",
+    )
 
 
 @app.command("renew")
 def renew_certificates(
+    configuration: ConfigurationGroup,
+    authority: AuthorityGroup,
     bundle_paths: BundlesArgument = None,
     output_directory: OutputDirectoryOption = Path(),
-    authority_directory: AuthorityOption = None,
-    configuration_path: ConfigurationOption = Path(),
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """As the operator: certify the same keys again, in new bundles. Without a BUNDLE, renew this machine's in place."""
-    from dpsplit.configuration.deployment import load_configuration
-    from dpsplit.pki import certificate_requests
+    from dpsplit.pki.certificate_requests import renew_bundles, renew_local_credentials
 
-    configuration = load_configuration(configuration_path)
-    authority = open_authority(configuration_path, authority_directory)
     if bundle_paths:
-        renewed_count = certificate_requests.renew_bundles(configuration, authority, bundle_paths, output_directory)
+        renewed_count = renew_bundles(configuration, authority, bundle_paths, output_directory)
     else:
-        renewed_count = certificate_requests.renew_local_credentials(configuration, authority)
-    if as_json:
-        print_json({"renewed_count": renewed_count})
-    else:
-        print(f"renewed: {renewed_count}; a running process uses its new certificate after its next start")
+        renewed_count = renew_local_credentials(configuration, authority)
+    text = f"renewed: {renewed_count}; a running process uses its new certificate after its next start"
+    return Result({"renewed_count": renewed_count}, text)
 
 
-@add_option_groups(runtime=build_operator_runtime)
 def revoke_devices(
-    *,
+    runtime: OperatorRuntime,
     names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", show_default=False)] = None,
-    role_name: Annotated[
-        Literal[
-            "device", "edge", "accountant", "coordinator", "feed", "store", "operator", "monitor", "aggregation_helper"
-        ],
-        typer.Option("--role"),
-    ] = "device",
+    role_name: Annotated[Literal[_RoleName, "aggregation_helper"], typer.Option("--role")] = "device",
     csv_path: CsvOption = None,
     reason: ReasonOption = "",
     authority_directory: AuthorityOption = None,
-    configuration_path: Path,
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+    configuration_path: ConfigurationOption = Path(),
+) -> Result:
     """Revoke keys permanently. A device's account stays, for `enroll sign --replace`."""
     from dpsplit.pki.revocation import revoke_credentials
     from dpsplit.protocol.identity import Role
 
-    role, subjects = Role(role_name), select_devices(names, csv_path)
+    role, subjects, notes = Role(role_name), select_devices(names, csv_path), []
     if role is Role.DEVICE:
         changed_names = run_with_client(runtime, lambda client: client.revoke_devices(subjects, reason=reason))
     else:
-        authority = open_authority(configuration_path, authority_directory)
+        authority = _open_authority(authority_directory, configuration_path)
         # A compromised accountant could otherwise stay trusted, by reporting a rollback again and again.
         changed_names = run_with_client(
             runtime, lambda client: revoke_credentials(client, authority, role, subjects, reason), allows_rollback=True
         )
-    print_changes("revoked", changed_names, len(subjects), as_json=as_json)
     if role in (Role.ACCOUNTANT, Role.COORDINATOR, Role.STORE):
-        stderr_console.print(f"A leaked {role}'s keys stay useful until `dpsplit rotate` has finished.")
+        notes.append(f"A leaked {role}'s keys stay useful until `dpsplit rotate` has finished.")
     if role is Role.STORE:
-        stderr_console.print("etcd accepts this key until then, so admit only trusted members to each peer_port.")
-
-
-def open_authority(configuration_path: Path, directory: Path | None) -> "Authority":
-    from dpsplit.configuration.deployment import get_deployment_directory
-    from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME
-    from dpsplit.pki.authority import Authority
-
-    return Authority(directory or get_deployment_directory(configuration_path) / AUTHORITY_DIRECTORY_NAME)
+        notes.append("etcd accepts this key until then, so admit only trusted members to each peer_port.")
+    return describe_changes("revoked", changed_names, len(subjects), "\n".join(notes))

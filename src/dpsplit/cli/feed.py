@@ -1,89 +1,62 @@
 """`dpsplit feed`."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
-from dpsplit.cli.backup import merge_counts
-from dpsplit.cli.operator import build_operator_runtime
-from dpsplit.cli.option_groups import add_option_groups
-from dpsplit.cli.output import ConfigurationOption, JsonOption, print_json
+from dpsplit.cli.adapter import CommandGroup
+from dpsplit.cli.operator import ConfigurationGroup, ConfigurationOption, OperatorRuntime, ServerNameOption, run_calls
+from dpsplit.cli.output import Result
 
-if TYPE_CHECKING:
-    from dpsplit.transport.runtime import Runtime
-
-app = typer.Typer(help="Add a feed service, or back up and restore only its counts.", no_args_is_help=True)
+app = CommandGroup("Add a feed service, or back up and restore only its counts.")
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE")]
-NameOption = Annotated[
-    str | None, typer.Option(help="The service's name. [default: the one whose credentials are on this machine]")
-]
 
 
 @app.command("init")
 def initialize_service(
     configuration_path: ConfigurationOption = Path(),
     name: Annotated[str | None, typer.Option(help="The name of a further service.")] = None,
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Add a feed service to a deployment: whichever of its settings and credentials are missing."""
-    from dpsplit.configuration.deployment import get_deployment_directory
     from dpsplit.launcher.feed_setup import add_feed_service
-    from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME
 
-    authority_directory = get_deployment_directory(configuration_path) / AUTHORITY_DIRECTORY_NAME
-    _print_paths(add_feed_service(configuration_path, authority_directory, name), as_json=as_json)
+    return _describe_paths(*add_feed_service(configuration_path, name))
 
 
 @app.command("backup")
-def create_backup(
-    path: FileArgument,
-    configuration_path: ConfigurationOption = Path(),
-    name: NameOption = None,
-    as_json: JsonOption = False,
-) -> None:
+def create_backup(path: FileArgument, configuration: ConfigurationGroup, name: ServerNameOption = None) -> Result:
     """Copy one service's counts and incidents to a new file, also while it runs. `dpsplit backup` has the lines too."""
     from dpsplit.feed.database import write_backup
 
-    write_backup(_get_database_path(configuration_path, name), path)
-    _print_paths([path], as_json=as_json)
+    write_backup(_get_database_path(configuration, name), path)
+    return _describe_paths(path)
 
 
 @app.command("restore")
-@add_option_groups(runtime=build_operator_runtime)
-def restore_counts(
-    path: FileArgument,
-    *,
-    configuration_path: Path,
-    runtime: "Runtime",
-    name: NameOption = None,
-    as_json: JsonOption = False,
-) -> None:
+def restore_database(path: FileArgument, runtime: OperatorRuntime, name: ServerNameOption = None) -> Result:
     """Merge the counts of a `dpsplit backup` into the services', or install a `feed backup` as a missing database."""
     import zipfile
 
     from dpsplit.feed.database import restore_backup
 
     if zipfile.is_zipfile(path):
-        _print_paths([_get_database_path(configuration_path, merge_counts(runtime, path))], as_json=as_json)
+        from dpsplit.administration.backup_file import restore_counts
+
+        name = run_calls(runtime, restore_counts(runtime, path))
     else:
-        restore_backup(database_path := _get_database_path(configuration_path, name), path)
-        _print_paths([database_path], as_json=as_json)
+        restore_backup(_get_database_path(runtime.configuration, name), path)
+    return _describe_paths(_get_database_path(runtime.configuration, name))
 
 
-def _get_database_path(configuration_path: Path, name: str | None) -> Path:
-    from dpsplit.configuration.deployment import load_configuration
+def _get_database_path(configuration: ConfigurationGroup, name: str | None) -> Path:
     from dpsplit.feed.database import FILE_NAME
     from dpsplit.launcher.device_runtime import resolve_name
     from dpsplit.protocol.identity import Role
 
-    configuration = load_configuration(configuration_path)
     endpoint = configuration.get_endpoint(Role.FEED, resolve_name(configuration, Role.FEED, name))
     return configuration.get_data_directory(Role.FEED, endpoint.name) / FILE_NAME
 
 
-def _print_paths(paths: list[Path], *, as_json: bool) -> None:
-    if as_json:
-        print_json({"written": list(map(str, paths))})
-    else:
-        print("\n".join(f"wrote {path}" for path in paths) or "nothing is missing")
+def _describe_paths(*paths: Path) -> Result:
+    return Result({"written": list(map(str, paths))}, [f"wrote {path}" for path in paths] or "nothing is missing")

@@ -30,19 +30,14 @@ from dpsplit.cli import (
     store,
     train,
 )
+from dpsplit.cli.adapter import CommandGroup
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.version import get_software_version
 
 # Typer 0.20, which the benchmark extra needs, escapes brackets for Rich even in plain help.
 typer.core.HAS_RICH = False
 
-app = typer.Typer(
-    help="Differentially private split object detection and federated training.",
-    no_args_is_help=True,
-    add_completion=False,
-    pretty_exceptions_enable=False,
-    rich_markup_mode=None,
-)
+app = CommandGroup("Differentially private split object detection and federated training.")
 
 
 def _print_version(is_requested: bool) -> None:
@@ -64,19 +59,19 @@ app.command("init")(deployment.create_deployment)
 app.command("init-helper")(deployment.create_helper)
 app.command("up")(deployment.run_deployment)
 app.add_typer(serve.app, name="serve")
-app.command("status")(status.print_status)
-app.command("devices")(control_room.print_devices)
+app.command("status")(status.get_status)
+app.command("devices")(control_room.list_devices)
 app.command("counts")(control_room.print_counts)
 app.add_typer(control_room.lines_app, name="lines")
 app.command("acknowledge")(control_room.acknowledge_alerts)
-app.command("sign-in")(control_room.print_sign_in_link)
+app.command("sign-in")(control_room.create_sign_in_link)
 app.add_typer(feed.app, name="feed")
 app.add_typer(enroll.app, name="enroll")
 app.command("revoke")(enroll.revoke_devices)
 app.command("rotate")(rotate.rotate_keys)
 app.add_typer(budget.app, name="budget")
 app.add_typer(models.app, name="models")
-app.command("privacy-report")(privacy_report.print_privacy_report)
+app.command("privacy-report")(privacy_report.create_privacy_report)
 app.add_typer(policy.offloading_app, name="offloading")
 app.add_typer(policy.rounds_app, name="rounds")
 app.add_typer(policy.fleet_app, name="fleet")
@@ -88,7 +83,7 @@ app.add_typer(store.app, name="store")
 app.command("calibrate")(calibrate.calibrate_camera)
 app.command("detect")(camera.detect_objects)
 app.command("check")(check.check_recorded_run)
-app.command("epsilon")(epsilon.print_epsilon)
+app.command("epsilon")(epsilon.convert_rho)
 app.command("evaluate")(evaluate.evaluate_model)
 app.command("audit")(audit.audit_model)
 app.command("train")(train.train_model)

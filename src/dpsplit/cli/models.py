@@ -2,7 +2,6 @@
 
 import dataclasses
 import functools
-import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -10,15 +9,21 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 import typer
 
 from dpsplit.approval import DEFAULT_MAX_LOSS, DEFAULT_MAX_NORM
+from dpsplit.cli.adapter import CommandGroup, OptionGroup
 from dpsplit.cli.model_options import load_detector
 from dpsplit.cli.operator import (
-    OperatorOption,
+    ConfigurationOption,
+    OperatorRuntime,
     ReasonOption,
-    build_operator_runtime,
     run_with_client,
 )
-from dpsplit.cli.option_groups import add_option_groups
-from dpsplit.cli.output import ConfigurationOption, JsonOption, format_time, print_json, print_table, stderr_console
+from dpsplit.cli.output import (
+    JsonOption,
+    Result,
+    format_table,
+    format_time,
+    print_note,
+)
 from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
@@ -28,24 +33,42 @@ if TYPE_CHECKING:
     from dpsplit.clients.registry_client import RegistryClient
     from dpsplit.detector.model import Model
     from dpsplit.protocol.messages import ModelVersion
-    from dpsplit.transport.runtime import Runtime
 
-app = typer.Typer(
-    help="List, export, import, approve and roll back model versions.", no_args_is_help=True, rich_markup_mode=None
-)
+app = CommandGroup("List, export, import, approve and roll back model versions.")
 
 _MAX_VERSION = 10**12
 _PACKAGED_MODEL_NAME = "packaged"
 ResultT = TypeVar("ResultT")
 
 
+VersionArgument = Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")]
+
+
+def _find_key_directory(
+    key_directory: Annotated[
+        Path | None, typer.Option(help="The approval key's directory. [default: approval/ beside the configuration]")
+    ] = None,
+    configuration_path: ConfigurationOption = Path(),
+) -> Path:
+    from dpsplit.configuration.deployment import get_deployment_directory
+    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, load_approval_key
+
+    if key_directory:
+        load_approval_key(key_directory)
+    return key_directory or get_deployment_directory(configuration_path) / APPROVAL_DIRECTORY_NAME
+
+
 @dataclasses.dataclass
-class ApprovalOptions:
-    runtime: "Runtime"
-    key_directory: Path
-    data_path: Path | None
-    video_paths: list[Path]
-    max_loss: float
+class _ApprovalOptions:
+    key_directory: Annotated[Path, OptionGroup(_find_key_directory)]
+    runtime: OperatorRuntime
+    data: Annotated[
+        Path | None, typer.Option(help="Labelled clips for the accuracy: a YOLO data.yaml or a COCO .json.")
+    ] = None
+    video: Annotated[list[Path] | None, typer.Option(help="Footage for the attacks on faces and plates.")] = None
+    max_loss: Annotated[float, typer.Option(min=0, max=1, help="The most AP50 that a class may lose.")] = (
+        DEFAULT_MAX_LOSS
+    )
 
     @functools.cached_property
     def inspector(self) -> "Inspector":
@@ -54,36 +77,15 @@ class ApprovalOptions:
         from dpsplit.detector.graphs import load_graphs
 
         graphs = load_graphs(self.runtime.configuration.model.graph_directory)
-        dataset = load_dataset(self.data_path) if self.data_path else None
-        return Inspector(graphs, dataset=dataset, video_paths=self.video_paths, max_loss=self.max_loss)
+        dataset = load_dataset(self.data) if self.data else None
+        return Inspector(graphs, dataset=dataset, video_paths=self.video or [], max_loss=self.max_loss)
 
 
-def build_approval_options(
-    configuration_path: ConfigurationOption = Path(),
-    operator_name: OperatorOption = "operator",
-    key_directory: Annotated[
-        Path | None, typer.Option(help="The approval key's directory. [default: approval/ beside the configuration]")
-    ] = None,
-    data: Annotated[
-        Path | None, typer.Option(help="Labelled clips for the accuracy: a YOLO data.yaml or a COCO .json.")
-    ] = None,
-    video: Annotated[list[Path] | None, typer.Option(help="Footage for the attacks on faces and plates.")] = None,
-    max_loss: Annotated[
-        float, typer.Option(min=0, max=1, help="The most AP50 that a class may lose.")
-    ] = DEFAULT_MAX_LOSS,
-) -> ApprovalOptions:
-    from dpsplit.configuration.deployment import get_deployment_directory
-    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, load_approval_key
-
-    if key_directory:
-        load_approval_key(key_directory)
-    key_directory = key_directory or get_deployment_directory(configuration_path) / APPROVAL_DIRECTORY_NAME
-    runtime = build_operator_runtime(configuration_path, operator_name)
-    return ApprovalOptions(runtime, key_directory, data, video or [], max_loss)
+ApprovalGroup = Annotated[_ApprovalOptions, OptionGroup(_ApprovalOptions)]
 
 
 def _run_with_registry(
-    runtime: "Runtime", operation: Callable[["RegistryClient"], Awaitable[ResultT]], reason: str = ""
+    runtime: OperatorRuntime, operation: Callable[["RegistryClient"], Awaitable[ResultT]], reason: str = ""
 ) -> ResultT:
     from dpsplit.clients.registry_client import RegistryClient
     from dpsplit.protocol.account_messages import check_reason
@@ -106,16 +108,8 @@ def _describe_version(statement: "ModelVersion") -> dict[str, Any]:
     }
 
 
-def _print_result(statement: "ModelVersion", message: str, as_json: bool) -> None:
-    if as_json:
-        print_json(_describe_version(statement))
-    else:
-        print(message)
-
-
 @app.command("list")
-@add_option_groups(runtime=build_operator_runtime)
-def list_versions(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
+def list_versions(runtime: OperatorRuntime) -> Result:
     """List every committed version, and the one that cameras detect with."""
     versions = _run_with_registry(runtime, lambda registry: registry.list_versions())
     serving = _run_with_registry(runtime, lambda registry: registry.get_serving_version())
@@ -130,10 +124,8 @@ def list_versions(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
         }
         for statement, summary in versions
     ]
-    if as_json:
-        print_json({"versions": rows})
-        return
-    print_table(["Version", "Committed", "Origin", "Devices", "Digest", "Weights", "State"], map(_format_row, rows))
+    header = ["Version", "Committed", "Origin", "Devices", "Digest", "Weights", "State"]
+    return Result({"versions": rows}, format_table(header, map(_format_row, rows)))
 
 
 def _format_row(row: dict[str, Any]) -> list[object]:
@@ -154,17 +146,14 @@ def _format_row(row: dict[str, Any]) -> list[object]:
 
 
 @app.command("export")
-@add_option_groups(runtime=build_operator_runtime)
 def export_version(
-    *,
+    runtime: OperatorRuntime,
     output_path: Annotated[Path, typer.Option("--output", dir_okay=False, help="The model file to write.")],
-    version: Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")] = None,
+    version: VersionArgument = None,
     manifest_path: Annotated[
         Path | None, typer.Option("--manifest", dir_okay=False, help="Also write the contributors, as CSV.")
     ] = None,
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Write the weights of a version to a file."""
     from dpsplit.common.files import write_file_atomically
 
@@ -178,7 +167,7 @@ def export_version(
             raise NotFoundError(f"the registry has no version {version}")
         statement, summary = versions[0]
         if not summary.is_verified:
-            stderr_console.print(f"warning: version {statement.version} has no valid signature of a coordinator")
+            print_note(f"warning: version {statement.version} has no valid signature of a coordinator")
         content = await registry.get_content(statement)
         if manifest_path:
             contributions = (await registry.get_manifest(statement)).contributions
@@ -188,35 +177,27 @@ def export_version(
         return statement
 
     statement = _run_with_registry(runtime, write_files)
-    _print_result(statement, f"wrote version {statement.version} to {output_path}", as_json)
+    return Result(_describe_version(statement), f"wrote version {statement.version} to {output_path}")
 
 
 @app.command("import")
-@add_option_groups(options=build_approval_options)
 def import_model(
-    *,
     model_path: Annotated[
         Path, typer.Argument(metavar="MODEL", help="A model file, such as `dpsplit train` writes, or `packaged`.")
     ],
+    options: ApprovalGroup,
     reason: ReasonOption = "",
-    options: ApprovalOptions,
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Measure a model, commit it as a base model, and approve it if the key is here. A round in progress aborts."""
     is_packaged = str(model_path) == _PACKAGED_MODEL_NAME and not model_path.exists()
     _, model = load_detector(None if is_packaged else model_path, options.runtime.configuration.model.graph_directory)
-    _commit_model(options, model, str(model_path), reason, as_json, content=model.content)
+    return _commit_model(options, model, str(model_path), reason, content=model.content)
 
 
 @app.command("rollback")
-@add_option_groups(options=build_approval_options)
 def roll_back_model(
-    *,
-    version: Annotated[int, typer.Argument(min=1, max=_MAX_VERSION)],
-    reason: ReasonOption = "",
-    options: ApprovalOptions,
-    as_json: JsonOption = False,
-) -> None:
+    version: Annotated[int, typer.Argument(min=1, max=_MAX_VERSION)], options: ApprovalGroup, reason: ReasonOption = ""
+) -> Result:
     """Commit the weights and the manifest of VERSION again, as `import` does. A round in progress aborts."""
     from dpsplit.detector.model import parse_model
 
@@ -224,12 +205,10 @@ def roll_back_model(
         return await registry.get_content(await registry.get_version(version))
 
     model = parse_model(_run_with_registry(options.runtime, fetch_content, reason))
-    _commit_model(options, model, f"the weights of version {version}", reason, as_json, source_version=version)
+    return _commit_model(options, model, f"the weights of version {version}", reason, source_version=version)
 
 
-def _commit_model(
-    options: ApprovalOptions, model: "Model", name: str, reason: str, as_json: bool, **source: Any
-) -> None:
+def _commit_model(options: _ApprovalOptions, model: "Model", name: str, reason: str, **source: Any) -> Result:
     from dpsplit.administration.model_changes import log_model_change
     from dpsplit.approval.approver import Approver, load_reference_model
     from dpsplit.pki.approval_key import KEY_FILE_NAME
@@ -250,14 +229,13 @@ def _commit_model(
         run_with_client(runtime, lambda client: log_model_change(client, statement.version))
     serving = _run_with_registry(runtime, lambda registry: registry.get_serving_version())
     state = "it serves" if serving.version >= statement.version else "it serves after `dpsplit models approve`"
-    _print_result(statement, f"committed {name} as version {statement.version}; {state}", as_json)
+    return Result(_describe_version(statement), f"committed {name} as version {statement.version}; {state}")
 
 
 @app.command("approve")
-@add_option_groups(options=build_approval_options)
 def approve_version(
-    *,
-    version: Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")] = None,
+    options: ApprovalGroup,
+    version: VersionArgument = None,
     model_path: Annotated[
         Path | None, typer.Option("--model", help="Your own file of a version with new base weights.")
     ] = None,
@@ -271,7 +249,6 @@ def approve_version(
         bool, typer.Option("--withdraw-earlier", help="Stop every camera from releasing under an earlier approval.")
     ] = False,
     reason: ReasonOption = "",
-    options: ApprovalOptions,
     as_json: JsonOption = False,
 ) -> None:
     """Measure a version's accuracy and what it reveals of faces and plates, and sign it unless it is worse."""
@@ -287,18 +264,18 @@ def approve_version(
         previous_message = ""
         async for outcome in approver.watch_versions(inspector, max_norm):
             if not isinstance(outcome, DpsplitError):
-                _print_verdict(outcome, as_json)
+                _describe_verdict(outcome).print_output(as_json=as_json)
             elif str(outcome) != previous_message:
-                stderr_console.print(f"waiting: {outcome}", soft_wrap=True)
+                print_note(f"waiting: {outcome}")
             previous_message = str(outcome)
 
     if watch:
-        stderr_console.print(f"signing changes in the trainable basis, up to a norm of {max_norm:g}", soft_wrap=True)
+        print_note(f"signing changes in the trainable basis, up to a norm of {max_norm:g}")
         _run_with_registry(runtime, lambda _: watch_versions())
     verdict = _run_with_registry(
         runtime, lambda _: approver.approve_version(version or 0, inspector, expected_model=model), reason
     )
-    _print_verdict(verdict, as_json)
+    _describe_verdict(verdict).print_output(as_json=as_json)
     if verdict.faults:
         raise typer.Exit(1)
 
@@ -313,19 +290,18 @@ def approve_version(
     run_with_client(runtime, log_approval)
 
 
-def _print_verdict(verdict: "Verdict", as_json: bool) -> None:
+def _describe_verdict(verdict: "Verdict") -> Result:
     rows = verdict.list_metrics()
-    if as_json:
-        metrics = {name: {"reference": expected, "candidate": actual} for name, expected, actual in rows}
-        print_json(
-            {"version": verdict.version, "serial": verdict.serial or None, "faults": verdict.faults, "metrics": metrics}
-        )
-    else:
-        if rows:
-            cells = ([name, *("" if value is None else f"{value:.3f}" for value in values)] for name, *values in rows)
-            print_table(["Metric", "Reference", f"Version {verdict.version}"], cells)
-        print(verdict.describe_outcome())
-    sys.stdout.flush()
+    metrics = {name: {"reference": expected, "candidate": actual} for name, expected, actual in rows}
+    content = {
+        "version": verdict.version,
+        "serial": verdict.serial or None,
+        "faults": verdict.faults,
+        "metrics": metrics,
+    }
+    cells = ([name, *("" if value is None else f"{value:.3f}" for value in values)] for name, *values in rows)
+    table = format_table(["Metric", "Reference", f"Version {verdict.version}"], cells) if rows else ()
+    return Result(content, [*table, verdict.describe_outcome()])
 
 
 @app.command("create-key")
@@ -337,23 +313,22 @@ def create_key(
 ) -> None:
     """Create an approval key, for a deployment of an earlier release or for a data protection officer."""
     from dpsplit.common.files import read_small_file, write_file_atomically
-    from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, get_deployment_directory, load_configuration
+    from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, get_configuration_file, load_configuration
     from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
 
     if key_directory:
         table = format_approval_table(create_approval_key(key_directory))
         instruction = "Put this table into"
     else:
-        path = configuration_path / CONFIGURATION_FILE_NAME if configuration_path.is_dir() else configuration_path
+        path = get_configuration_file(configuration_path)
         if load_configuration(path).approval:
             raise InvalidInputError(f"{path} has an approval.public_key; to replace it, use --key-directory")
-        key_directory = get_deployment_directory(path) / APPROVAL_DIRECTORY_NAME
+        key_directory = path.parent / APPROVAL_DIRECTORY_NAME
         table = format_approval_table(create_approval_key(key_directory))
         write_file_atomically(path, read_small_file(path) + table.encode())
         instruction = f"This table was added to {path}. On other hosts, copy it into"
     print(table.strip())
-    stderr_console.print(
+    print_note(
         f"wrote the key to {key_directory}; keep it off the servers. {instruction} the {CONFIGURATION_FILE_NAME} "
-        "of every camera and coordinator, and restart them",
-        soft_wrap=True,
+        "of every camera and coordinator, and restart them"
     )

@@ -1,4 +1,4 @@
-"""Options and set-up that the operator's commands share."""
+"""Options and set-up that the commands of a deployment share."""
 
 import functools
 from collections.abc import Awaitable, Callable
@@ -7,27 +7,32 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
-from dpsplit.cli.output import ConfigurationOption
+from dpsplit.cli.adapter import OptionGroup
 from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.accountant.budget_options import BudgetOptions
     from dpsplit.administration.operator_client import OperatorClient
+    from dpsplit.configuration.deployment import Configuration
     from dpsplit.transport.runtime import Runtime
 
 ResultT = TypeVar("ResultT")
 
-ReasonOption = Annotated[str, typer.Option(help="One line for the log of operator actions.")]
-OperatorOption = Annotated[
-    str, typer.Option("--operator", envvar="DPSPLIT_OPERATOR", help="The name of the operator's credentials.")
+ConfigurationOption = Annotated[
+    Path,
+    typer.Option("--config", envvar="DPSPLIT_CONFIG", help="The configuration file, or the directory that holds it."),
 ]
+ReasonOption = Annotated[str, typer.Option(help="One line for the log of operator actions.")]
 DevicesArgument = Annotated[list[str] | None, typer.Argument(metavar="[DEVICE]...", show_default=False)]
 CsvOption = Annotated[
     Path | None, typer.Option("--csv", help="A table with a device_id column, and budget options as further columns.")
 ]
+ServerNameOption = Annotated[
+    str | None, typer.Option(help="The server's name. [default: the one whose credentials are on this machine]")
+]
 
 
-def build_budget_options(
+def _build_budget_options(
     profile: Annotated[
         str | None, typer.Option(help="The profile whose rate sizes the budget. [default: privacy.profile]")
     ] = None,
@@ -51,29 +56,64 @@ def build_budget_options(
     return parse_budget_options(profile, fps, hours_per_day, lifetime_years, feature_epsilon, training_rho)
 
 
-def build_operator_runtime(
-    configuration_path: ConfigurationOption = Path(),
-    operator_name: OperatorOption = "operator",
-) -> "Runtime":
+def read_configuration(configuration_path: ConfigurationOption = Path()) -> "Configuration":
     from dpsplit.configuration.deployment import load_configuration
+
+    return load_configuration(configuration_path)
+
+
+BudgetGroup = Annotated["BudgetOptions", OptionGroup(_build_budget_options)]
+ConfigurationGroup = Annotated["Configuration", OptionGroup(read_configuration)]
+
+
+def build_operator_runtime(
+    configuration: ConfigurationGroup,
+    operator_name: Annotated[
+        str, typer.Option("--operator", envvar="DPSPLIT_OPERATOR", help="The name of the operator's credentials.")
+    ] = "operator",
+) -> "Runtime":
     from dpsplit.protocol.identity import Role
     from dpsplit.transport.runtime import Runtime
 
-    return Runtime(load_configuration(configuration_path), Role.OPERATOR, operator_name)
+    return Runtime(configuration, Role.OPERATOR, operator_name)
+
+
+def build_monitor_runtime(
+    configuration: ConfigurationGroup,
+    monitor_name: Annotated[str, typer.Option("--name", help="The name of the monitor's credentials.")] = "monitor",
+) -> "Runtime":
+    from dpsplit.protocol.identity import Role
+    from dpsplit.transport.runtime import Runtime
+
+    return Runtime(configuration, Role.MONITOR, monitor_name)
+
+
+OperatorRuntime = Annotated["Runtime", OptionGroup(build_operator_runtime)]
+MonitorRuntime = Annotated["Runtime", OptionGroup(build_monitor_runtime)]
+
+
+def run_calls(runtime: "Runtime", calls: Awaitable[ResultT]) -> ResultT:
+    import uvloop
+
+    async def await_calls() -> ResultT:
+        try:
+            return await calls
+        finally:
+            await runtime.client.close()
+
+    return uvloop.run(await_calls())
 
 
 def run_with_client(
     runtime: "Runtime", operation: Callable[["OperatorClient"], Awaitable[ResultT]], *, allows_rollback: bool = False
 ) -> ResultT:
-    import uvloop
-
     from dpsplit.administration.operator_client import open_operator_client
 
     async def run_operation() -> ResultT:
         async with open_operator_client(runtime, allows_rollback=allows_rollback) as client:
             return await operation(client)
 
-    return uvloop.run(run_operation())
+    return run_calls(runtime, run_operation())
 
 
 def select_devices(

@@ -4,20 +4,15 @@ import datetime
 import json
 import sys
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from pathlib import Path
-from typing import Annotated, Any
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Annotated, Any, NamedTuple
 
 import typer
 from rich.console import Console
 
-from dpsplit.privacy.accounting import format_epsilon as format_epsilon
+from dpsplit.privacy.accounting import format_epsilon
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object on stdout.")]
-ConfigurationOption = Annotated[
-    Path,
-    typer.Option("--config", envvar="DPSPLIT_CONFIG", help="The configuration file, or the directory that holds it."),
-]
 
 _PROGRESS_INTERVAL_S = 5
 
@@ -30,28 +25,54 @@ def print_json(result: Mapping[str, Any]) -> None:
     print(json.dumps(result, allow_nan=False))
 
 
-def print_changes(verb: str, changed_ids: list[str], selected_count: int, *, as_json: bool) -> None:
+def print_note(text: str) -> None:
+    print(text, file=sys.stderr)
+
+
+class Result(NamedTuple):
+    """A command's output: `content` with `--json`, and otherwise `text`, which can be a generator of lines."""
+
+    content: Mapping[str, Any]
+    text: str | Iterable[str]
+    note: str | None = None  # follows on stderr
+    has_failed: bool = False
+
+    def print_output(self, *, as_json: bool) -> None:
+        if as_json:
+            print_json(self.content)
+        else:
+            print(self.text if isinstance(self.text, str) else "\n".join(self.text))
+        sys.stdout.flush()
+        if self.note:
+            print_note(self.note)
+        if self.has_failed:
+            raise typer.Exit(1)
+
+
+def describe_changes(verb: str, changed_ids: list[str], selected_count: int, note: str | None = None) -> Result:
     unchanged_count = selected_count - len(changed_ids)
-    if as_json:
-        print_json({"changed": changed_ids, "unchanged_count": unchanged_count})
-    else:
-        print(f"{verb}: {len(changed_ids)}; unchanged: {unchanged_count}")
+    content = {"changed": changed_ids, "unchanged_count": unchanged_count}
+    return Result(content, f"{verb}: {len(changed_ids)}; unchanged: {unchanged_count}", note)
 
 
-def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """Print aligned columns. No value is wrapped or cut off, whatever the terminal's width."""
-    lines = [list(header), *([str(value) for value in row] for row in rows)]
+def format_table(header: Sequence[str], rows: Iterable[Iterable[object]]) -> Iterator[str]:
+    """Yield the lines of aligned columns. No value is wrapped or cut off, whatever the terminal's width."""
+    lines = [list(header), *(["-" if value is None else str(value) for value in row] for row in rows)]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    print("\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines))
+    yield from ("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)
+
+
+def print_table(header: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
+    print("\n".join(format_table(header, rows)))
 
 
 def format_number(value: float | None) -> str:
     return "-" if value is None else f"{value:,.0f}" if value >= 1000 else f"{value:.3g}"
 
 
-def print_guarantees(guarantees: Mapping[str, Mapping[str, Any]]) -> None:
+def format_guarantees(guarantees: Mapping[str, Mapping[str, Any]]) -> Iterator[str]:
     rows = ((format_epsilon(row["epsilon"]), f"{row['delta']:g}", row["unit"]) for row in guarantees.values())
-    print_table(["Epsilon", "Delta", "For any two videos, of"], rows)
+    return format_table(["Epsilon", "Delta", "For any two videos, of"], rows)
 
 
 def format_time(time_s: float) -> str:
@@ -64,7 +85,7 @@ def build_progress_printer(description: str) -> Callable[[int, int], None]:
     def print_progress(finished_count: int, total_count: int) -> None:
         nonlocal printed_at_s
         if time.monotonic() > printed_at_s + _PROGRESS_INTERVAL_S or finished_count == total_count:
-            print(f"{description}: {finished_count}/{total_count}", file=sys.stderr)
+            print_note(f"{description}: {finished_count}/{total_count}")
             printed_at_s = time.monotonic()
 
     return print_progress

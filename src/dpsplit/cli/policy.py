@@ -4,55 +4,50 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from dpsplit.cli.adapter import CommandGroup
 from dpsplit.cli.confirmation import YesOption, confirm_changes
-from dpsplit.cli.control_room import run_calls
-from dpsplit.cli.operator import ReasonOption, build_operator_runtime, run_with_client
-from dpsplit.cli.option_groups import add_option_groups
-from dpsplit.cli.output import JsonOption, print_json, print_table
+from dpsplit.cli.operator import OperatorRuntime, ReasonOption, run_calls, run_with_client
+from dpsplit.cli.output import Result, format_table, print_note
 
 if TYPE_CHECKING:
     from dpsplit.administration.operator_client import OperatorClient
     from dpsplit.protocol.fleet_statement import ServerAddress
-    from dpsplit.transport.runtime import Runtime
 
-offloading_app = typer.Typer(help="Stop or resume offloading in the whole fleet.", no_args_is_help=True)
-rounds_app = typer.Typer(help="Pause or resume training rounds.", no_args_is_help=True)
-fleet_app = typer.Typer(
-    help="Show the signed fleet statement, or publish the servers' addresses.", no_args_is_help=True
-)
+offloading_app = CommandGroup("Stop or resume offloading in the whole fleet.")
+rounds_app = CommandGroup("Pause or resume training rounds.")
+fleet_app = CommandGroup("Show the signed fleet statement, or publish the servers' addresses.")
 
 
-def _add_switch_command(app: typer.Typer, name: str, description: str, message: str) -> None:
-    is_offloading, is_set = app is offloading_app, name != "resume"
-
-    @app.command(name, help=description)
-    @add_option_groups(runtime=build_operator_runtime)
-    def change_switch(*, reason: ReasonOption = "", runtime: "Runtime", as_json: JsonOption = False) -> None:
-        async def commit_switch(client: "OperatorClient") -> None:
-            set_switch = client.set_offloading_stopped if is_offloading else client.set_training_paused
-            await set_switch(is_set, reason=reason)
-
-        run_with_client(runtime, commit_switch, allows_rollback=is_set)
-        if as_json:
-            print_json({"is_offloading_stopped" if is_offloading else "is_training_paused": is_set})
-        else:
-            print(message)
+@offloading_app.command("stop")
+def stop_offloading(runtime: OperatorRuntime, reason: ReasonOption = "") -> Result:
+    """Make every edge refuse releases, and raise no grant."""
+    run_with_client(runtime, lambda client: client.set_offloading_stopped(True, reason=reason), allows_rollback=True)
+    return Result({"is_offloading_stopped": True}, "offloading is stopped; devices use their local model")
 
 
-_add_switch_command(
-    offloading_app,
-    "stop",
-    "Make every edge refuse releases, and raise no grant.",
-    "offloading is stopped; devices use their local model",
-)
-_add_switch_command(offloading_app, "resume", "End a stop.", "offloading is running")
-_add_switch_command(rounds_app, "pause", "Open no further round.", "rounds are paused; an open round still closes")
-_add_switch_command(rounds_app, "resume", "End a pause.", "rounds are not paused")
+@offloading_app.command("resume")
+def resume_offloading(runtime: OperatorRuntime, reason: ReasonOption = "") -> Result:
+    """End a stop."""
+    run_with_client(runtime, lambda client: client.set_offloading_stopped(False, reason=reason))
+    return Result({"is_offloading_stopped": False}, "offloading is running")
+
+
+@rounds_app.command("pause")
+def pause_rounds(runtime: OperatorRuntime, reason: ReasonOption = "") -> Result:
+    """Open no further round."""
+    run_with_client(runtime, lambda client: client.set_training_paused(True, reason=reason), allows_rollback=True)
+    return Result({"is_training_paused": True}, "rounds are paused; an open round still closes")
+
+
+@rounds_app.command("resume")
+def resume_rounds(runtime: OperatorRuntime, reason: ReasonOption = "") -> Result:
+    """End a pause."""
+    run_with_client(runtime, lambda client: client.set_training_paused(False, reason=reason))
+    return Result({"is_training_paused": False}, "rounds are not paused")
 
 
 @fleet_app.command("show")
-@add_option_groups(runtime=build_operator_runtime)
-def print_statement(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
+def read_statement(runtime: OperatorRuntime) -> Result:
     """Print the highest statement of this machine and of the servers that answer, and the number that each holds."""
     from dpsplit.administration.statement_publisher import list_servers
     from dpsplit.transport.statement_relay import poll_servers
@@ -64,10 +59,9 @@ def print_statement(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
 
     rows, fleet = run_calls(runtime, read_numbers()), runtime.fleet
     if not fleet.statement.number:
-        typer.echo(
+        print_note(
             "note: no statement exists. Revocations and switches of an earlier release apply, but are listed here only "
-            "after `dpsplit fleet publish`",
-            err=True,
+            "after `dpsplit fleet publish`"
         )
     summary = {
         "number": fleet.statement.number,
@@ -77,26 +71,21 @@ def print_statement(*, runtime: "Runtime", as_json: JsonOption = False) -> None:
         "is_training_paused": fleet.statement.is_training_paused,
         "min_approval_serial": fleet.statement.min_approval_serial,
     }
-    if as_json:
-        columns = ("role", "name", "address", "number")
-        print_json(summary | {"servers": [dict(zip(columns, row, strict=True)) for row in rows]})
-    else:
-        print(*(f"{name}: {value}" for name, value in summary.items()), sep="\n", end="\n\n")
-        print_table(["Role", "Name", "Address", "Number"], ((*row, "-" if n is None else n) for *row, n in rows))
+    columns = ("role", "name", "address", "number")
+    table = format_table([column.capitalize() for column in columns], rows)
+    lines = [*(f"{name}: {value}" for name, value in summary.items()), "", *table]
+    return Result(summary | {"servers": [dict(zip(columns, row, strict=True)) for row in rows]}, lines)
 
 
 @fleet_app.command("publish")
-@add_option_groups(runtime=build_operator_runtime)
 def publish_servers(
-    *,
+    runtime: OperatorRuntime,
     accepts_unverified: Annotated[
         bool, typer.Option("--unverified", help="Continue from a stored statement whose signature is not valid.")
     ] = False,
     is_confirmed: YesOption = False,
     reason: ReasonOption = "",
-    runtime: "Runtime",
-    as_json: JsonOption = False,
-) -> None:
+) -> Result:
     """Tell every server and camera to use the servers of this machine's configuration."""
     from dpsplit.administration.statement_publisher import list_configured_addresses
 
@@ -117,10 +106,8 @@ def publish_servers(
         await client.change_statement(client.build_action("publish_servers", reason), servers=servers, is_forced=True)
 
     run_with_client(runtime, publish_statement)
-    if as_json:
-        print_json({"number": fleet.statement.number})
-    else:
-        print(f"published statement {fleet.statement.number} with {len(servers)} servers")
+    number = fleet.statement.number
+    return Result({"number": number}, f"published statement {number} with {len(servers)} servers")
 
 
 def _describe_server(server: "ServerAddress") -> str:

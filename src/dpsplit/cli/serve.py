@@ -1,32 +1,24 @@
 """`dpsplit serve`."""
 
 import logging
-from pathlib import Path
-from typing import Annotated
 
 import typer
 
 from dpsplit.cli import camera, control_room
-from dpsplit.cli.output import ConfigurationOption
+from dpsplit.cli.adapter import CommandGroup
+from dpsplit.cli.operator import ConfigurationGroup, ServerNameOption
 from dpsplit.common.events import Event, Ready
 
-app = typer.Typer(help="Run one server or one device until SIGTERM. It logs to stderr.", no_args_is_help=True)
+app = CommandGroup("Run one server or one device until SIGTERM. It logs to stderr.")
 
 
-def serve_role(
-    context: typer.Context,
-    configuration_path: ConfigurationOption = Path(),
-    name: Annotated[
-        str | None, typer.Option(help="The server's name. [default: the one whose credentials are on this machine]")
-    ] = None,
-) -> None:
-    from dpsplit.configuration.deployment import load_configuration
+def serve_role(context: typer.Context, configuration: ConfigurationGroup, name: ServerNameOption = None) -> None:
     from dpsplit.launcher.device_runtime import resolve_name
     from dpsplit.launcher.roles import configure_logging, run_server, run_until_terminated
     from dpsplit.protocol.identity import Role
     from dpsplit.transport.runtime import Runtime
 
-    configuration, role = load_configuration(configuration_path), Role(str(context.info_name).replace("-", "_"))
+    role = Role(str(context.info_name).replace("-", "_"))
     endpoint = configuration.get_endpoint(role, resolve_name(configuration, role, name))
     logger = logging.getLogger(__name__)
 

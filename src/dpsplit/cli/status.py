@@ -1,12 +1,10 @@
 """`dpsplit status`."""
 
-from pathlib import Path
+from collections.abc import Iterator
 from typing import Any
 
-import typer
-
-from dpsplit.cli.control_room import MonitorNameOption, build_monitor_runtime, run_calls
-from dpsplit.cli.output import ConfigurationOption, JsonOption, format_number, print_json, print_table
+from dpsplit.cli.operator import MonitorRuntime, run_calls
+from dpsplit.cli.output import Result, format_number, format_table
 
 _SAMPLE_INTERVAL_S = 1
 _SHOWN_OUTCOME_COUNT = 3
@@ -24,15 +22,11 @@ _DISTRICT_COLUMNS = {
 }
 
 
-def print_status(
-    configuration_path: ConfigurationOption = Path(), name: MonitorNameOption = "monitor", as_json: JsonOption = False
-) -> None:
+def get_status(runtime: MonitorRuntime) -> Result:
     """Print the state of servers, districts, budgets and rounds. Exit with status 1 if a server cannot serve."""
     import asyncio
 
     from dpsplit.monitoring.status import StatusPoller
-
-    runtime = build_monitor_runtime(configuration_path, name)
 
     async def sample_status() -> dict[str, Any]:
         poller = StatusPoller(runtime)
@@ -41,61 +35,51 @@ def print_status(
         return await poller.poll_servers(summary_timeout_s=None)
 
     status = run_calls(runtime, sample_status())
-    if as_json:
-        print_json(status)
-    else:
-        _print_tables(status)
-    if not status["is_healthy"]:
-        raise typer.Exit(1)
+    return Result(status, _format_status(status), has_failed=not status["is_healthy"])
 
 
 def _describe_state(server: dict[str, Any]) -> str:
     return server["error"] or (f"blocked by {', '.join(server['blocked_by'])}" if server["blocked_by"] else "ok")
 
 
-def _print_tables(status: dict[str, Any]) -> None:
-    print_table(
-        ["Server", "Role", "State"], ([row["name"], row["role"], _describe_state(row)] for row in status["servers"])
-    )
-    print()
-    print_table(
-        ["Edge", *_DISTRICT_COLUMNS.values()],
-        ([row["edge"], *(format_number(row[key]) for key in _DISTRICT_COLUMNS)] for row in status["districts"]),
-    )
-    print()
+def _format_status(status: dict[str, Any]) -> Iterator[str]:
+    servers = ([row["name"], row["role"], _describe_state(row)] for row in status["servers"])
+    yield from (*format_table(["Server", "Role", "State"], servers), "")
+    districts = ([row["edge"], *(format_number(row[key]) for key in _DISTRICT_COLUMNS)] for row in status["districts"])
+    yield from (*format_table(["Edge", *_DISTRICT_COLUMNS.values()], districts), "")
     for row in status["districts"]:
         for reason, count in (row["idle_reason_counts"] or {}).items():
             names = [name for name, item in row["idle_devices"].items() if item == reason][:_SHOWN_DEVICE_COUNT]
-            print(f"Idle at {row['edge']}, {reason}: {count:,} ({', '.join(names + ['...'] * (count > len(names)))})")
+            yield f"Idle at {row['edge']}, {reason}: {count:,} ({', '.join(names + ['...'] * (count > len(names)))})"
         if row["replaced_worker_count"]:
-            print(f"Workers that {row['edge']} has replaced since its start: {row['replaced_worker_count']:,}")
+            yield f"Workers that {row['edge']} has replaced since its start: {row['replaced_worker_count']:,}"
     for warning in [*status["warnings"], *(status["rounds"]["warnings"] if status["rounds"] else ())]:
-        print(f"Warning: {warning}")
+        yield f"Warning: {warning}"
     if status["budgets_error"]:
-        print(f"Budgets are unknown: {status['budgets_error']}")
+        yield f"Budgets are unknown: {status['budgets_error']}"
     if status["is_offloading_stopped"]:
-        print("Offloading is stopped in the whole fleet")
+        yield "Offloading is stopped in the whole fleet"
     if budgets := status["budgets"]:
-        print(f"Devices: {budgets['device_count']:,} enrolled, {budgets['revoked_count']:,} revoked")
+        yield f"Devices: {budgets['device_count']:,} enrolled, {budgets['revoked_count']:,} revoked"
         if closed_count := budgets["closed_count"]:
-            print(f"Cameras of an earlier release that stay local until `dpsplit budget open`: {closed_count:,}")
+            yield f"Cameras of an earlier release that stay local until `dpsplit budget open`: {closed_count:,}"
         for kind in ("features", "training"):
             totals = budgets[kind]
-            print(
+            yield (
                 f"Budget for {kind}: median {totals['median_spent_fraction']:.2%} spent, "
                 f"at most {totals['max_spent_fraction']:.2%}, {totals['exhausted_count']:,} exhausted"
             )
     if rounds := status["rounds"]:
-        print(f"Model version: {rounds['serving_version'] or 'none'}")
+        yield f"Model version: {rounds['serving_version'] or 'none'}"
         has_healthy_coordinator = any(row["role"] == "coordinator" and not row["error"] for row in status["servers"])
         if rounds["latest_version"] > rounds["serving_version"] and has_healthy_coordinator:
-            print(f"Version {rounds['latest_version']} waits for `dpsplit models approve`")
+            yield f"Version {rounds['latest_version']} waits for `dpsplit models approve`"
         for outcome in rounds["recent_outcomes"][-_SHOWN_OUTCOME_COUNT:]:
             detail = outcome["reason"] or f"version {outcome['version']}, {outcome['contributor_count']:,} devices"
-            print(f"Round {outcome['round_number']} {outcome['state']}: {detail}")
+            yield f"Round {outcome['round_number']} {outcome['state']}: {detail}"
         if current := rounds["open_round"]:
-            print(
+            yield (
                 f"Round {current['round_number']}: {current['upload_count']:,} of {current['invited_count']:,} uploads"
             )
         else:
-            print(f"No round is open: {rounds['idle_reason'] or 'no leader answers'}")
+            yield f"No round is open: {rounds['idle_reason'] or 'no leader answers'}"

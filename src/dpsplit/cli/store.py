@@ -1,27 +1,19 @@
 """`dpsplit store`: the maintenance of an etcd store."""
 
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
+from dpsplit.cli.adapter import CommandGroup
 from dpsplit.cli.confirmation import YesOption, confirm_changes
-from dpsplit.cli.control_room import run_calls
-from dpsplit.cli.operator import build_operator_runtime
-from dpsplit.cli.option_groups import add_option_groups
-from dpsplit.cli.output import ConfigurationOption
+from dpsplit.cli.operator import ConfigurationGroup, OperatorRuntime, run_calls
 from dpsplit.common.errors import InvalidInputError
 
-if TYPE_CHECKING:
-    from dpsplit.configuration.deployment import Configuration
-    from dpsplit.transport.runtime import Runtime
-
-app = typer.Typer(help="Maintain an etcd store.", no_args_is_help=True)
+app = CommandGroup("Maintain an etcd store.")
 
 
 @app.command("compact")
-@add_option_groups(runtime=build_operator_runtime)
-def compact_members(*, runtime: "Runtime") -> None:
+def compact_members(runtime: OperatorRuntime) -> None:
     """Drop superseded values and shrink each member's file, one member at a time. A running backup starts over."""
     from dpsplit.protocol.identity import Role
     from dpsplit.protocol.messages import Empty
@@ -42,15 +34,14 @@ def compact_members(*, runtime: "Runtime") -> None:
 @app.command("rejoin")
 def set_data_aside(
     name: Annotated[str, typer.Argument(help="The name of this machine's member, which must be stopped.")],
+    configuration: ConfigurationGroup,
     is_confirmed: YesOption = False,
-    configuration_path: ConfigurationOption = Path(),
 ) -> None:
     """Move a member's unreadable data to a subdirectory, so that it copies the store from the other two."""
-    from dpsplit.configuration.deployment import load_configuration
     from dpsplit.protocol.identity import Role
     from dpsplit.store.server import set_store_aside
 
-    _require_etcd(configuration := load_configuration(configuration_path))
+    _require_etcd(configuration)
     configuration.get_endpoint(Role.STORE, name)
     changes = [
         "The store continues from the more recent of the other two disks, and refuses to start if one is empty.",
@@ -62,6 +53,6 @@ def set_data_aside(
     print(f"Start {name}.")
 
 
-def _require_etcd(configuration: "Configuration") -> None:
+def _require_etcd(configuration: ConfigurationGroup) -> None:
     if configuration.store.kind != "etcd":
         raise InvalidInputError(f'this command needs store.kind = "etcd", got "{configuration.store.kind}"')

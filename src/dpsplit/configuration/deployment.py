@@ -116,11 +116,14 @@ class Configuration(Settings):
         return self.data_directory / role.value / name
 
 
-def load_configuration(path: Path) -> Configuration:
-    """Read the file at `path`, or the configuration file in the directory `path`."""
-    return load_settings(path / CONFIGURATION_FILE_NAME if path.is_dir() else path, Configuration)
+def get_configuration_file(path: Path) -> Path:
+    """`path` is a configuration file, or the directory that holds one."""
+    return path / CONFIGURATION_FILE_NAME if path.is_dir() else path
 
 
 def get_deployment_directory(path: Path) -> Path:
-    """Return the directory of the file that `load_configuration(path)` reads."""
-    return path if path.is_dir() else path.parent
+    return get_configuration_file(path).parent
+
+
+def load_configuration(path: Path) -> Configuration:
+    return load_settings(get_configuration_file(path), Configuration)

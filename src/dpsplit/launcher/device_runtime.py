@@ -57,14 +57,9 @@ async def open_device_runtime(
         return
     # A configured device never imports the servers.
     from dpsplit.accountant.budget_options import BudgetOptions
-    from dpsplit.launcher.initialization import (
-        AUTHORITY_DIRECTORY_NAME,
-        OPERATOR_NAME,
-        build_deployment_table,
-        initialize_deployment,
-    )
-    from dpsplit.launcher.processes import LOG_DIRECTORY_NAME, run_servers
-    from dpsplit.pki.authority import Authority
+    from dpsplit.launcher.initialization import OPERATOR_NAME, build_deployment_table, initialize_deployment
+    from dpsplit.launcher.processes import run_servers
+    from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
     from dpsplit.pki.enrollment import enroll_local_devices
 
     device_id, warp_secret = device_id or EMBEDDED_DEVICE_ID, load_temporary_warp_secret()
@@ -74,11 +69,8 @@ async def open_device_runtime(
         configuration = initialize_deployment(directory, table)
         options = BudgetOptions(fps=fps if fps and 0 < fps < configuration.fleet.fps else None)
         plan = options.build_plan(configuration.privacy, configuration.fleet)
-        async with run_servers(directory, directory / LOG_DIRECTORY_NAME):
+        async with run_servers(directory):
             operator = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)
             authority = Authority(directory / AUTHORITY_DIRECTORY_NAME)
-            try:
-                await enroll_local_devices(operator, authority, {device_id: plan})
-            finally:
-                await operator.client.close()
+            await enroll_local_devices(operator, authority, {device_id: plan})
             yield DeviceRuntime(Runtime(configuration, Role.DEVICE, device_id), warp_secret)

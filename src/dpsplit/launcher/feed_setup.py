@@ -7,10 +7,10 @@ import tomli_w
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import inherit_directory_owner, write_file_atomically
-from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, load_configuration
+from dpsplit.configuration.deployment import get_configuration_file, load_configuration
 from dpsplit.configuration.endpoints import LOOPBACK_HOST
 from dpsplit.launcher.local_configuration import generate_free_ports
-from dpsplit.pki.authority import Authority
+from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.credentials import TRUST_FILE_NAME
@@ -23,9 +23,9 @@ def build_feed_service_table(name: str = DEFAULT_NAME) -> dict[str, Any]:
     return {"name": name, "port": next(ports), "page_port": next(ports)}
 
 
-def add_feed_service(configuration_path: Path, authority_directory: Path, name: str | None = None) -> list[Path]:
+def add_feed_service(configuration_path: Path, name: str | None = None) -> list[Path]:
     """Create the table of the service `name`, or of a first one, and all missing credentials. Return their paths."""
-    path = configuration_path / CONFIGURATION_FILE_NAME if configuration_path.is_dir() else configuration_path
+    path = get_configuration_file(configuration_path)
     configuration, created_paths = load_configuration(path), []
     names = [endpoint.name for endpoint in configuration.feed_services]
     if (name := check_name(name or next(iter(names), DEFAULT_NAME))) not in names:
@@ -41,12 +41,9 @@ def add_feed_service(configuration_path: Path, authority_directory: Path, name: 
     for endpoint in configuration.feed_services:
         directory = configuration.get_credentials_directory(Role.FEED, endpoint.name)
         if not (directory / TRUST_FILE_NAME).exists():
-            Authority(authority_directory).issue_credentials(directory, Role.FEED, endpoint.name, [endpoint.host])
-            _inherit_owner(directory)
+            authority = Authority(path.parent / AUTHORITY_DIRECTORY_NAME)
+            authority.issue_credentials(directory, Role.FEED, endpoint.name, [endpoint.host])
+            for created_path in (directory.parent, directory, *directory.iterdir()):
+                inherit_directory_owner(created_path)
             created_paths.append(directory)
     return created_paths
-
-
-def _inherit_owner(directory: Path) -> None:
-    for path in (directory.parent, directory, *directory.iterdir()):
-        inherit_directory_owner(path)

@@ -16,13 +16,12 @@ from dpsplit.detector.model import load_model
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
-from dpsplit.pki.authority import Authority
+from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.pki.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import initialize_store
 
-AUTHORITY_DIRECTORY_NAME = "authority"
 OPERATOR_NAME = "operator"
 MONITOR_NAME = "monitor"
 

@@ -7,7 +7,7 @@ import itertools
 import logging
 import os
 import signal
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Iterable, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
@@ -17,17 +17,17 @@ from dpsplit.common.child_process import start_child
 from dpsplit.common.errors import DpsplitError, build_error
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import log_progress, wait_with_timeout
-from dpsplit.configuration.deployment import Configuration, load_configuration
+from dpsplit.configuration.deployment import Configuration, get_deployment_directory, load_configuration
 from dpsplit.launcher import fork_server
 from dpsplit.launcher.fork_server import Notification, StartRequest
 from dpsplit.launcher.roles import SERVER_ROLES, START_STAGES, ServerProgram
 from dpsplit.protocol.edge_messages import COMPILATION_NOTICE
 from dpsplit.protocol.identity import Role
 
-LOG_DIRECTORY_NAME = "logs"
 START_TIMEOUT_S = 180
 STOP_TIMEOUT_S = 10
 _RESTART_DELAY_S = 1
+_OWN_ROLES = frozenset(SERVER_ROLES) - {Role.AGGREGATION_HELPER}  # another party runs the helper
 # Cameras and servers are separate machines in a deployment. On one machine, thousands of devices would starve a server.
 _DEVICE_NICENESS = 5
 
@@ -114,7 +114,7 @@ class Launcher:
         self.processes: dict[tuple[Role, str], Process] = {}  # the latest run of each name
         self.niceness_by_role = dict.fromkeys(Role, 0) | {Role.DEVICE: _DEVICE_NICENESS}
         self._program_arguments = [f"{program_type.__module__}:{program_type.__qualname__}", *arguments]
-        self._log_directory = log_directory
+        self.log_directory = log_directory
         self.on_notification = on_notification
         self._processes_by_token: dict[int, Process] = {}
         self._tokens = itertools.count(fork_server.FORK_SERVER_TOKEN + 1)
@@ -122,8 +122,8 @@ class Launcher:
         self._error: DpsplitError | None = None
 
     async def __aenter__(self) -> Self:
-        self._log_directory.mkdir(parents=True, exist_ok=True)
-        log_path, self._stack = str(self._log_directory / "fork-server.log"), contextlib.AsyncExitStack()
+        self.log_directory.mkdir(parents=True, exist_ok=True)
+        log_path, self._stack = str(self.log_directory / "fork-server.log"), contextlib.AsyncExitStack()
         server_context = start_child(fork_server.run_fork_server, log_path, *self._program_arguments)
         self._server = await self._stack.enter_async_context(server_context)
         self._reader_task = asyncio.create_task(self._read_notifications())
@@ -141,14 +141,14 @@ class Launcher:
     async def start_process(self, role: Role, name: str) -> Process:
         """Fork the process, and return it before it is ready. An earlier run of that name must have exited."""
         is_device = role is Role.DEVICE
-        process = Process(role, name, self._log_directory / ("devices.log" if is_device else f"{role}-{name}.log"))
+        process = Process(role, name, self.log_directory / ("devices.log" if is_device else f"{role}-{name}.log"))
         request = StartRequest(next(self._tokens), role, name, str(process.log_path), self.niceness_by_role[role])
         if not self._reader_task.done():
             self.processes[role, name] = self._processes_by_token[request.token] = process
             self._server.send_message(request)
             await process.wait_until_started()
         if process.process_id is None:
-            raise self._error or DpsplitError(f"the fork server stopped; see {self._log_directory}/fork-server.log")
+            raise self._error or DpsplitError(f"the fork server stopped; see {self.log_directory}/fork-server.log")
         return process
 
     async def start_servers(
@@ -229,9 +229,10 @@ async def wait_until_all_ready(processes: Sequence[Process], timeout_s: float = 
 
 
 @contextlib.asynccontextmanager
-async def run_servers(configuration_path: Path, log_directory: Path) -> AsyncIterator[Launcher]:
-    """Run every server but the other party's helper inside the `with` block, which starts when all are ready."""
-    configuration = load_configuration(configuration_path).model_copy(update={"aggregation_helper": None})
+async def run_servers(configuration_path: Path, roles: Container[Role] = _OWN_ROLES) -> AsyncIterator[Launcher]:
+    """Run the servers of `roles` inside the `with` block, which starts when all are ready."""
+    configuration = load_configuration(configuration_path)
+    log_directory = get_deployment_directory(configuration_path) / "logs"
     async with Launcher(ServerProgram, [str(configuration_path.resolve())], log_directory) as launcher:
-        await launcher.start_servers(configuration)
+        await launcher.start_servers(configuration, lambda role, _: role in roles)
         yield launcher

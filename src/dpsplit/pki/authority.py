@@ -25,6 +25,7 @@ from dpsplit.transport import credentials
 Step = Literal["start", "switch", "finish"]
 
 STEPS: tuple[Step, ...] = get_args(Step)
+AUTHORITY_DIRECTORY_NAME = "authority"
 CERTIFICATE_LIFETIME_DAYS = 2 * 365
 _AUTHORITY_LIFETIME_DAYS = 30 * 365
 # A board without a battery-backed clock starts in 1970.

@@ -13,10 +13,10 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.common.parallel import count_cores
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.launcher import fork_server
-from dpsplit.launcher.initialization import AUTHORITY_DIRECTORY_NAME, OPERATOR_NAME
+from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.processes import Launcher, Process, wait_until_all_ready
 from dpsplit.launcher.roles import SERVER_ROLES, START_STAGES
-from dpsplit.pki.authority import Authority
+from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.pki.enrollment import enroll_local_devices
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.codec import decode_message, encode_message
