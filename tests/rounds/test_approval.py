@@ -335,3 +335,17 @@ def test_init_creates_a_key_that_no_server_has_and_create_key_adds_one_later(tmp
     configuration_path.write_text(configuration_path.read_text().partition("[approval]")[0])
     run_command("models", "create-key", cwd=directory)
     assert load_configuration(directory).approval.public_key == format_public_key(load_approval_key(key_path.parent))
+
+
+@pytest.mark.parametrize("comment_bytes", [0, 2**17])
+def test_create_key_keeps_the_configuration_linked_and_readable(tmp_path, comment_bytes):
+    run_command("init", directory := tmp_path / "fleet")
+    (directory / "approval/key.pem").unlink()
+    link_path, shared_path = directory / "dpsplit.toml", directory / "shared.toml"
+    shared_path.write_text(link_path.read_text().partition("[approval]")[0] + "#" * comment_bytes)
+    shared_path.chmod(0o644)
+    link_path.unlink()
+    link_path.symlink_to(shared_path)
+    run_command("models", "create-key", cwd=directory)
+    assert (link_path.is_symlink(), shared_path.stat().st_mode & 0o777) == (True, 0o644)
+    assert load_configuration(shared_path).approval

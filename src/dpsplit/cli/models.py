@@ -41,6 +41,7 @@ _PACKAGED_MODEL_NAME = "packaged"
 ResultT = TypeVar("ResultT")
 
 
+_MaxLossOption = Annotated[float, typer.Option(min=0, max=1, help="The most AP50 that a class may lose.")]
 VersionArgument = Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")]
 
 
@@ -66,9 +67,7 @@ class _ApprovalOptions:
         Path | None, typer.Option(help="Labelled clips for the accuracy: a YOLO data.yaml or a COCO .json.")
     ] = None
     video: Annotated[list[Path] | None, typer.Option(help="Footage for the attacks on faces and plates.")] = None
-    max_loss: Annotated[float, typer.Option(min=0, max=1, help="The most AP50 that a class may lose.")] = (
-        DEFAULT_MAX_LOSS
-    )
+    max_loss: _MaxLossOption = DEFAULT_MAX_LOSS
 
     @functools.cached_property
     def inspector(self) -> "Inspector":
@@ -129,15 +128,11 @@ def list_versions(runtime: OperatorRuntime) -> Result:
 
 
 def _format_row(row: dict[str, Any]) -> list[object]:
-    origins = {
-        "base": "base",
-        "round": f"round {row['round_number']}",
-        "rollback": f"rollback to {row['source_version']}",
-    }
+    origins = {"round": f"round {row['round_number']}", "rollback": f"rollback to {row['source_version']}"}
     return [
         row["version"],
         format_time(row["committed_at_s"]),
-        origins[row["origin"]],
+        origins.get(row["origin"], row["origin"]),
         row["contributor_count"],
         row["digest"][:12],
         "kept" if row["has_weights"] else "deleted",
@@ -312,8 +307,7 @@ def create_key(
     ] = None,
 ) -> None:
     """Create an approval key, for a deployment of an earlier release or for a data protection officer."""
-    from dpsplit.common.files import read_small_file, write_file_atomically
-    from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, get_configuration_file, load_configuration
+    from dpsplit.configuration.deployment import append_table, get_configuration_file, load_configuration
     from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
 
     if key_directory:
@@ -325,10 +319,10 @@ def create_key(
             raise InvalidInputError(f"{path} has an approval.public_key; to replace it, use --key-directory")
         key_directory = path.parent / APPROVAL_DIRECTORY_NAME
         table = format_approval_table(create_approval_key(key_directory))
-        write_file_atomically(path, read_small_file(path) + table.encode())
+        append_table(path, table)
         instruction = f"This table was added to {path}. On other hosts, copy it into"
     print(table.strip())
     print_note(
-        f"wrote the key to {key_directory}; keep it off the servers. {instruction} the {CONFIGURATION_FILE_NAME} "
+        f"wrote the key to {key_directory}; keep it off the servers. {instruction} the dpsplit.toml "
         "of every camera and coordinator, and restart them"
     )

@@ -7,6 +7,7 @@ from typing import Any, Literal, Self
 from pydantic import Field, model_validator
 
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.files import write_file_atomically
 from dpsplit.configuration.endpoints import (
     AccountantEndpoint,
     CoordinatorEndpoint,
@@ -127,3 +128,10 @@ def get_deployment_directory(path: Path) -> Path:
 
 def load_configuration(path: Path) -> Configuration:
     return load_settings(get_configuration_file(path), Configuration)
+
+
+def append_table(path: Path, table: str) -> None:
+    """Append to a configuration file. It keeps its permissions, and a symbolic link to it stays one."""
+    mode = path.stat().st_mode
+    write_file_atomically(path.resolve(), path.read_bytes() + table.encode())
+    path.chmod(mode)

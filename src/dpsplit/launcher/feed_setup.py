@@ -6,8 +6,8 @@ from typing import Any
 import tomli_w
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.common.files import inherit_directory_owner, write_file_atomically
-from dpsplit.configuration.deployment import get_configuration_file, load_configuration
+from dpsplit.common.files import inherit_directory_owner
+from dpsplit.configuration.deployment import append_table, get_configuration_file, load_configuration
 from dpsplit.configuration.endpoints import LOOPBACK_HOST
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
@@ -33,9 +33,7 @@ def add_feed_service(configuration_path: Path, name: str | None = None) -> list[
             raise InvalidInputError(
                 f"{path}: the edges have their own hosts; add a [[feed_services]] table with name, host and port"
             )
-        mode, table = path.stat().st_mode, tomli_w.dumps(build_feed_service_table(name))
-        write_file_atomically(path.resolve(), path.read_bytes() + f"\n[[feed_services]]\n{table}".encode())
-        path.chmod(mode)
+        append_table(path, f"\n[[feed_services]]\n{tomli_w.dumps(build_feed_service_table(name))}")
         configuration = load_configuration(path)
         created_paths.append(path)
     for endpoint in configuration.feed_services:
