@@ -50,7 +50,8 @@ def _format_status(status: dict[str, Any]) -> Iterator[str]:
     for row in status["districts"]:
         for reason, count in (row["idle_reason_counts"] or {}).items():
             names = [name for name, item in row["idle_devices"].items() if item == reason][:_SHOWN_DEVICE_COUNT]
-            yield f"Idle at {row['edge']}, {reason}: {count:,} ({', '.join(names + ['...'] * (count > len(names)))})"
+            examples = ", ".join([*names, "..."] if count > len(names) else names)
+            yield f"Idle at {row['edge']}, {reason}: {count:,} ({examples})"
         if row["replaced_worker_count"]:
             yield f"Workers that {row['edge']} has replaced since its start: {row['replaced_worker_count']:,}"
     for warning in [*status["warnings"], *(status["rounds"]["warnings"] if status["rounds"] else ())]:

@@ -12,7 +12,13 @@ from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS
 from dpsplit.protocol.count_messages import Coverage, HourPage, HourRequest
-from dpsplit.protocol.feed_messages import READ_FRAMES, REPORT_INTERVAL_S, ReadFramesRequest, TrackedFrame
+from dpsplit.protocol.feed_messages import (
+    READ_FRAMES,
+    REPORT_INTERVAL_S,
+    ReadFramesRequest,
+    ReadFramesResponse,
+    TrackedFrame,
+)
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, RpcClient, hedge_calls
@@ -86,11 +92,7 @@ class FeedReader:
         deadline_s, cause = time.monotonic() + _START_TIMEOUT_S, "no edge reports to the feed service"
         while time.monotonic() < deadline_s:
             try:
-                response = await call_feed_service(
-                    self._runtime, READ_FRAMES, self._build_request(), timeout_s=DEFAULT_TIMEOUT_S
-                )
-                self._cursor = response.cursor
-                if response.is_watched:
+                if (await self._read_frames()).is_watched:
                     return
             except UnavailableError as error:
                 cause = str(error)
@@ -103,15 +105,13 @@ class FeedReader:
         while True:
             await asyncio.sleep(REPORT_INTERVAL_S)
             try:
-                response = await call_feed_service(
-                    self._runtime, READ_FRAMES, self._build_request(), timeout_s=DEFAULT_TIMEOUT_S
-                )
+                response = await self._read_frames()
             except DpsplitError as error:
                 if not is_failure_logged:
                     _logger.warning("cannot read the feed: %s", error)
                 is_failure_logged = True
                 continue
-            self._cursor, is_failure_logged = response.cursor, False
+            is_failure_logged = False
             for frame in response.frames:
                 if (frame.incarnation, frame.sequence) > self._newest_release:
                     self._newest_release = (frame.incarnation, frame.sequence)
@@ -128,5 +128,8 @@ class FeedReader:
 
         return await wait_with_timeout(wait_until_delivered(), _FRAME_TIMEOUT_S)
 
-    def _build_request(self) -> ReadFramesRequest:
-        return ReadFramesRequest(self._device_id, self._cursor)
+    async def _read_frames(self) -> ReadFramesResponse:
+        request = ReadFramesRequest(self._device_id, self._cursor)
+        response = await call_feed_service(self._runtime, READ_FRAMES, request, timeout_s=DEFAULT_TIMEOUT_S)
+        self._cursor = response.cursor
+        return response

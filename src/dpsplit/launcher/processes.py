@@ -16,7 +16,7 @@ import psutil
 from dpsplit.common.child_process import start_child
 from dpsplit.common.errors import DpsplitError, build_error
 from dpsplit.common.events import Ready
-from dpsplit.common.tasks import log_progress, wait_with_timeout
+from dpsplit.common.tasks import log_progress, run_concurrently, wait_with_timeout
 from dpsplit.configuration.deployment import Configuration, get_deployment_directory, load_configuration
 from dpsplit.launcher import fork_server
 from dpsplit.launcher.fork_server import Notification, StartRequest
@@ -219,13 +219,8 @@ async def wait_until_all_ready(processes: Sequence[Process], timeout_s: float = 
         names = [process.name for process in processes if process.role is Role.EDGE and not process.is_ready]
         return f"waiting for {', '.join(names)}; {COMPILATION_NOTICE}" if names else ""
 
-    tasks = [asyncio.create_task(process.wait_until_ready(timeout_s)) for process in processes]
-    try:
-        with log_progress(_logger, describe_wait):
-            await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
+    with log_progress(_logger, describe_wait):
+        await run_concurrently(*(process.wait_until_ready(timeout_s) for process in processes))
 
 
 @contextlib.asynccontextmanager

@@ -57,10 +57,8 @@ def _group_changes(changes: dict[str, dict[str, Any]]) -> dict[str, list[str]]:
 
 def _render_example(graphs: Graphs, model: Model, profile_name: str) -> dict[str, Any]:
     """Return the last frame of a synthetic clip, one real release of it, and the boxes that the camera found."""
-    frames, layout = (
-        render_clip(SceneSettings(seed=_SCENE_SEED, frame_count=_EXAMPLE_FRAME_COUNT)).frames,
-        model.spec.layout,
-    )
+    frames = render_clip(SceneSettings(seed=_SCENE_SEED, frame_count=_EXAMPLE_FRAME_COUNT)).frames
+    layout = model.spec.layout
     view = CameraView(fps=FRAME_RATE_HZ, warp_secret=secrets.token_bytes(32))
     detector = CameraDetector(graphs, model, view)
     for sequence, frame in enumerate(frames):

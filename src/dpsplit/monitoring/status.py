@@ -118,9 +118,8 @@ class StatusPoller:
         self, endpoint: Endpoint, method: Method[Empty, Any] | None, timeout_s: float = _CALL_TIMEOUT_S
     ) -> tuple[Any, str | None]:
         try:
-            return method and await self._runtime.client.call_method(
-                endpoint, method, Empty(), timeout_s=timeout_s
-            ), None
+            client = self._runtime.client
+            return method and await client.call_method(endpoint, method, Empty(), timeout_s=timeout_s), None
         except DpsplitError as error:
             return None, str(error)
 

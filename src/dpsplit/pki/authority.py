@@ -132,7 +132,7 @@ class Authority:
             self._key_sets = [_KeySet(directory)]  # all are trusted, and the first signs
             self._stored_trust = self._key_sets[0].trust
             if step in ("start", "switch"):
-                self._key_sets.insert(step == "start", _KeySet(self._next_directory))
+                self._key_sets.insert(1 if step == "start" else 0, _KeySet(self._next_directory))
         except (OSError, ValueError, msgspec.DecodeError) as error:
             raise InvalidInputError(f"{directory}: cannot read the certificate authority: {error}") from error
 
