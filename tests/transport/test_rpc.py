@@ -352,3 +352,17 @@ async def test_health_check_that_hangs_is_a_problem(deployment, monkeypatch):
     server, client = deployment.build_runtime(Role.ACCOUNTANT), deployment.build_runtime(Role.MONITOR).client
     async with serve_methods(server, {}, check_health=asyncio.Event().wait):
         assert "did not end" in (await client.call_method(server.endpoint, GET_HEALTH, Empty(), timeout_s=30)).problem
+
+
+def test_client_offers_only_p256_where_python_cannot_select_x25519(deployment, monkeypatch):
+    def select_curve(context, name):
+        if name == "X25519":
+            raise ssl.SSLError("unknown group")
+        super(ssl.SSLContext, context).set_ecdh_curve(name)
+
+    monkeypatch.setattr(ssl.SSLContext, "set_ecdh_curve", select_curve, raising=False)
+    context, output = deployment.build_runtime(Role.EDGE).credentials.client_context, ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="server").do_handshake()
+    supported_groups_extension = bytes.fromhex("000a 0004 0002 0017")
+    assert supported_groups_extension in output.read()

@@ -181,9 +181,10 @@ class CameraTable:
     def list_moved_devices(self) -> dict[str | None, list[str]]:
         """Return, by edge, the cameras whose `moved` alert is not acknowledged."""
         device_ids: dict[str | None, list[str]] = {}
-        for device_id, kind in self.list_alerts():
-            if kind == "moved":
-                device_ids.setdefault(self.cameras[device_id].record.edge, []).append(device_id)
+        for device_id in self._alerted_ids:
+            camera = self.cameras[device_id]
+            if "moved" in camera.record.alert_times_s and "moved" in list_alert_kinds(camera):
+                device_ids.setdefault(camera.record.edge, []).append(device_id)
         return device_ids
 
     def list_alerts(self) -> list[tuple[str, AlertKind]]:

@@ -68,7 +68,8 @@ class Credentials:
     def client_context(self) -> ssl.SSLContext:
         context = self.build_context(ssl.PROTOCOL_TLS_CLIENT, self.authority_path)
         # A host's OpenSSL settings may prefer P-384, with which a handshake takes five times the CPU on each side.
-        with contextlib.suppress(ssl.SSLError):  # Python 3.11.2 cannot select this group, and keeps the host's list
+        context.set_ecdh_curve("prime256v1")
+        with contextlib.suppress(ssl.SSLError):  # Debian 12's Python 3.11.2 cannot select this faster group
             context.set_ecdh_curve("X25519")
         return context
 
