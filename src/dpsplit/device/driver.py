@@ -7,10 +7,10 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterator
-from typing import Protocol
+from typing import Any, Protocol
 
 from dpsplit.common.errors import ConflictError, DpsplitError, FencedError
-from dpsplit.common.events import Event, Ready
+from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages, transitions
@@ -20,7 +20,6 @@ from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.models import HeldModel, ModelUpdater
 from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.device.trainer import Trainer
-from dpsplit.device.transitions import DeliverResult, EncodeFrame, SendDatagram
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
@@ -116,6 +115,17 @@ class Driver:
             fetch_parent=self._models.fetch_parent,
             get_edge=lambda: self._link.edge,
         )
+        # Any other action is an event.
+        self._performers: dict[type, Callable[[Any], None]] = {
+            transitions.EncodeFrame: send_message,
+            transitions.DeliverResult: self._deliver_result,
+            transitions.SendDatagram: self._link.send_datagram,
+            transitions.ReserveBudget: lambda _: self._account.request_reservation(),
+            transitions.FollowAnnouncement: self._follow_announcement,
+            transitions.LeaveEdge: lambda action: self._link.leave_edge(action.fault),
+            transitions.CloseSession: lambda action: self._link.close_session(action.session_number),
+            transitions.PromoteStandby: lambda action: self._link.promote_standby(action.fault),
+        }
 
     async def run(self) -> None:
         """Keep the budget, the session and the model current, and take part in rounds, until cancelled.
@@ -156,7 +166,8 @@ class Driver:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     def handle_input(self, event: transitions.Input, min_time_s: float = 0.0) -> None:
-        self._perform_actions(self.machine.handle_input(event, max(time.monotonic(), min_time_s)))
+        now_s = time.monotonic()
+        self._perform_actions(self.machine.handle_input(event, now_s if now_s > min_time_s else min_time_s))
         if (timer_s := self.machine.timer_s) != self._timer_s:
             if self._timer is not None:
                 self._timer.cancel()
@@ -194,33 +205,15 @@ class Driver:
 
     def _perform_actions(self, actions: list[transitions.Action]) -> None:
         for action in actions:
-            if type(action) is SendDatagram:
-                self._link.send_message(action.session_number, action.plaintext)
-            elif type(action) is EncodeFrame:
-                self._send_message(action)
-            elif type(action) is DeliverResult:
-                self._send_message(action)
-                self._log_outcome(action.reason)
-            elif isinstance(action, Event):
-                self._runtime.on_event(action)
-            else:
-                self._perform_control_command(action)
+            self._performers.get(type(action), self._runtime.on_event)(action)  # type: ignore[arg-type]
 
-    def _perform_control_command(self, action: transitions.Command) -> None:
-        match action:
-            case transitions.ReserveBudget():
-                self._account.request_reservation()
-            case transitions.FollowAnnouncement():
-                self._models.observe_version(action.latest_version)
-                self.trainer.observe_invitation(action.invited_round)
-            case transitions.LeaveEdge():
-                self._link.leave_edge(action.fault)
-            case transitions.CloseSession():
-                self._link.close_session(action.session_number)
-            case transitions.PromoteStandby():
-                self._link.promote_standby(action.fault)
+    def _follow_announcement(self, action: transitions.FollowAnnouncement) -> None:
+        self._models.observe_version(action.latest_version)
+        self.trainer.observe_invitation(action.invited_round)
 
-    def _log_outcome(self, reason: Reason | None) -> None:
+    def _deliver_result(self, outcome: transitions.DeliverResult) -> None:
+        self._send_message(outcome)
+        reason = outcome.reason
         if reason is None:
             self._offloaded_at_s = time.monotonic()
             if self._logged_reasons:

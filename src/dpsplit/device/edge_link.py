@@ -127,9 +127,9 @@ class EdgeLink:
             for session in filter(None, (self._standby, self._primary)):
                 self._close_channel(session)
 
-    def send_message(self, session_number: int, plaintext: bytes) -> None:
-        if session := self._find_session(session_number):
-            session.channel.send_message(plaintext)
+    def send_datagram(self, datagram: transitions.SendDatagram) -> None:
+        if session := self._find_session(datagram.session_number):
+            session.channel.send_message(datagram.plaintext)
 
     def close_session(self, session_number: int) -> None:
         """End a session whose edge does not answer."""

@@ -60,6 +60,7 @@ class DeviceStateMachine:
         self._announcement = (0, 0)
         self._max_gap_s = max(_MIN_IDLE_DURATION_S, 3 / limits.fps)
         self._reply_sequence = 0
+        self.reports_controller_calls = True  # as `CostChosen` and `ScoresObserved`
         self._is_recorded = is_recorded
         self._reserve_check_interval = math.ceil(_RESERVE_CHECK_INTERVAL_S * limits.fps)
         self._status_ticks: collections.deque[Tick] = collections.deque()
@@ -211,13 +212,13 @@ class DeviceStateMachine:
             return 0, Reason.DEVICE_OVERLOADED
         if not self._backoff.admit_frame(max(now_s, frame.captured_at_s)):
             return 0, Reason.EDGE_OVERLOADED
-        arguments = {
-            "max_cost": min(max_bucket_cost, budget.unspent_grant),
-            "remaining_budget": budget.remaining_budget,
-            "remaining_frame_count": remaining_frame_count,
-        }
-        cost = self._controller.choose_cost(**arguments)
-        self._actions.append(CostChosen(arguments, cost))
+        max_cost, remaining_budget = min(max_bucket_cost, budget.unspent_grant), budget.remaining_budget
+        cost = self._controller.choose_cost(
+            max_cost=max_cost, remaining_budget=remaining_budget, remaining_frame_count=remaining_frame_count
+        )
+        if self.reports_controller_calls:
+            arguments = {"max_cost": max_cost, "remaining_budget": remaining_budget}
+            self._actions.append(CostChosen(arguments | {"remaining_frame_count": remaining_frame_count}, cost))
         return cost, None if cost else Reason.BUDGET_UNAVAILABLE
 
     def _receive_datagram(self, datagram: DatagramReceived) -> None:
@@ -231,13 +232,13 @@ class DeviceStateMachine:
         if not self._sessions.receive_header(datagram.session_number, header, self._now_s):
             return
         body = datagram.plaintext[REPLY_STRUCT.size :]
-        if header.status == Status.OVERLOADED:
-            self._backoff.observe_refusal(self._now_s)
         if header.status == Status.OK and self._reply_sequence < header.sequence <= self._sequence:
             self._reply_sequence = header.sequence
-            arguments = {"object_score": get_activity(body)}
-            self._controller.observe_scores(**arguments)
-            self._actions.append(ScoresObserved(arguments, header.sequence))
+            self._controller.observe_scores(object_score=(score := get_activity(body)))
+            if self.reports_controller_calls:
+                self._actions.append(ScoresObserved({"object_score": score}, header.sequence))
+        elif header.status == Status.OVERLOADED:
+            self._backoff.observe_refusal(self._now_s)
         self._queue.receive_reply(header, body, self._now_s)
 
     def _report_idle_reason(self) -> None:

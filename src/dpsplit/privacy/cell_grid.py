@@ -5,6 +5,7 @@ is the width divided by the height. Each anchor (class, extent, aspect ratio) ha
 strides are proportional to its size.
 """
 
+import functools
 from typing import TypeAlias
 
 import numpy as np
@@ -42,6 +43,12 @@ def compute_dither(sequence: int | NDArray[np.uint64]) -> NDArray[np.float64]:
     return fractions.astype(np.float64) * 2.0**-32
 
 
+@functools.lru_cache(maxsize=256)
+def _get_dither_values(sequence: int) -> tuple[float, ...]:
+    """The devices of one simulated process have similar sequence numbers, so they share the cache."""
+    return tuple(compute_dither(sequence).tolist())
+
+
 def _clip(value: float, max_value: float) -> float:
     return (value if value < max_value else max_value) if value > 0 else 0
 
@@ -65,11 +72,12 @@ class CellGrid:
         self._anchor_rows = list(zip(*(column.tolist() for column in columns), strict=True))
 
     def encode_states(self, states: States, class_indexes: NDArray[np.intp], sequence: int) -> NDArray[np.intp]:
-        """Return the cell of each state. A state beyond the grid gets the nearest cell, and NaN the first one.
+        """Return the cell of each state. A state beyond the grid gets the nearest cell, and NaN the first one."""
+        return np.array(self.list_cells(states, class_indexes, sequence), np.intp)
 
-        For the few objects of one frame, this loop takes a third of the time of NumPy's operations.
-        """
-        x_dither, y_dither, extent_dither, aspect_dither = compute_dither(sequence).tolist()
+    def list_cells(self, states: States, class_indexes: NDArray[np.intp], sequence: int) -> list[int]:
+        """For the few objects of one frame, this loop takes a third of the time of NumPy's operations."""
+        x_dither, y_dither, extent_dither, aspect_dither = _get_dither_values(sequence)
         (extent_step, aspect_step), (extent_count, aspect_count), cells = SHAPE_STEPS.tolist(), _SHAPE_COUNTS, []
         for (x, y, log_extent, log_aspect), class_index in zip(states.tolist(), class_indexes.tolist(), strict=True):
             class_index = int(_clip(class_index, self.class_count - 1))
@@ -80,7 +88,7 @@ class CellGrid:
             start_index, column_count, x_stride, y_stride = self._anchor_rows[anchor]
             row = int(_clip(y, FRAME_HEIGHT) / y_stride + y_dither)
             cells.append(start_index + row * column_count + int(_clip(x, FRAME_WIDTH) / x_stride + x_dither))
-        return np.array(cells, np.intp)
+        return cells
 
     def decode_cells(self, cell_indexes: NDArray[np.intp], sequence: int) -> tuple[States, NDArray[np.intp]]:
         """Return the state at the middle of each cell, and its anchor."""

@@ -34,7 +34,7 @@ MAX_CANDIDATE_COUNT = 160
 SCORE_RANGE = (0.25, 0.65)  # the emission probability rises from 0 to 1
 OVERLAP_RANGE = (0.45, 0.7)  # the probability that two candidates compete rises from 0 to 1
 _SMALL_EXTENT = 10  # The grid hardly separates smaller objects, so their share of a full clip falls steeply.
-_NO_CELLS = np.full(MAX_CELL_COUNT, NO_CELL, np.int32)
+_NO_CELLS = [NO_CELL] * MAX_CELL_COUNT
 _MAX_CORNERS = np.array((FRAME_WIDTH, FRAME_HEIGHT) * 2)
 
 
@@ -107,13 +107,10 @@ def draw_objects(observation: Observation) -> EmittedObjects:
 
 
 def encode_objects(objects: EmittedObjects, *, layout: ReleaseLayout, sequence: int) -> CleanCells:
-    cells, start = _NO_CELLS.copy(), int(sequence % STATUS_INTERVAL == 0)
-    if start:
-        cells[0] = layout.grid.cell_count + objects.status
-    if count := min(len(objects.states), MAX_CELL_COUNT - start):
-        states, class_indexes = objects.states[:count], objects.class_indexes[:count]
-        cells[start : start + count] = layout.grid.encode_states(states, class_indexes, sequence)
-    return cells
+    cells = [] if sequence % STATUS_INTERVAL else [layout.grid.cell_count + objects.status]
+    if len(objects.states):
+        cells += layout.grid.list_cells(objects.states, objects.class_indexes, sequence)
+    return np.array((cells + _NO_CELLS)[:MAX_CELL_COUNT], np.int32)
 
 
 def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:

@@ -65,6 +65,7 @@ class PrecomputedDevice(Device):
     def __init__(self, draws: list[list[EmittedObjects]], scene: BankCamera, runtime: Runtime, **options: Any) -> None:
         super().__init__(runtime, create_detector=_IdleDetector, **options)  # type: ignore[arg-type]
         self._draws, self._scene = draws, scene
+        self.driver.machine.reports_controller_calls = False
         self._pending: collections.deque[tuple[Frame, Model]] = collections.deque()
 
     def submit_frame(self, frame: Frame) -> None:

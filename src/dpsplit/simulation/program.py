@@ -37,7 +37,7 @@ from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.peer_relay import relay_peer_traffic
 from dpsplit.simulation.precomputed import PrecomputedDevice, observe_clip
-from dpsplit.simulation.recorder import CONTROLLER_EVENT_TYPES, Recorder
+from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
 from dpsplit.simulation.timer_wheel import MIN_RESOLUTION_S, TimerWheel
@@ -136,8 +136,6 @@ class SimulationProgram:
         trigger_indexes, is_device = self._table.trigger_indexes, role is Role.DEVICE
 
         def on_event(event: Event) -> None:
-            if is_precomputed and type(event) in CONTROLLER_EVENT_TYPES:
-                return
             recorder.record_event(event)
             if not is_device and event.name in _FORWARDED_EVENTS:
                 notify(event.name, **{key: getattr(event, key) for key in _FORWARDED_EVENTS[event.name]})

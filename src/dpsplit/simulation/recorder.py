@@ -29,7 +29,6 @@ RELEASE_SAMPLE_INTERVAL = 61  # a prime, so that the samples have every phase of
 # The first devices of a host also record pixels and controller inputs, which are large.
 DETAILED_DEVICE_COUNT = 16
 _DETAILED_RELEASE_COUNTS = (2, 4, 8, 64, 128, 192, 256, 512)
-CONTROLLER_EVENT_TYPES = frozenset((CostChosen, ScoresObserved, StatusObserved))
 MAX_CONTROLLER_EVENT_COUNT = 4096
 _MAX_PENDING_LABEL_COUNT = 64
 
@@ -72,7 +71,7 @@ class Recorder:
     def record_event(self, event: Event) -> None:
         if type(event) is ReleaseCreated:
             self._record_release(event)
-        elif type(event) in CONTROLLER_EVENT_TYPES:
+        elif isinstance(event, (CostChosen, ScoresObserved, StatusObserved)):
             if self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT:
                 self._controller_event_count += 1
                 if isinstance(event, ScoresObserved):

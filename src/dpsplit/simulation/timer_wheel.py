@@ -34,9 +34,9 @@ class TimerWheel:
 
     def call_at(self, time_s: float, callback: Callable[[], None]) -> Timer:
         index, timer = math.ceil((time_s - self._offset_s) / self._resolution_s), Timer(callback)
-        if index in self._slots:
+        try:
             self._slots[index].append(timer)
-        else:
+        except KeyError:
             self._slots[index] = [timer]
             self._schedule_slot(index, self._offset_s + index * self._resolution_s)
         return timer
