@@ -166,8 +166,7 @@ class Driver:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     def handle_input(self, event: transitions.Input, min_time_s: float = 0.0) -> None:
-        now_s = time.monotonic()
-        self._perform_actions(self.machine.handle_input(event, now_s if now_s > min_time_s else min_time_s))
+        self.apply_input(event, max(time.monotonic(), min_time_s))
         if (timer_s := self.machine.timer_s) != self._timer_s:
             if self._timer is not None:
                 self._timer.cancel()
@@ -175,10 +174,15 @@ class Driver:
             if timer_s < math.inf:
                 self._timer = self._call_at(timer_s, self._expire_timer)
 
+    def apply_input(self, event: transitions.Input, now_s: float) -> None:
+        """Perform the actions of `event`, and leave the timer to the next `handle_input`."""
+        for action in self.machine.handle_input(event, now_s):
+            self._performers.get(type(action), self._runtime.on_event)(action)
+
     def handle_message(self, message: object) -> None:
         match message:
             case transitions.FrameEncoded():  # it moves no timer
-                self._perform_actions(self.machine.handle_input(message, 0))
+                self.apply_input(message, 0)
             case link_messages.ModelChecked():
                 self._model_check = message
             case link_messages.UpdateComputed():
@@ -202,10 +206,6 @@ class Driver:
     def _expire_timer(self) -> None:
         timer_s, self._timer_s = self._timer_s, math.inf
         self.handle_input(transitions.TimerExpired(), timer_s)  # the event loop rounds a delay to milliseconds
-
-    def _perform_actions(self, actions: list[transitions.Action]) -> None:
-        for action in actions:
-            self._performers.get(type(action), self._runtime.on_event)(action)  # type: ignore[arg-type]
 
     def _follow_announcement(self, action: transitions.FollowAnnouncement) -> None:
         self._models.observe_version(action.latest_version)

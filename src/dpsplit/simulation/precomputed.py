@@ -20,7 +20,7 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.device import Device
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.training_data import TrainingFrame
-from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameDue, FrameEncoded
+from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameDue, FrameEncoded, TimerExpired
 from dpsplit.privacy.emission import EmittedObjects, encode_objects
 from dpsplit.protocol.datagrams import DEADLINE_MS
 from dpsplit.simulation.frame_bank import BankCamera
@@ -69,8 +69,10 @@ class PrecomputedDevice(Device):
         self._pending: collections.deque[tuple[Frame, Model]] = collections.deque()
 
     def submit_frame(self, frame: Frame) -> None:
+        """Call this at the time of the frame's release, which then needs no timer and finds the caches warm."""
         self._pending.append((frame, self.detector.model))
-        self.driver.handle_input(FrameDue(frame.index, frame.timestamp_s, frame.captured_at_s))
+        self.driver.apply_input(FrameDue(frame.index, frame.timestamp_s, frame.captured_at_s), time.monotonic())
+        self.driver.handle_input(TimerExpired())
 
     def _send_to_camera(self, message: object) -> None:
         if type(message) is EncodeFrame:
@@ -80,7 +82,7 @@ class PrecomputedDevice(Device):
             if message.release_cost:
                 objects = select_draw(self._draws, self._scene, frame.timestamp_s)
                 cells = encode_objects(objects, layout=model.spec.layout, sequence=message.sequence)
-                self.driver.handle_message(FrameEncoded(message.tick_number, cells))
+                self.driver.apply_input(FrameEncoded(message.tick_number, cells), 0)
         elif type(message) is DeliverResult:
             self._deliver_result(message, *self._pending.popleft())
         else:

@@ -22,6 +22,8 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.offload_queue import RELEASE_OFFSET_S
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
@@ -208,8 +210,11 @@ class SimulationProgram:
         async def capture_frames() -> None:
             while math.isinf(self._table.header.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
                 await asyncio.sleep(START_POLL_INTERVAL_S)
+            delay_s = LIVE_LEAD_S + RELEASE_OFFSET_S if plan.is_precomputed else 0
             submit_frame = device.submit_frame if self._scenario.fleet.has_labels else submit_unlabelled_frame
-            camera = SimulatedCamera(scene, recorder, submit_frame, self._shedder, self._timers, plan.phase_s, fps)
+            camera = SimulatedCamera(
+                scene, recorder, submit_frame, self._shedder, self._timers, plan.phase_s, fps, delay_s
+            )
             await camera.capture_frames(self._table.header.start_monotonic_s, self._scenario.duration_s)
 
         with contextlib.suppress(asyncio.CancelledError):

@@ -82,14 +82,15 @@ class SimulatedCamera:
     timers: TimerWheel
     phase_s: float
     fps: float
+    delay_s: float = 0  # of the ticker, and thereby of each submission
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
         request_start_s = start_monotonic_s - LIVE_LEAD_S
         index, frame_count = map(self._count_frames_before, (time.monotonic() - request_start_s, duration_s))
         completion = asyncio.get_running_loop().create_future()
-        ticker = Ticker(None, wall_offset_s=-start_monotonic_s)
-        ticker.start_ticks(StartTicks(start_monotonic_s + self.phase_s + index / self.fps, 1 / self.fps, LIVE_LEAD_S))
+        ticker = Ticker(None, wall_offset_s=-(ticker_start_s := start_monotonic_s + self.delay_s))
+        ticker.start_ticks(StartTicks(ticker_start_s + self.phase_s + index / self.fps, 1 / self.fps, LIVE_LEAD_S))
 
         def skip_frames_before(end_index: int) -> None:
             if (skipped_count := min(end_index, frame_count) - index) > 0:
@@ -128,7 +129,7 @@ class SimulatedCamera:
             schedule_capture()
             await completion
         finally:
-            skip_frames_before(self._count_frames_before(time.monotonic() - start_monotonic_s))
+            skip_frames_before(self._count_frames_before(time.monotonic() - ticker_start_s))
 
     def _submit_frame(self, index: int, start_monotonic_s: float) -> None:
         timestamp_s = self.phase_s + index / self.fps
