@@ -8,6 +8,7 @@ import pytest
 
 from dpsplit.device.frames import Reason
 from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
 from dpsplit.protocol.feed_messages import FeedTrack
 from dpsplit.protocol.round_messages import RoundOutcome
 from dpsplit.scenes.sprites import CLASS_NAMES
@@ -321,3 +322,18 @@ def test_parallel_check_gives_the_same_report(script, monkeypatch):
     for report in (serial_report, parallel_report):
         report["violations"].sort(key=str)
     assert parallel_report == serial_report
+
+
+@pytest.mark.parametrize(("owner_status", "expected_count"), [(Status.OK, 1), (Status.DEADLINE, 0)])
+def test_f1_expects_a_hedged_release_only_if_its_owning_edge_served_it(script, owner_status, expected_count):
+    with script.record_history():
+        device = start_device(script)
+        script.time_s, owner = 5, device.channel
+        device.connect_edge("edge-1")
+        for channel in (owner, device.channel):
+            channel.send_message(REQUEST_STRUCT.pack(*RequestHeader(Kind.RELEASE, 1)))
+        for channel, status in ((device.channel, Status.OK), (owner, owner_status)):
+            channel.receive_message(REPLY_STRUCT.pack(*ReplyHeader(Kind.RELEASE, 1, status, 0, 0, 1, 0)))
+        script.time_s = 20
+    (script.directory / FILE_NAME).write_bytes(encode_message({"camera": DeviceObservations()}))
+    assert build_report(check_history(script.directory))["feed"]["expected_count"] == expected_count

@@ -13,7 +13,7 @@ from dpsplit.edge.reporting.edge_feed import CrossingsFound
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, CountReport, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status
-from dpsplit.simulation.checker.device_history import DeviceHistory
+from dpsplit.simulation.checker.device_history import DeviceHistory, join_records
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.feed_observer import Answer, DeviceObservations
 from dpsplit.simulation.history import RunRecord
@@ -36,7 +36,10 @@ def check_device_feed(history: DeviceHistory, observations: DeviceObservations |
     summary.add_evidence("F1", len(observations.frames))
     summary.add_total("feed/repeated_count", len(observations.frames) - len(set(observations.frames)))
     if len(history.runs) == 1:  # sequences identify releases
-        record, answers = history.run_record, history.runs[0].answers
+        record, (run,) = history.run_record, history.runs
+        # The session of the first transmission owns a release. A standby answers a hedge without counting it.
+        owner_channels = join_records(run.transmissions, "sequence", run.answers["sequence"])["channel"]
+        answers = run.answers[run.answers["channel"] == owner_channels]
         delay_s = _MAX_FEED_DELAY_S + _MAX_LAG_FRAME_COUNT / history.fps
         # The frames of a watched camera pass through the memory of an edge and the feed service, and die with them.
         faults = [fault for fault in record.faults if fault.role in ("edge", "feed")]
