@@ -10,6 +10,7 @@ from dpsplit.privacy.layout import get_layout
 from dpsplit.privacy.release import encode_payload
 from dpsplit.protocol.datagrams import REQUEST_STRUCT
 from dpsplit.simulation.checker.device_history import load_device_history
+from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.history import read_run_record
 from dpsplit.simulation.recorded_events import ReleaseSampled, UploadRecorded
@@ -101,7 +102,9 @@ def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path
     connections = decrypt_connections(tmp_path)
     datagrams = decrypt_datagrams(tmp_path, connections)
     run_record = read_run_record(tmp_path / "output/history")
-    histories = [load_device_history(tmp_path / "output/history", device, run_record) for device in run_record.devices]
+    histories = [
+        load_device_history(tmp_path / "output/history", device, run_record, Summary()) for device in run_record.devices
+    ]
     index = FragmentIndex(list(encode_clean_values(histories)))
 
     messages = [("tls", item, bytes(stream)) for item in connections for stream in item.streams.values()]

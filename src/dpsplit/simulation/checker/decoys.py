@@ -9,11 +9,10 @@ from numpy.typing import NDArray
 
 from dpsplit.privacy.emission import compute_emissions
 from dpsplit.privacy.layout import ReleaseLayout, get_layout
-from dpsplit.privacy.levels import Level
 from dpsplit.simulation.checker import statistics
 from dpsplit.simulation.checker.arithmetic import compute_release_cost
 from dpsplit.simulation.checker.device_history import DeviceHistory
-from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.checker.summary import Subject, Summary
 from dpsplit.simulation.recorded_events import ReleaseSampled
 
 # The name of a count, the test that finds it improbable, the conditions that this violates, and what was counted.
@@ -31,14 +30,14 @@ _MIN_JITTERED_FRACTION = 0.1
 _HASH_BUCKET_COUNT = 4096
 
 
-def check_decoys(history: DeviceHistory, summary: Summary) -> None:
-    generator, totals, samples = history.create_generator("decoys"), Summary(), []
+def check_decoys(history: DeviceHistory) -> None:
+    generator, summary, totals, samples = history.create_generator("decoys"), history.summary, Summary(), []
     for condition in ("P2", "P3", "P4"):
         summary.add_evidence(condition, 0)
     for run in history.runs:
         for index, (_, sample) in enumerate(run.events.list_events(ReleaseSampled)):
             label = f"{run.label} frame {sample.frame_index}"
-            if (decoys := _check_payload(sample, label, totals, summary)) is not None:
+            if (decoys := _check_payload(sample, Subject(label, summary), totals)) is not None:
                 samples.append((label, decoys))
                 # A generator that a fork or a restart duplicates shows in the first release of each run.
                 summary.add_sample("decoys", generator.random() + min(index, 1), samples[-1])
@@ -52,27 +51,25 @@ def check_fleet_decoys(summary: Summary) -> None:
     _check_independence(summary.get_samples("decoys"), summary)
 
 
-def _check_payload(sample: ReleaseSampled, label: str, totals: Summary, summary: Summary) -> NDArray[np.int64] | None:
+def _check_payload(sample: ReleaseSampled, subject: Subject, totals: Summary) -> NDArray[np.int64] | None:
     """Return the payload's decoys, or None if it is malformed."""
     layout = get_layout(sample.log_aspects)
     level = layout.levels.get(sample.cost)
     if level is None or len(sample.payload) != level.payload_size_bytes:
-        summary.add_violation("P5", f"{label}: its size does not follow its cost")
+        subject.summary.add_violation("P5", f"{subject.label}: its size does not follow its cost")
         return None
-    _check_charge(level, label, summary)
+    max_count, dropout, decoy = level.max_cell_count, level.dropout_probability, level.decoy_probability
+    cost = compute_release_cost(max_cell_count=max_count, dropout_probability=dropout, decoy_probability=decoy)
+    subject.check_item("B9", cost <= level.cost, f"its level costs {cost:.0f}, but {level.cost} was charged")
     slots = np.frombuffer(sample.payload, level.index_dtype).astype(np.int64)
     cells = slots[slots < level.cell_count]
     padding = np.full(len(slots) - len(cells), np.iinfo(level.index_dtype).max)
-    summary.check_item(
-        "P2",
-        np.array_equal(slots, np.concatenate([np.unique(cells), padding])),
-        f"{label}: the payload is not a sorted set of cells, followed by empty slots",
-    )
+    is_sorted = np.array_equal(slots, np.concatenate([np.unique(cells), padding]))
+    subject.check_item("P2", is_sorted, "the payload is not a sorted set of cells, followed by empty slots")
     clean_cells = np.zeros(0, np.int32) if sample.clean_cells is None else sample.clean_cells
     kept_cells = np.unique(clean_cells[: level.max_cell_count])
     kept_cells = kept_cells[kept_cells >= 0]
     clipped_cells, decoys = np.setdiff1d(clean_cells[clean_cells >= 0], kept_cells), np.setdiff1d(cells, kept_cells)
-    dropout, decoy = level.dropout_probability, level.decoy_probability
     decoy_mean = (level.cell_count - len(kept_cells)) * decoy
     _add_count(totals, "decoys", len(decoys), decoy_mean)
     _add_count(
@@ -85,16 +82,6 @@ def _check_payload(sample: ReleaseSampled, label: str, totals: Summary, summary:
         _count_jittered_cells(sample, sample.candidates, clean_cells, layout, totals)
     totals.add_total("decoy_quantile_counts", statistics.count_quantiles((decoys + 0.5) / level.cell_count))
     return decoys
-
-
-def _check_charge(level: Level, label: str, summary: Summary) -> None:
-    cost = compute_release_cost(
-        max_cell_count=level.max_cell_count,
-        dropout_probability=level.dropout_probability,
-        decoy_probability=level.decoy_probability,
-    )
-    summary.add_maximum("cost_ratio", cost / level.cost)
-    summary.check_item("B9", cost <= level.cost, f"{label}: its level costs {cost:.0f}, but {level.cost} was charged")
 
 
 def _count_jittered_cells(

@@ -1,32 +1,36 @@
 """One device's history, loaded for the checks."""
 
+import dataclasses
 import functools
 import hashlib
+import math
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, Generic
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.datagrams import Kind
+from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.simulation import recorded_events
 from dpsplit.simulation.checker.arithmetic import Limits, derive_limits
+from dpsplit.simulation.checker.summary import Subject, Summary
 from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, list_process_runs
 from dpsplit.simulation.history_events import EventLog, EventT
 from dpsplit.simulation.history_frames import RECORD_DTYPE, RecordKind, Records, read_records
 
 
 @dataclass
-class Call:
-    """One procedure call. A body is None if it was too large to record, and `answered_at_s` if no answer arrived."""
+class Call(Generic[RequestT, ResponseT]):
+    """One procedure call. `answered_at_s` is infinite if no answer arrived."""
 
     method_name: str
     started_at_s: float
-    request: bytes | None
-    request_size_bytes: int
-    answered_at_s: float | None = None
-    response: bytes | None = None
-    response_size_bytes: int = 0
+    request: RequestT
+    response: ResponseT | None = None
+    answered_at_s: float = math.inf
     error_code: str | None = None
 
 
@@ -49,21 +53,26 @@ def join_records(records: Records, field: str, queries: NDArray[np.integer]) -> 
     return joined
 
 
+def get_end_s(fault: FaultRecord) -> float:
+    return math.inf if fault.end_s is None else fault.end_s
+
+
 def is_first_occurrence(values: NDArray[np.integer]) -> NDArray[np.bool_]:
     return find_first_indexes(values, values)[0] == np.arange(len(values))
 
 
-class ProcessRun:
+class ProcessRun(Subject):
     """One process's records, by kind and in time order. `transmissions` and `answers` leave out heartbeats."""
 
-    def __init__(self, events: EventLog, records: Records, *, label: str) -> None:
-        self.label = label
+    def __init__(self, events: EventLog, records: Records, *, label: str, summary: Summary) -> None:
+        super().__init__(label, summary)
         self.events = events
         self.captures, self.skips, self.releases, self.requests, self.replies, self.results = (
             records[records["kind"] == kind] for kind in RecordKind
         )
         self.transmissions = self.requests[self.requests["status"] == Kind.RELEASE]
         self.answers = self.replies[self.replies["reason"] == Kind.RELEASE]
+        self.offloaded_results = self.results[self.results["status"] == 1]
         self.reason_names = [event.reason for _, event in events.iterate_events(recorded_events.ReasonNamed)]
         self.is_closed = bool(events.list_events(recorded_events.RunClosed))
         self.channels = events.list_events(recorded_events.ChannelOpened)
@@ -73,24 +82,34 @@ class ProcessRun:
         is_listed = np.array([name in reasons for name in self.reason_names] + [False])
         return is_listed[results["reason"]] & (results["kind"] == RecordKind.RESULT)
 
-    def get_calls(self, method_name: str) -> list[Call]:
-        return [call for call in self.calls if call.method_name == method_name]
+    def find_edge_name(self, channel_id: int) -> str | None:
+        return next((event.edge_name for _, event in self.channels if event.channel_id == channel_id), None)
 
-    def _pair_calls(self) -> list[Call]:
+    def decode_calls(self, method: Method[RequestT, ResponseT]) -> list[Call[RequestT, ResponseT]]:
+        """Raise InvalidInputError if a body of one of these calls is malformed."""
+
+        def decode_call(call: Any) -> Any:
+            request = decode_message(call.request or b"", method.request_type)
+            response = decode_message(call.response, method.response_type) if call.response else None
+            return dataclasses.replace(call, request=request, response=response)
+
+        return [decode_call(call) for call in self.calls if call.method_name == method.name]
+
+    def _pair_calls(self) -> list[Call[bytes | None, bytes]]:
+        """A body is None if it was too large to record."""
         calls = {
-            start.call_id: Call(start.method_name, time_s, start.body, start.size_bytes)
-            for time_s, start in self.events.iterate_events(recorded_events.CallStarted)
+            start.call_id: Call[bytes | None, bytes](start.method_name, time_s, start.body)
+            for time_s, start in self.events.list_events(recorded_events.CallStarted)
         }
-        for time_s, answer in self.events.iterate_events(recorded_events.CallAnswered):
-            call = calls[answer.call_id]
-            call.answered_at_s, call.response, call.response_size_bytes = time_s, answer.body, answer.size_bytes
+        for time_s, answer in self.events.list_events(recorded_events.CallAnswered):
+            calls[answer.call_id].answered_at_s, calls[answer.call_id].response = time_s, answer.body
         for _, failure in self.events.iterate_events(recorded_events.CallFailed):
             calls[failure.call_id].error_code = failure.code
         return list(calls.values())
 
 
 @dataclass
-class DeviceHistory:
+class DeviceHistory(Subject):
     device: DeviceRecord
     run_record: RunRecord
     runs: list[ProcessRun]
@@ -99,6 +118,10 @@ class DeviceHistory:
     def own_faults(self) -> list[FaultRecord]:
         device_id = self.device.device_id
         return [fault for fault in self.run_record.faults if fault.role == "device" and device_id in fault.names]
+
+    @functools.cached_property
+    def releases(self) -> Records:
+        return np.concatenate([np.zeros(0, RECORD_DTYPE), *(run.releases for run in self.runs)])
 
     @property
     def limits(self) -> Limits:
@@ -115,7 +138,7 @@ class DeviceHistory:
         """Return the edge to which the last release before the monotonic `time_s` was sent."""
         for run in reversed(self.runs):
             if len(channels := run.transmissions["channel"][run.transmissions["time_s"] < time_s]):
-                return next((event.edge_name for _, event in run.channels if event.channel_id == channels[-1]), None)
+                return run.find_edge_name(channels[-1])
         return None
 
     def is_during(
@@ -125,8 +148,7 @@ class DeviceHistory:
         run_times_s = times_s - self.run_record.start_monotonic_s
         is_during = np.zeros(len(times_s), bool)
         for fault in faults:
-            end_s = np.inf if fault.end_s is None else fault.end_s
-            is_during |= (run_times_s >= fault.start_s - margin_s) & (run_times_s <= end_s + margin_s)
+            is_during |= (run_times_s >= fault.start_s - margin_s) & (run_times_s <= get_end_s(fault) + margin_s)
         return is_during
 
     def create_generator(self, purpose: str) -> np.random.Generator:
@@ -135,10 +157,12 @@ class DeviceHistory:
         return np.random.default_rng(int.from_bytes(digest))
 
 
-def load_device_history(history_directory: Path, device: DeviceRecord, run_record: RunRecord) -> DeviceHistory:
+def load_device_history(
+    history_directory: Path, device: DeviceRecord, run_record: RunRecord, summary: Summary
+) -> DeviceHistory:
     runs = []
     for index, path in enumerate(list_process_runs(history_directory / "device" / device.device_id)):
         frame_path = path.with_suffix(".frames")
         records = read_records(frame_path) if frame_path.exists() else np.zeros(0, RECORD_DTYPE)
-        runs.append(ProcessRun(EventLog(path), records, label=f"{device.device_id} run {index}"))
-    return DeviceHistory(device, run_record, runs)
+        runs.append(ProcessRun(EventLog(path), records, label=f"{device.device_id} run {index}", summary=summary))
+    return DeviceHistory(device.device_id, summary, device, run_record, runs)

@@ -1,14 +1,13 @@
 """One device's part of what each fault cost (L1, L3, L6), and its longest wait for a working edge (L5)."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.protocol.datagrams import DEADLINE_MS
-from dpsplit.simulation.checker.device_history import DeviceHistory
-from dpsplit.simulation.checker.summary import Summary, count_in_bins
+from dpsplit.simulation.checker.device_history import DeviceHistory, get_end_s
+from dpsplit.simulation.checker.summary import count_in_bins
 from dpsplit.simulation.history import FaultRecord
 
 RECOVERY_LIMIT_S = 10
@@ -33,10 +32,10 @@ def get_fault_key(faults: list[FaultRecord], fault_index: int) -> str:
     return f"{names[0]},{names[-1]},{len(names)}/{sum(fault.names == names for fault in faults[:fault_index])}"
 
 
-def add_fault_impact(history: DeviceHistory, frames: EligibleFrames, summary: Summary) -> None:
-    faults, second_count = history.run_record.faults, history.run_record.second_count
+def add_fault_impact(history: DeviceHistory, frames: EligibleFrames) -> None:
+    summary, faults, second_count = history.summary, history.run_record.faults, history.run_record.second_count
     starts_s = np.array([fault.start_s for fault in faults])[:, None]
-    ends_s = np.array([math.inf if fault.end_s is None else fault.end_s for fault in faults])[:, None]
+    ends_s = np.array([get_end_s(fault) for fault in faults])[:, None]
     # By fault and frame. A fault's window includes the time in which L1 lets its devices recover.
     is_active = (frames.times_s >= starts_s) & (frames.times_s <= ends_s)
     is_in_window = (frames.times_s >= starts_s) & (frames.times_s <= ends_s + RECOVERY_LIMIT_S)
@@ -51,7 +50,7 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames, summary: Su
     # A frame that still awaits its reply when the device's own fault starts is lost to that fault.
     is_in_flight = is_own & (frames.times_s < starts_s) & (frames.times_s > starts_s - DEADLINE_MS / 1000)
     add_frame_counts("unaffected", ~is_affected & ~is_in_flight.any(axis=0))
-    _add_outage_frames(history, frames, is_affected, summary)
+    _add_outage_frames(history, frames, is_affected)
 
     # L1 judges the devices that a fault exempts from L3, until a later fault of their own or of their grants.
     is_grant_fault = np.array([fault.role in _GRANTING_ROLES for fault in faults], bool)[:, None]
@@ -82,20 +81,16 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames, summary: Su
     summary.add_maximum("offloading_wait_s", float(waits_s.max(initial=0)))
 
 
-def _add_outage_frames(
-    history: DeviceHistory, frames: EligibleFrames, is_excused: NDArray[np.bool_], summary: Summary
-) -> None:
+def _add_outage_frames(history: DeviceHistory, frames: EligibleFrames, is_excused: NDArray[np.bool_]) -> None:
     """Count a steady run's frames during a fault of the control plane, and in the recovery after it."""
-    run_record, times_s = history.run_record, frames.times_s
+    summary, run_record, times_s = history.summary, history.run_record, frames.times_s
     is_counted = np.zeros(len(times_s), bool)
     for fault in run_record.faults:
         if fault.role in (*_GRANTING_ROLES, "coordinator"):
-            end_s = min(
-                math.inf if fault.end_s is None else fault.end_s + RECOVERY_LIMIT_S, fault.start_s + _OUTAGE_LIMIT_S
-            )
+            end_s = min(get_end_s(fault) + RECOVERY_LIMIT_S, fault.start_s + _OUTAGE_LIMIT_S)
             min_age_s = 0 if run_record.has_steady_grants else _STEADY_AGE_S
             was_running = fault.start_s >= min_age_s and not any(
-                own.start_s <= end_s and (own.end_s or math.inf) + RECOVERY_LIMIT_S >= fault.start_s - min_age_s
+                own.start_s <= end_s and get_end_s(own) + RECOVERY_LIMIT_S >= fault.start_s - min_age_s
                 for own in history.own_faults
                 if own.action not in _TRANSPARENT_ACTIONS
             )

@@ -14,7 +14,7 @@ from dpsplit.feed.events import CrossingsStored
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, CountReport, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status
 from dpsplit.simulation.checker.device_history import DeviceHistory, join_records
-from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.checker.summary import Subject, Summary
 from dpsplit.simulation.feed_observer import Answer, DeviceObservations
 from dpsplit.simulation.history import RunRecord
 from dpsplit.simulation.history_events import EventLog
@@ -28,9 +28,10 @@ _FAULT_MARGIN_S = 5.0
 _HARMLESS_ACTIONS = ("clock_skew", "drop_datagrams", "pause_worker")  # they keep no report from a feed service
 
 
-def check_device_feed(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
+def check_device_feed(history: DeviceHistory, observations: DeviceObservations | None) -> None:
     if observations is None:
         return
+    summary = history.summary
     send_times_s = np.concatenate([[], *(run.transmissions["time_s"] for run in history.runs)])
     check_counts(history.device.device_id, observations, send_times_s, history.fps, history.run_record, summary)
     summary.add_evidence("F1", len(observations.frames))
@@ -66,10 +67,9 @@ def check_counts(
         current: dict[tuple[object, ...], float] = {}
         for series in answer.series:
             label = f"{device_id} {series.kind} {series.name}"
-            detail = (
-                f"{label} claims {sum(series.observed_s)} observed seconds, but releases covered {max_observed_s:.0f}"
-            )
-            summary.check_item("F2", sum(series.observed_s) <= max_observed_s, detail)
+            claimed_s = sum(series.observed_s)
+            detail = f"{label} claims {claimed_s} observed seconds, but releases covered {max_observed_s:.0f}"
+            summary.check_item("F2", claimed_s <= max_observed_s, detail)
             for index, (value, observed_s) in enumerate(zip(series.values, series.observed_s, strict=True)):
                 summary.check_item("F2", observed_s or value != 0, f"{label} reports time without a feed as zero")
                 key = series.name, series.class_name, series.direction, index
@@ -117,10 +117,10 @@ def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, su
     _add_crossings(summary, "feed/found", found_counts)
     has_lost_disk = any(fault.action in DISK_ACTIONS and name in fault.names for fault in record.faults)
     for group in [[events] for events in runs] if has_lost_disk else [runs]:
-        _check_stored_crossings(group, summary)
+        _check_stored_crossings(group, Subject(name, summary))
 
 
-def _check_stored_crossings(runs: list[EventLog], summary: Summary) -> None:
+def _check_stored_crossings(runs: list[EventLog], service: Subject) -> None:
     """Check the runs of one service that shared a disk. The full fleet stores 5 million crossings, so use columns."""
     device_indexes: dict[str, int] = {}
 
@@ -149,9 +149,9 @@ def _check_stored_crossings(runs: list[EventLog], summary: Summary) -> None:
     is_changed, (devices, _, _, _, sequences, first_sequences, *_) = columns[:, 1:] != columns[:, :-1], columns
     is_other_line, is_other_session = is_changed[:4].any(axis=0), is_changed[6:8].any(axis=0)
     device_ids = np.array(list(device_indexes), object)[devices[1:]]
-    summary.check_items("F2", is_changed.any(axis=0), "a crossing of {} was stored twice", device_ids)
+    service.check_items("F2", device_ids, is_changed.any(axis=0), "a crossing of {} was stored twice")
     is_distinct = is_other_line | ~is_other_session | (sequences[:-1] < first_sequences[1:])
-    summary.check_items("F2", is_distinct, "two edges supplied a crossing of {} from one release", device_ids)
+    service.check_items("F2", device_ids, is_distinct, "two edges supplied a crossing of {} from one release")
 
 
 def check_fleet_feed(summary: Summary) -> dict[str, Any]:

@@ -9,7 +9,7 @@ import msgspec
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.simulation.checker import decoys, feed, rounds, store, uploads, versions
 from dpsplit.simulation.checker.host import SUMMARY_FILE_PATTERN, get_host_key, summarize_history
-from dpsplit.simulation.checker.summary import Summary, decode_summary
+from dpsplit.simulation.checker.summary import Subject, Summary, decode_summary
 from dpsplit.simulation.final_read import FinalState, load_final_state
 from dpsplit.simulation.history import RunRecord, read_run_record
 
@@ -51,7 +51,7 @@ def check_history(history_directory: Path) -> CheckedRun:
     round_noise = rounds.check_rounds(registry, summary)
     decoys.check_fleet_decoys(summary)
     if (bin_counts := summary.totals.get("share_quantile_counts")) is not None:
-        uploads.check_distribution(bin_counts, "all sampled shares", summary)
+        uploads.check_distribution(bin_counts, Subject("all sampled shares", summary))
     samples = summary.get_samples("share_signs")
     uploads.check_independence([label for label, _ in samples], [signs for _, signs in samples], summary)
     store.check_shared_keys(summary)
@@ -65,8 +65,5 @@ def _check_ignored_releases(summary: Summary) -> None:
     ignored_count, max_lost_count = summary.totals.get("ignored_release_count", 0), summary.totals["udp_drop_count"]
     if summary.totals["host_count"] > 1:
         max_lost_count += int(MAX_NETWORK_LOSS_FRACTION * summary.totals.get("due_release_count", 0))
-    summary.check_item(
-        "D3",
-        ignored_count <= max_lost_count,
-        f"{ignored_count} releases on live sessions have no reply, and at most {max_lost_count} datagrams were lost",
-    )
+    detail = f"{ignored_count} releases on live sessions have no reply, and at most {max_lost_count} were lost"
+    summary.check_item("D3", ignored_count <= max_lost_count, detail)

@@ -87,28 +87,30 @@ def _check_devices(history_directory: Path, first_index: int, step: int) -> Summ
     registry, summary = versions.Registry(state), Summary()
     observations = load_feed_observations(history_directory)
     for device in run_record.devices[first_index::step]:
-        history = load_device_history(history_directory, device, run_record)
-        traffic.check_device_traffic(history, summary)
+        history = load_device_history(history_directory, device, run_record, summary)
+        for run in history.runs:
+            traffic.check_device_traffic(run, history.fps)
         try:
-            results.check_results(history, summary)
-            releases.check_releases(history, summary)
-            decoys.check_decoys(history, summary)
-            uploads.check_uploads(history, registry, summary)
-            versions.check_seen_versions(history, registry, summary)
-            versions.check_parents(history, registry, summary)
-            versions.check_approvals(history, state, summary)
-            budgets.check_budgets(history, state.accounts.get(device.device_id), summary)
+            results.check_results(history)
+            releases.check_releases(history)
+            decoys.check_decoys(history)
+            uploads.check_uploads(history, registry)
+            versions.check_seen_versions(history, registry)
+            versions.check_parents(history, registry)
+            versions.check_approvals(history, state)
+            budgets.check_budgets(history, state.accounts.get(device.device_id))
         except InvalidInputError as error:
             summary.add_violation("P2", f"{device.device_id} exchanged a message outside the protocol: {error}")
-        feed.check_device_feed(history, observations.get(device.device_id), summary)
-        metrics.add_metrics(history, observations.get(device.device_id), summary)
-        metrics.add_load_times(history, registry.versions, summary)
+        feed.check_device_feed(history, observations.get(device.device_id))
+        metrics.add_metrics(history, observations.get(device.device_id))
+        metrics.add_load_times(history, registry.versions)
     return summary
 
 
 def _check_servers(history_directory: Path, run_record: RunRecord, state: FinalState, summary: Summary) -> None:
     registry, first_drop_count = versions.Registry(state), run_record.udp_drop_count
-    rounds.summarize_manifests(registry, summary)
+    for version in registry.round_versions:
+        summary.add_total(f"host_count/{version.statement.round_number}", 1)
     store_history = StoreHistory()
     for role in set(Role) - {Role.DEVICE}:
         for process_directory in (history_directory / role.value).glob("*"):

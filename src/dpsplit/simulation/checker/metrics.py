@@ -10,12 +10,18 @@ from dpsplit.device.events import ModelActivated
 from dpsplit.device.frames import Reason
 from dpsplit.protocol.budget_messages import RESERVE_BUDGET
 from dpsplit.protocol.datagrams import DEADLINE_MS, ENVELOPE_STRUCT, REPLY_STRUCT, REQUEST_STRUCT, TAG_BYTES
-from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, is_first_occurrence, join_records
+from dpsplit.simulation.checker.device_history import (
+    DeviceHistory,
+    ProcessRun,
+    get_end_s,
+    is_first_occurrence,
+    join_records,
+)
 from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S, EligibleFrames, add_fault_impact, get_fault_key
-from dpsplit.simulation.checker.summary import Summary, count_in_bins
+from dpsplit.simulation.checker.summary import count_in_bins
 from dpsplit.simulation.feed_observer import DeviceObservations
 from dpsplit.simulation.history import INELIGIBLE_REASONS, FaultRecord, RunRecord
-from dpsplit.simulation.recorded_events import ReleaseSampled, ResultSampled
+from dpsplit.simulation.recorded_events import CallAnswered, CallStarted, ReleaseSampled, ResultSampled
 from dpsplit.simulation.scenario import STOPPING_ACTIONS
 
 LATENCY_BIN_MS = 0.25
@@ -31,39 +37,39 @@ _PAUSE_MARGIN_S = 0.5
 _OWN_FAULT_MARGIN_S = 10
 
 
-def add_metrics(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
-    summary.add_total(f"device_count/{history.device.district}", 1)
-    summary.add_total("precomputed_device_count", int(history.device.is_precomputed))
-    if run_frames := [_add_frames(history, run, summary) for run in history.runs]:
-        add_fault_impact(history, EligibleFrames(*map(np.concatenate, zip(*run_frames, strict=True))), summary)
+def add_metrics(history: DeviceHistory, observations: DeviceObservations | None) -> None:
+    history.summary.add_total(f"device_count/{history.device.district}", 1)
+    history.summary.add_total("precomputed_device_count", int(history.device.is_precomputed))
+    if run_frames := [_add_frames(history, run) for run in history.runs]:
+        add_fault_impact(history, EligibleFrames(*map(np.concatenate, zip(*run_frames, strict=True))))
     for run in history.runs:
-        _add_edge_latencies(history.run_record, run, summary)
-        _add_bandwidth(run, summary)
+        _add_edge_latencies(history.run_record, run)
+        _add_bandwidth(run)
     for index, fault in enumerate(history.run_record.faults):
         start_s = np.array([history.run_record.start_monotonic_s + fault.start_s])
         has_own_fault = history.is_during(start_s, history.own_faults, margin_s=_OWN_FAULT_MARGIN_S).any()
         if fault.role == "edge" and fault.action != "clock_skew" and not has_own_fault:
-            _add_failover(history, index, fault, summary)
-    _add_samples(history, observations, summary)
+            _add_failover(history, index, fault)
+    _add_samples(history, observations)
 
 
-def add_load_times(history: DeviceHistory, versions: Iterable[int], summary: Summary) -> None:
+def add_load_times(history: DeviceHistory, versions: Iterable[int]) -> None:
     """Keep when the device first held each version or a later one. If it never did, that is the end of the run.
 
     Only the coordinator's host knows a commit's time, so the key holds the time at which the device's faults ended.
     """
-    run_record, activations = history.run_record, history.list_events(ModelActivated)
+    summary, run_record, activations = history.summary, history.run_record, history.list_events(ModelActivated)
     for version in versions:
         times_s = [time_s - run_record.start_monotonic_s for time_s, event in activations if event.version >= version]
         loaded_at_s = min(times_s, default=run_record.duration_s)
-        ends_s = [fault.end_s or math.inf for fault in history.own_faults if fault.start_s < loaded_at_s]
+        ends_s = [get_end_s(fault) for fault in history.own_faults if fault.start_s < loaded_at_s]
         recovered_at_s = max(ends_s, default=-math.inf) + RECOVERY_LIMIT_S
         summary.add_maximum(f"loaded_at_s/{version}/{recovered_at_s}", loaded_at_s)
         summary.add_total(f"missing_device_count/{version}", int(not times_s))
 
 
-def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> EligibleFrames:
-    run_record, district = history.run_record, history.device.district
+def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
+    summary, run_record, district = history.summary, history.run_record, history.device.district
     second_count, captures = run_record.second_count, run.captures
     results = join_records(run.results, "frame_index", captures["frame_index"])
     times_s = captures["value"] - run_record.start_monotonic_s
@@ -88,23 +94,20 @@ def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> El
     summary.add_total(f"offloaded/{district}", count_in_bins(times_s[is_offloaded], second_count))
     summary.add_total("latency_counts", count_in_bins(latencies_ms[is_timed] / LATENCY_BIN_MS, LATENCY_BIN_COUNT))
     summary.add_maximum("latency_ms", float(latencies_ms[is_timed].max(initial=0)))
-    kind_totals = (
-        is_eligible,
-        is_offloaded,
-        latencies_ms[is_offloaded],
-        len(run.answers),
-        run.answers["value"],
-        run.answers["size"],
-        len(run.releases),
-        run.releases["size"],
-    )
     kind = "precomputed" if history.device.is_precomputed else "full"
-    summary.add_total(f"kind/{kind}", np.array([np.sum(values) for values in kind_totals]).round().astype(np.int64))
+    for name, values in (
+        ("eligible", is_eligible),
+        ("latency_ms", latencies_ms[is_offloaded]),
+        ("edge_latency_ms", run.answers["value"]),
+        ("reply_bytes", run.answers["size"]),
+        ("payload_bytes", run.releases["size"]),
+    ):
+        summary.add_total(f"kind/{kind}/{name}", np.array([round(values.sum()), len(values)], np.int64))
     for reason in filter(None, run.reason_names):
         summary.add_total(f"reason/{reason}", count_in_bins(times_s[run.has_reason(results, reason)], second_count))
     for cost, count in zip(*np.unique(run.releases["cost"], return_counts=True), strict=True):
         summary.add_total(f"cost/{cost}", int(count))
-    grant_times_s = [call.answered_at_s for call in run.get_calls(RESERVE_BUDGET.name) if call.answered_at_s]
+    grant_times_s = [call.answered_at_s for call in run.calls if call.method_name == RESERVE_BUDGET.name]
     lacks_grant = run.has_reason(results, Reason.BUDGET_UNAVAILABLE)
     lacks_grant |= captures["value"] < min(grant_times_s, default=math.inf)
     sorted_indexes, skipped = eligible_times_s.argsort(), np.zeros(is_skip_eligible.sum(), bool)
@@ -112,50 +115,46 @@ def _add_frames(history: DeviceHistory, run: ProcessRun, summary: Summary) -> El
     return EligibleFrames(eligible_times_s[sorted_indexes], *columns)
 
 
-def _add_edge_latencies(run_record: RunRecord, run: ProcessRun, summary: Summary) -> None:
+def _add_edge_latencies(run_record: RunRecord, run: ProcessRun) -> None:
     """Count the replies by the second of their arrival, and by the time that the request spent in the edge."""
     second_count = run_record.second_count
     seconds = np.clip((run.replies["time_s"] - run_record.start_monotonic_s) // 1, 0, second_count - 1)
     positions = seconds * EDGE_LATENCY_BIN_COUNT + np.minimum(
         run.replies["value"] / EDGE_LATENCY_BIN_MS, EDGE_LATENCY_BIN_COUNT - 1
     )
-    summary.add_total("edge_latency_counts", count_in_bins(positions, second_count * EDGE_LATENCY_BIN_COUNT))
+    run.summary.add_total("edge_latency_counts", count_in_bins(positions, second_count * EDGE_LATENCY_BIN_COUNT))
 
 
-def _add_bandwidth(run: ProcessRun, summary: Summary) -> None:
-    envelope_bytes = ENVELOPE_STRUCT.size + TAG_BYTES
-    for name, records, header_bytes, call_bytes in (
-        ("sent_bytes", run.requests, REQUEST_STRUCT.size, sum(call.request_size_bytes for call in run.calls)),
-        ("received_bytes", run.replies, REPLY_STRUCT.size, sum(call.response_size_bytes for call in run.calls)),
+def _add_bandwidth(run: ProcessRun) -> None:
+    for name, records, header, call_events in (
+        ("sent_bytes", run.requests, REQUEST_STRUCT, run.events.list_events(CallStarted)),
+        ("received_bytes", run.replies, REPLY_STRUCT, run.events.list_events(CallAnswered)),
     ):
-        summary.add_total(
-            name, int(records["size"].sum()) + len(records) * (envelope_bytes + header_bytes) + call_bytes
-        )
+        datagram_bytes = int(records["size"].sum()) + len(records) * (ENVELOPE_STRUCT.size + TAG_BYTES + header.size)
+        run.summary.add_total(name, datagram_bytes + sum(event.size_bytes for _, event in call_events))
 
 
-def _add_failover(history: DeviceHistory, fault_index: int, fault: FaultRecord, summary: Summary) -> None:
+def _add_failover(history: DeviceHistory, fault_index: int, fault: FaultRecord) -> None:
     """For a device that was offloading to the failed edge, count the time until a later frame is offloaded."""
     start_s = history.run_record.start_monotonic_s + fault.start_s
-    end_s = math.inf if fault.end_s is None else history.run_record.start_monotonic_s + fault.end_s
+    end_s = history.run_record.start_monotonic_s + get_end_s(fault)
     for run in history.runs:
         earlier = run.transmissions[run.transmissions["time_s"] < start_s]
-        channel_id = earlier["channel"][is_first_occurrence(earlier["sequence"])][-1] if len(earlier) else None
-        edge_name = next((event.edge_name for _, event in run.channels if event.channel_id == channel_id), None)
-        is_exhausted = run.has_reason(run.results, Reason.BUDGET_EXHAUSTED)
+        channel_id = earlier["channel"][is_first_occurrence(earlier["sequence"])][-1] if len(earlier) else 0
         is_running = run.captures["time_s"].max(initial=0) > start_s
-        if not (is_running and edge_name in fault.names):
+        if not (is_running and run.find_edge_name(channel_id) in fault.names):
             continue
-        offloaded = run.results[(run.results["status"] == 1) & (run.results["time_s"] > start_s)]
+        offloaded = run.offloaded_results[run.offloaded_results["time_s"] > start_s]
         reply_channels = join_records(run.answers, "sequence", offloaded["sequence"])["channel"]
         times_s = offloaded["time_s"][(reply_channels != channel_id) | (offloaded["time_s"] > end_s)]
-        if len(times_s) or not is_exhausted.any():
+        if len(times_s) or Reason.BUDGET_EXHAUSTED not in run.reason_names:
             delay_s = times_s.min(initial=np.inf) - start_s
             counts = count_in_bins(np.array([delay_s / RECOVERY_BIN_S]), RECOVERY_BIN_COUNT + 1)
-            summary.add_total(f"failover/{get_fault_key(history.run_record.faults, fault_index)}", counts)
+            history.summary.add_total(f"failover/{get_fault_key(history.run_record.faults, fault_index)}", counts)
 
 
-def _add_samples(history: DeviceHistory, observations: DeviceObservations | None, summary: Summary) -> None:
-    generator, run_record = history.create_generator("samples"), history.run_record
+def _add_samples(history: DeviceHistory, observations: DeviceObservations | None) -> None:
+    generator, summary, run_record = history.create_generator("samples"), history.summary, history.run_record
     results = {result.frame_index: result for _, result in history.list_events(ResultSampled)}
     tracks = (
         {(incarnation, sequence): rows for incarnation, sequence, rows in observations.tracks} if observations else {}
@@ -169,22 +168,15 @@ def _add_samples(history: DeviceHistory, observations: DeviceObservations | None
                 summary.add_sample("track_accuracy", generator.random(), values)
     scenes: list[dict[str, Any]] = []
     for _, sample in history.list_events(ReleaseSampled):
-        if (
-            sample.pixels is not None
-            and sample.frame_index in results
-            and results[sample.frame_index].reply is not None
-        ):
-            scene = {"pixels": sample.pixels, "payload": sample.payload, "log_aspects": sample.log_aspects}
-            scene["cost"] = sample.cost
+        if sample.pixels is not None and (outcome := results.get(sample.frame_index)) and outcome.reply is not None:
             camera = {"condition": history.device.condition, "is_fixed_camera": history.device.is_fixed_camera}
-            scenes.append(scene | camera | results[sample.frame_index].get_values())
+            scenes.append(sample.get_values() | camera | outcome.get_values())
     # The picture is the latest one with an object in view. It is not chosen by how well the edge did.
     scenes = [scene for scene in scenes if scene["labels"] is not None and len(scene["labels"])] or scenes
     if scenes:
         summary.add_sample("scenes", generator.random(), scenes[-1])
     if history.runs:
-        releases = np.concatenate([run.releases for run in history.runs])
         times_s = run_record.start_monotonic_s + np.linspace(0, run_record.duration_s, SPEND_POINT_COUNT)
-        spends = np.concatenate([[0.0], np.cumsum(releases["cost"])])[releases["time_s"].searchsorted(times_s)]
+        spends = np.append(0.0, np.cumsum(history.releases["cost"]))[history.releases["time_s"].searchsorted(times_s)]
         is_exhausted = any(Reason.BUDGET_EXHAUSTED in run.reason_names for run in history.runs)
         summary.add_sample("exhausted_curves" if is_exhausted else "spend_curves", generator.random(), spends)

@@ -51,11 +51,8 @@ def _summarize_unmasking(
     table_name: str, event: SumUnmasked | AnswerStored | AnswerSent, values: Vector, label: str, summary: Summary
 ) -> None:
     round_number, device_ids = event.round_number, event.device_ids
-    summary.check_item(
-        "M6",
-        len(device_ids) == len(set(device_ids)) >= MIN_DEVICE_COUNT,
-        f"{label} unmasked {len(device_ids)} uploads of {len(set(device_ids))} devices in round {round_number}",
-    )
+    detail = f"{label} unmasked {len(device_ids)} uploads of {len(set(device_ids))} devices in round {round_number}"
+    summary.check_item("M6", len(device_ids) == len(set(device_ids)) >= MIN_DEVICE_COUNT, detail)
     fact = {"round_number": round_number, "devices": _compute_set_digest(device_ids), "values": values}
     summary.add_fact(table_name, f"{round_number}/{fact['devices']}/{hashlib.sha256(values.data).hexdigest()}", fact)
 
@@ -65,10 +62,8 @@ def _summarize_district_sums(events: EventLog, summary: Summary) -> None:
     closes = {event.round_number: event.upload_count for _, event in events.iterate_events(DistrictsSummed)}
     round_number, device_ids, total = 0, set[str](), np.zeros(1, np.int64)
     for _, event in events.iterate_events(DistrictSumReceived):
-        label, checksum = (
-            f"the sum of {event.edge_name} in round {event.round_number}",
-            compute_checksum(event.masked_sum),
-        )
+        label = f"the sum of {event.edge_name} in round {event.round_number}"
+        checksum = compute_checksum(event.masked_sum)
         summary.check_item("M6", is_masked(get_high_bytes(event.masked_sum)), f"{label} has no mask")
         summary.add_fact(
             "district_sums", f"{label}/{checksum}", (label, event.round_number, event.device_ids, checksum)
@@ -79,11 +74,6 @@ def _summarize_district_sums(events: EventLog, summary: Summary) -> None:
         total = (total + decode_vector(event.masked_sum)) % PRIME
         if len(device_ids) == closes.get(round_number):
             summary.add_fact("masked_sums", f"{round_number}/{_compute_set_digest(device_ids)}", total)
-
-
-def summarize_manifests(registry: Registry, summary: Summary) -> None:
-    for version in registry.round_versions:
-        summary.add_total(f"host_count/{version.statement.round_number}", 1)
 
 
 def check_rounds(registry: Registry, summary: Summary) -> list[dict[str, Any]]:
@@ -99,15 +89,10 @@ def check_rounds(registry: Registry, summary: Summary) -> list[dict[str, Any]]:
         for fact in summary.facts.get(table_name, {}).values():
             facts_by_round[fact["round_number"]][table_name].append(fact)
     for round_number, facts in facts_by_round.items():
-        device_sets = {fact["devices"] for fact in facts["sums"] + facts["answers"]}
-        summary.check_item(
-            "M6", len(device_sets) == 1, f"{len(device_sets)} sums of round {round_number} were unmasked"
-        )
-        summary.check_item(
-            "M8",
-            max(len(facts["sums"]), len(facts["answers"])) == 1,
-            f"repeating the aggregation of round {round_number} gave different bytes",
-        )
+        set_count = len({fact["devices"] for fact in facts["sums"] + facts["answers"]})
+        summary.check_item("M6", set_count == 1, f"{set_count} sums of round {round_number} were unmasked")
+        detail = f"repeating the aggregation of round {round_number} gave different bytes"
+        summary.check_item("M8", max(len(facts["sums"]), len(facts["answers"])) == 1, detail)
     noise_metrics, lost_ids = [], set[str]().union(*summary.facts.get("lost_hosts", {}).values())
     for version in registry.round_versions:
         round_number = version.statement.round_number
@@ -115,15 +100,10 @@ def check_rounds(registry: Registry, summary: Summary) -> list[dict[str, Any]]:
         if not version.manifest or summary.totals[f"host_count/{round_number}"] < summary.totals["host_count"]:
             continue
         device_ids = [contribution.device_id for contribution in version.manifest.contributions]
-        listed_count, set_digest = (
-            summary.totals.get(f"listed_count/{round_number}", 0),
-            _compute_set_digest(device_ids),
-        )
-        summary.check_item(
-            "M1",
-            listed_count == sum(device_id not in lost_ids for device_id in device_ids),
-            f"round {round_number} lists {len(device_ids)} uploads, of which enrolled devices sent {listed_count}",
-        )
+        listed_count = summary.totals.get(f"listed_count/{round_number}", 0)
+        detail = f"round {round_number} lists {len(device_ids)} uploads, of which enrolled devices sent {listed_count}"
+        summary.check_item("M1", listed_count == sum(device_id not in lost_ids for device_id in device_ids), detail)
+        set_digest = _compute_set_digest(device_ids)
         sums, answers = (
             [fact["values"] for fact in facts_by_round[round_number][table_name] if fact["devices"] == set_digest]
             for table_name in ("sums", "answers")
@@ -187,11 +167,9 @@ def _check_total_noise(
     server_noise = unmasked_sum - summary.totals[f"noised_sum/{round_number}"]
     _check_server_noise(server_noise, server_variance, f"round {round_number}: the servers' noise", summary)
     total_variance = _compute_mean_square(unmasked_sum - summary.totals[f"clipped_sum/{round_number}"])
-    summary.check_item(
-        "M7",
-        total_variance >= bound_variance_ratio(len(unmasked_sum))[0] * 2 * full_variance,
-        f"round {round_number}: the sum has {total_variance / full_variance / 2:.3g} times the declared variance",
-    )
+    ratio = total_variance / (2 * full_variance)
+    detail = f"round {round_number}: the sum has {ratio:.3g} times the declared variance"
+    summary.check_item("M7", ratio >= bound_variance_ratio(len(unmasked_sum))[0], detail)
     return {
         "round_number": round_number,
         "contributor_count": contributor_count,

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.accountant.records import ACCOUNT_PREFIX
-from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.checker.summary import Subject, Summary
 from dpsplit.simulation.history_events import EventLog
 from dpsplit.simulation.recorded_events import StoreAnswered
 
@@ -39,9 +39,9 @@ class StoreHistory:
         """Check every key, and keep a sample for `check_shared_keys`. All hosts prefer the same keys."""
         for key, rows in self._rows_by_key.items():
             accesses = np.frombuffer(rows, np.int64).reshape(len(rows) // _ROW_STRUCT.size, -1)
-            _check_real_time_order(key, accesses, summary)
+            _check_real_time_order(Subject(key, summary), accesses)
             revisions = _sort_distinct_accesses(accesses[:, _REVISION:])
-            if _check_revisions(key, revisions, summary):
+            if _check_revisions(Subject(key, summary), revisions):
                 priority = zlib.crc32(key.encode()) / 2**32 + key.startswith(ACCOUNT_PREFIX)
                 summary.add_sample("store_keys", priority, (key, revisions[-_MAX_SHARED_REVISION_COUNT:]))
 
@@ -53,19 +53,15 @@ def check_shared_keys(summary: Summary) -> None:
         parts_by_key[key].append(revisions)
     for key, parts in parts_by_key.items():
         if len(parts) > 1:
-            _check_revisions(key, _sort_distinct_accesses(np.concatenate(parts)), summary)
+            _check_revisions(Subject(key, summary), _sort_distinct_accesses(np.concatenate(parts)))
 
 
-def _check_real_time_order(key: str, accesses: Accesses, summary: Summary) -> None:
+def _check_real_time_order(key: Subject, accesses: Accesses) -> None:
     accesses = accesses[accesses[:, _ANSWERED_AT_NS].argsort()]
     started_at_ns, answered_at_ns, revisions, _, is_write, *_ = accesses.T
     earlier_revisions = np.maximum.accumulate(np.append(0, revisions))[answered_at_ns.searchsorted(started_at_ns)]
-    summary.check_items(
-        "S1",
-        revisions >= earlier_revisions + is_write,
-        f"{key}: a call returned revision {{}}, which is stale: a later one had been returned before the call started",
-        revisions,
-    )
+    detail = "a call returned revision {}, which is stale: a later one had been returned before the call started"
+    key.check_items("S1", revisions, revisions >= earlier_revisions + is_write, detail)
 
 
 def _sort_distinct_accesses(accesses: Accesses) -> Accesses:
@@ -76,30 +72,19 @@ def _sort_distinct_accesses(accesses: Accesses) -> Accesses:
     return accesses[sorted_indexes[is_new | (is_write[sorted_indexes] == 1)]]
 
 
-def _check_revisions(key: str, accesses: Accesses, summary: Summary) -> bool:
+def _check_revisions(key: Subject, accesses: Accesses) -> bool:
     """Check accesses in order of revision, and return whether they hold. Each check holds for any subset too."""
-    violation_count = sum(summary.violation_counts.values())
+    violation_count = sum(key.summary.violation_counts.values())
     revisions, checksums, is_write, *_ = accesses.T
     known_revisions, known_checksums = revisions[checksums >= 0], checksums[checksums >= 0]
-    summary.check_items(
-        "S1",
-        (np.diff(known_revisions) > 0) | (np.diff(known_checksums) == 0),
-        f"{key}: revision {{}} has two values",
-        known_revisions[1:],
-    )
+    has_one_value = (np.diff(known_revisions) > 0) | (np.diff(known_checksums) == 0)
+    key.check_items("S1", known_revisions[1:], has_one_value, "revision {} has two values")
     written, _, _, replaced, *account_counters = accesses[is_write == 1].T
     previous = np.append(0, revisions)[revisions.searchsorted(written)]
-    summary.check_items(
-        "S1",
-        (np.diff(written, prepend=0) > 0) & ((replaced < 0) | (previous <= replaced) & (replaced < written)),
-        f"{key}: the write of revision {{}} passed its comparison, although another write had replaced that revision",
-        written,
-    )
-    if key.startswith(ACCOUNT_PREFIX):
-        summary.check_items(
-            "B1",
-            np.diff(account_counters).min(axis=0) >= 0,
-            f"{key}: revision {{}} lowers a spend, the incarnation or the last round",
-            written[1:],
-        )
-    return sum(summary.violation_counts.values()) == violation_count
+    is_atomic = (np.diff(written, prepend=0) > 0) & ((replaced < 0) | (previous <= replaced) & (replaced < written))
+    detail = "the write of revision {} passed its comparison, although another write had replaced that revision"
+    key.check_items("S1", written, is_atomic, detail)
+    if key.label.startswith(ACCOUNT_PREFIX):
+        is_rising = np.diff(account_counters).min(axis=0) >= 0
+        key.check_items("B1", written[1:], is_rising, "revision {} lowers a spend, the incarnation or the last round")
+    return sum(key.summary.violation_counts.values()) == violation_count

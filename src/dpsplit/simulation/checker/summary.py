@@ -1,10 +1,11 @@
 """What remains of any number of devices' histories after they are checked. Its size does not grow with theirs."""
 
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from dpsplit.simulation.history_events import decode_values, encode_values
 
@@ -19,6 +20,8 @@ SAMPLE_LIMITS = {
     "exhausted_curves": 6,
     "store_keys": 4096,
 }
+
+Conditions = str | tuple[str, ...]
 
 
 class Summary(msgspec.Struct):
@@ -46,18 +49,11 @@ class Summary(msgspec.Struct):
         if len(details) < MAX_DETAIL_COUNT:
             details.append(detail)
 
-    def check_item(self, condition: str, is_met: object, detail: str) -> None:
-        self.add_evidence(condition)
-        if not is_met:
-            self.add_violation(condition, detail)
-
-    def check_items(self, condition: str, is_met: NDArray[np.bool_], detail: str, identifiers: ArrayLike) -> None:
-        """Check one item per element. `detail` has a `{}` for the identifier of the first item that fails."""
-        self.add_evidence(condition, len(is_met))
-        if not is_met.all():
-            count = int((~is_met).sum())
-            message = detail.replace("{}", str(np.asarray(identifiers)[is_met.argmin()]))
-            self.add_violation(condition, message + (f" (and {count - 1} more)" if count > 1 else ""), count)
+    def check_item(self, conditions: Conditions, is_met: object, detail: str) -> None:
+        for condition in [conditions] if isinstance(conditions, str) else conditions:
+            self.add_evidence(condition)
+            if not is_met:
+                self.add_violation(condition, detail)
 
     def add_total(self, name: str, value: Any) -> None:
         """Add a number, or an array elementwise."""
@@ -84,9 +80,8 @@ class Summary(msgspec.Struct):
     def merge_summary(self, other: "Summary") -> None:
         for condition, details in other.violations.items():
             self.violations[condition] = (self.violations.get(condition, []) + details)[:MAX_DETAIL_COUNT]
-            self.violation_counts[condition] = (
-                self.violation_counts.get(condition, 0) + other.violation_counts[condition]
-            )
+        for condition, count in other.violation_counts.items():
+            self.violation_counts[condition] = self.violation_counts.get(condition, 0) + count
         for condition, count in other.evidence_counts.items():
             self.add_evidence(condition, count)
         for name, value in other.totals.items():
@@ -98,6 +93,24 @@ class Summary(msgspec.Struct):
                 self.add_sample(name, priority, value)
         for name, table in other.facts.items():
             self.facts.setdefault(name, {}).update(table)
+
+
+@dataclass
+class Subject:
+    """What some checks are about, such as a device, a run or a key. Its `label` starts each violation's detail."""
+
+    label: str
+    summary: Summary
+
+    def check_item(self, conditions: Conditions, is_met: object, detail: str) -> None:
+        self.summary.check_item(conditions, is_met, f"{self.label}: {detail}")
+
+    def check_items(self, condition: str, items: NDArray[Any], is_met: NDArray[np.bool_], detail: str) -> None:
+        """`detail` is formatted with the first of `items` that fails, so `{[sequence]}` is that record's sequence."""
+        self.summary.add_evidence(condition, len(is_met))
+        if count := int((~is_met).sum()):
+            detail = detail.format(items[is_met.argmin()]) + (f" (and {count - 1} more)" if count > 1 else "")
+            self.summary.add_violation(condition, f"{self.label}: {detail}", count)
 
 
 def count_in_bins(positions: NDArray[np.floating], bin_count: int) -> NDArray[np.int64]:

@@ -8,7 +8,7 @@ from dpsplit.protocol import budget_messages, edge_messages, fleet_statement, me
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method
-from dpsplit.simulation.checker.device_history import Call, DeviceHistory
+from dpsplit.simulation.checker.device_history import Call, ProcessRun
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.history import RunRecord
 from dpsplit.simulation.history_events import EventLog
@@ -37,38 +37,29 @@ def check_canaries(events: EventLog, label: str, summary: Summary) -> None:
         summary.add_violation("P1", f"{label}: {event.link_name} carried the canary pixels as {event.encoding}")
 
 
-def check_device_traffic(history: DeviceHistory, summary: Summary) -> None:
-    for run in history.runs:
-        check_canaries(run.events, run.label, summary)
-        summary.add_evidence("P1", len(run.requests) + len(run.replies))
-        for call in run.calls:
-            summary.check_item(
-                "P2", _is_declared(call), f"{run.label}: a request of {call.method_name} holds undeclared content"
-            )
-        sequences, counts = np.unique(run.transmissions["sequence"], return_counts=True)
-        summary.add_total("release_retransmission_count", int(counts.sum()) - len(counts))
-        summary.add_maximum("transmission_count", int(counts.max(initial=0)))
-        summary.check_items(
-            "L4",
-            counts <= MAX_TRANSMISSION_COUNT,
-            f"{run.label}: sequence {{}} was sent more than {MAX_TRANSMISSION_COUNT} times",
-            sequences,
-        )
-        times_s = np.array([call.started_at_s for call in run.calls])
-        call_count = int((times_s.searchsorted(times_s + CALL_WINDOW_S) - np.arange(len(times_s))).max(initial=0))
-        summary.add_maximum("call_count", call_count)
-        summary.check_item("L4", call_count <= MAX_CALL_COUNT, f"{run.label}: {call_count} calls in {CALL_WINDOW_S} s")
-        delivered_counts = run.results["time_s"].searchsorted(run.captures["time_s"])
-        queued_count = int((np.arange(1, len(run.captures) + 1) - delivered_counts).max(initial=0))
-        summary.add_maximum("queued_frame_count", queued_count)
-        summary.check_item(
-            "L4",
-            queued_count <= MAX_QUEUED_S * max(history.fps, 1),
-            f"{run.label}: {queued_count} frames waited for their results at once",
-        )
+def check_device_traffic(run: ProcessRun, fps: float) -> None:
+    summary = run.summary
+    check_canaries(run.events, run.label, summary)
+    summary.add_evidence("P1", len(run.requests) + len(run.replies))
+    for call in run.calls:
+        run.check_item("P2", _is_declared(call), f"a request of {call.method_name} holds undeclared content")
+    sequences, counts = np.unique(run.transmissions["sequence"], return_counts=True)
+    summary.add_total("release_retransmission_count", int(counts.sum()) - len(counts))
+    summary.add_maximum("transmission_count", int(counts.max(initial=0)))
+    detail = f"sequence {{}} was sent more than {MAX_TRANSMISSION_COUNT} times"
+    run.check_items("L4", sequences, counts <= MAX_TRANSMISSION_COUNT, detail)
+    times_s = np.array([call.started_at_s for call in run.calls])
+    call_count = int((times_s.searchsorted(times_s + CALL_WINDOW_S) - np.arange(len(times_s))).max(initial=0))
+    summary.add_maximum("call_count", call_count)
+    run.check_item("L4", call_count <= MAX_CALL_COUNT, f"{call_count} calls in {CALL_WINDOW_S} s")
+    delivered_counts = run.results["time_s"].searchsorted(run.captures["time_s"])
+    queued_count = int((np.arange(1, len(run.captures) + 1) - delivered_counts).max(initial=0))
+    summary.add_maximum("queued_frame_count", queued_count)
+    detail = f"{queued_count} frames waited for their results at once"
+    run.check_item("L4", queued_count <= MAX_QUEUED_S * max(fps, 1), detail)
 
 
-def _is_declared(call: Call) -> bool:
+def _is_declared(call: Call[bytes | None, bytes]) -> bool:
     """Return whether the request holds its declared fields and nothing else. `uploads.py` checks uploads."""
     if call.method_name not in _DEVICE_METHODS or call.request is None:
         return call.method_name == round_messages.SEND_UPLOAD.name
@@ -86,15 +77,10 @@ def check_resources(run_record: RunRecord, summary: Summary) -> None:
     max_device_bytes = MAX_DEVICE_PROCESS_BYTES + MAX_BYTES_PER_DEVICE * devices_per_process
     for memory in run_record.memory_samples:
         summary.add_maximum(f"pss_bytes/{memory.role}", memory.max_pss_bytes)
-        summary.check_item(
-            "L4",
-            memory.max_pss_bytes <= (max_device_bytes if memory.role == Role.DEVICE else MAX_SERVER_PROCESS_BYTES),
-            f"a {memory.role} process used {memory.max_pss_bytes} bytes at {memory.time_s:.0f} s",
-        )
+        max_bytes = max_device_bytes if memory.role == Role.DEVICE else MAX_SERVER_PROCESS_BYTES
+        detail = f"a {memory.role} process used {memory.max_pss_bytes} bytes at {memory.time_s:.0f} s"
+        summary.check_item("L4", memory.max_pss_bytes <= max_bytes, detail)
     for store in run_record.store_samples:
         summary.add_maximum("store_bytes", store.size_bytes)
-        summary.check_item(
-            "L4",
-            store.size_bytes <= MAX_STORE_BYTES,
-            f"the store used {store.size_bytes} bytes at {store.time_s:.0f} s",
-        )
+        detail = f"the store used {store.size_bytes} bytes at {store.time_s:.0f} s"
+        summary.check_item("L4", store.size_bytes <= MAX_STORE_BYTES, detail)

@@ -9,65 +9,40 @@ from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.codec import decode_message
 from dpsplit.simulation.checker.arithmetic import compute_upload_cost
 from dpsplit.simulation.checker.device_history import DeviceHistory
-from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.recorded_events import UploadTransmitted
 
 
-def check_training_spend(history: DeviceHistory, account: Account, summary: Summary) -> None:
-    device_id = history.device.device_id
+def check_training_spend(history: DeviceHistory, account: Account) -> None:
     requested_costs: dict[int, int] = {}
     acknowledged_costs: dict[int, int] = {}
     unanswered_costs: dict[int, int] = {}  # of the requests that may have taken effect without a reply
     receipt_times_s: dict[tuple[int, bytes], float] = {}
     for run in history.runs:
-        for call in run.get_calls(budget_messages.CHARGE_UPDATE.name):
-            request = decode_message(call.request or b"", budget_messages.ChargeUpdateRequest)
-            parameters = decode_message(request.round_parameters.body, messages.RoundParameters)
+        for call in run.decode_calls(budget_messages.CHARGE_UPDATE):
+            parameters = decode_message(call.request.round_parameters.body, messages.RoundParameters)
             round_number, cost = parameters.round_number, compute_upload_cost(parameters.noise_multiplier)
             requested_costs[round_number] = max(cost, requested_costs.get(round_number, 0))
-            if call.answered_at_s is not None:
+            if call.answered_at_s < math.inf:
                 acknowledged_costs[round_number] = cost
-                receipt_times_s.setdefault((round_number, request.upload_digest), call.answered_at_s)
+                receipt_times_s.setdefault((round_number, call.request.upload_digest), call.answered_at_s)
             elif call.error_code in (None, "", UnavailableError.code):
                 unanswered_costs[round_number] = cost
             elif call.error_code == BudgetExhaustedError.code:
-                summary.check_item(
-                    "B6",
-                    account.training_spend + cost > account.training_budget,
-                    f"{run.label}: round {round_number} was refused as exhausted, but its cost {cost} fits",
-                )
-    summary.check_item(
-        "B4", len(receipt_times_s) == len(acknowledged_costs), f"{device_id}: holds two receipts for one round"
-    )
-    sent_rounds = set()
+                detail = f"round {round_number} was refused as exhausted, but its cost {cost} fits"
+                run.check_item("B6", account.training_spend + cost > account.training_budget, detail)
+    history.check_item("B4", len(receipt_times_s) == len(acknowledged_costs), "holds two receipts for one round")
     for time_s, upload in history.list_events(UploadTransmitted):
-        sent_rounds.add(upload.round_number)
-        summary.check_item(
-            "B3",
-            receipt_times_s.get((upload.round_number, upload.upload_digest), math.inf) <= time_s,
-            f"{device_id}: the upload of round {upload.round_number} left before its receipt arrived",
-        )
-    summary.add_total("unsent_upload_count", len(acknowledged_costs.keys() - sent_rounds))
+        has_receipt = receipt_times_s.get((upload.round_number, upload.upload_digest), math.inf) <= time_s
+        history.check_item("B3", has_receipt, f"the upload of round {upload.round_number} left before its receipt")
     recorded, acknowledged = account.training_spend, sum(acknowledged_costs.values())
-    for condition in ("B1", "B9"):
-        summary.check_item(
-            condition,
-            recorded >= acknowledged,
-            f"{device_id}: its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored",
-        )
+    detail = f"its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored"
+    history.check_item(("B1", "B9"), recorded >= acknowledged, detail)
     # Bit n is set if some of the rounds whose receipts were all lost cost n together.
     lost_costs = [cost for number, cost in unanswered_costs.items() if number not in acknowledged_costs]
     lost_sums = functools.reduce(lambda sums, cost: sums | sums << cost, lost_costs, 1)
-    summary.check_item(
-        "B6",
-        recorded <= acknowledged or lost_sums >> (recorded - acknowledged) & 1,
-        f"{device_id}: {recorded - acknowledged} is stored beyond its receipts, and no lost replies explain that",
-    )
-    summary.add_total("lost_receipt_account_count", int(recorded > acknowledged))
+    excess = recorded - acknowledged
+    detail = f"{excess} is stored beyond its receipts, and no lost replies explain that"
+    history.check_item("B6", excess <= 0 or lost_sums >> excess & 1, detail)
     requested = sum(requested_costs.values())
-    for condition in ("B5", "B6"):
-        summary.check_item(
-            condition,
-            recorded <= requested,
-            f"{device_id}: one upload for each requested round costs {requested}, and {recorded} is stored",
-        )
+    detail = f"one upload for each requested round costs {requested}, and {recorded} is stored"
+    history.check_item(("B5", "B6"), recorded <= requested, detail)

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.replies import decode_reply
@@ -65,7 +66,9 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         "districts": districts,
         "latency_ms": _describe_latency(summary),
         "device_kinds": {
-            kind: _describe_device_kind(*map(int, values)) for kind, values in _select_by_prefix(totals, "kind").items()
+            kind: _describe_device_kind(values)
+            for kind in ("full", "precomputed")
+            if (values := _select_by_prefix(totals, f"kind/{kind}"))
         },
         "edge_queue_time_ms": _describe_edge_latencies(summary),
         "versions": _describe_versions(checked_run),
@@ -112,25 +115,13 @@ def _select_by_prefix(values: dict[str, Any], prefix: str) -> dict[str, Any]:
     return {key.removeprefix(f"{prefix}/"): values[key] for key in sorted(values) if key.startswith(f"{prefix}/")}
 
 
-def _describe_device_kind(
-    eligible_count: int,
-    offloaded_count: int,
-    latency_ms: int,
-    reply_count: int,
-    edge_latency_ms: int,
-    reply_bytes: int,
-    release_count: int,
-    payload_bytes: int,
-) -> dict[str, float]:
-    """Take the totals of the full or of the precomputed devices. `eligible_count` leaves out skipped frames."""
-    return {
-        "eligible_captured_count": eligible_count,
-        "offloaded_count": offloaded_count,
-        "mean_latency_ms": latency_ms / max(offloaded_count, 1),
-        "mean_edge_latency_ms": edge_latency_ms / max(reply_count, 1),
-        "mean_reply_bytes": reply_bytes / max(reply_count, 1),
-        "mean_payload_bytes": payload_bytes / max(release_count, 1),
+def _describe_device_kind(totals: dict[str, NDArray[np.int64]]) -> dict[str, float]:
+    """Take the sum and the count of each quantity. The eligible frames leave out skipped ones."""
+    counts = {
+        "eligible_captured_count": int(totals.pop("eligible")[0]),
+        "offloaded_count": int(totals["latency_ms"][1]),
     }
+    return counts | {f"mean_{name}": float(total / max(count, 1)) for name, (total, count) in totals.items()}
 
 
 def _describe_latency(summary: Summary) -> dict[str, float | None]:
@@ -198,7 +189,6 @@ def _describe_privacy(checked_run: CheckedRun) -> dict[str, Any]:
     return {
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},
         "release_counts_by_cost": _select_by_prefix(summary.totals, "cost"),
-        "unsent_upload_count": summary.totals.get("unsent_upload_count", 0),
         "recorded_feature_epsilon": convert_cost_to_epsilon(summary.totals.get("recorded_feature_spend", 0)),
         "recomputed_feature_epsilon": convert_cost_to_epsilon(summary.totals.get("recomputed_feature_spend", 0)),
         "max_device_feature_epsilon": convert_cost_to_epsilon(summary.maxima.get("feature_spend", 0)),
