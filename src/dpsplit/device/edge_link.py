@@ -245,7 +245,6 @@ class EdgeLink:
         if edge is not None and fault is not None:
             self._problems.log_problem(f"leaving {edge.name} if another edge answers: {fault}")
             has_moved = await self._move_session(self._list_candidates(), is_optional=False)
-            self._failure_times_s[edge.name] = time.monotonic()
         else:
             await self._refresh_listings()
             spare_rates = {listing.name: listing.spare_frame_rate for listing in self._listings}
@@ -253,6 +252,8 @@ class EdgeLink:
             edges = [item for item in (*self._list_candidates(), edge) if item and spare_rates.get(item.name)]
             edges.sort(key=lambda item: random.expovariate(spare_rates[item.name]))  # a weighted shuffle
             has_moved = await self._move_session(edges[:_MOVE_CANDIDATE_COUNT], is_optional=True)
+        if edge is not None:  # An edge that asks for moves is outdated or overloaded, and so a bad standby too.
+            self._failure_times_s[edge.name] = time.monotonic()
         self._record_departure(edge)
         if fault is not None and not has_moved:
             await self._refresh_listings()
