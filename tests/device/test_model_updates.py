@@ -40,6 +40,19 @@ async def test_held_version_is_not_requested_after_a_move_to_an_edge_that_lags(u
     assert await requested_versions.get() == 3
 
 
+@pytest.mark.parametrize(("interval_s", "expected_spread_s"), [(10, 1), (600, 60), (3600, 60)])
+async def test_downloads_are_spread_over_a_tenth_of_a_round(monkeypatch, interval_s, expected_spread_s):
+    spreads_s = asyncio.Queue()
+    monkeypatch.setattr(models.random, "uniform", lambda _, spread_s: spreads_s.put_nowait(spread_s) or spread_s)
+    runtime = Mock(**{"fleet.min_approval_serial": 0, "configuration.rounds.interval_s": interval_s})
+    held = models.HeldModel(load_packaged_model(), version=1)
+    updater = models.ModelUpdater(runtime, held, link=Mock(), load_model=AsyncMock(), on_change=Mock())
+    task = asyncio.create_task(updater.follow_versions(1))
+    updater.observe_version(2)
+    assert await spreads_s.get() == expected_spread_s
+    assert task.cancel()
+
+
 async def test_stalled_download_leaves_its_edge_once_and_only_its_first_failover_cancels_a_call(updater_and_call):
     (updater, call), called_edges = updater_and_call, asyncio.Queue()
 

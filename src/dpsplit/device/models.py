@@ -132,7 +132,7 @@ class ModelUpdater:
         """Reach `minimum_version`, the latest at this run's start, then follow the edge's versions until cancelled."""
         self._minimum_version = max(minimum_version, 1)
         self._activate_model(self.held)
-        spread_s = min(self._runtime.configuration.rounds.interval_s / 5, _MAX_DOWNLOAD_SPREAD_S)
+        spread_s = min(self._runtime.configuration.rounds.interval_s / 10, _MAX_DOWNLOAD_SPREAD_S)
         while True:
             await self._download_version(lambda: self._minimum_version)
             await self._is_outdated.wait()
