@@ -5,6 +5,7 @@ import collections
 import contextlib
 import functools
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -28,60 +29,49 @@ class InjectedFault(msgspec.Struct):
     record: FaultRecord
 
 
+@dataclass
 class Injector:
     """Every host runs the whole schedule: it signals its own processes, and applies link faults to its own clients."""
 
-    def __init__(
-        self,
-        scenario: Scenario,
-        configuration: Configuration,
-        fleet: Fleet,
-        *,
-        table: FaultTable,
-        controllers: Mapping[ProcessKey, ProcessController],
-        hosts: HostGroup,
-        find_leader_name: Callable[[Role], Awaitable[str]],
-        snapshot_directory: Path,
-        injected_faults: list[InjectedFault],
-        print_message: Callable[[str], None],
-    ) -> None:
-        self._scenario = scenario
-        self._configuration = configuration
-        self._fleet = fleet
-        self._table = table
-        self._controllers = controllers
-        self._hosts = hosts
-        self._find_leader_name = find_leader_name
-        self._snapshot_directory = snapshot_directory
-        self._injected_faults = injected_faults
-        self._print_message = print_message
-        self._rows = assign_rows(configuration, fleet)
-        self._device_ids = {plan.name: [device.device_id for device in plan.devices] for plan in fleet.processes}
+    scenario: Scenario
+    configuration: Configuration
+    fleet: Fleet
+    table: FaultTable
+    controllers: Mapping[ProcessKey, ProcessController]
+    hosts: HostGroup
+    find_leader_name: Callable[[Role], Awaitable[str]]
+    snapshot_directory: Path
+    injected_faults: list[InjectedFault]
+    print_message: Callable[[str], None]
+
+    def __post_init__(self) -> None:
+        self._rows = assign_rows(self.configuration, self.fleet)
+        self._device_ids = {plan.name: [device.device_id for device in plan.devices] for plan in self.fleet.processes}
         self._trigger_locks: dict[ProcessKey, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._trigger_events: dict[ProcessKey, asyncio.Event] = collections.defaultdict(asyncio.Event)
 
     async def run_faults(self) -> None:
         """Cancellation ends every link and clock fault, and leaves each process for `apply_state` to recover."""
-        await run_concurrently(*(self._run_fault(index, fault) for index, fault in enumerate(self._scenario.faults)))
+        await run_concurrently(*(self._run_fault(index, fault) for index, fault in enumerate(self.scenario.faults)))
 
     def observe_trigger(self, key: ProcessKey, fault_index: int) -> None:
         """The process reported the fault's event, and is about to signal its own group."""
-        if self._scenario.faults[fault_index].action is not Action.PAUSE:
-            self._controllers[key].is_exit_expected = True
+        if self.scenario.faults[fault_index].action is not Action.PAUSE:
+            self.controllers[key].is_exit_expected = True
         self._trigger_events[key].set()
 
     async def _run_fault(self, fault_index: int, fault: Fault) -> None:
         # A host that was restarted during the run missed the faults that have ended.
-        is_missed = self._table.get_time_s() > max(fault.end_s, 0)
+        is_missed = self.table.get_time_s() > max(fault.end_s, 0)
         if fault.action is Action.ROLLBACK_DISK and not is_missed:
             await self._sleep_until(fault.at_s / 2)
-            controllers = filter(None, map(self._controllers.get, self._list_candidates(fault_index, fault)))
-            await asyncio.gather(*(each.copy_disk(self._snapshot_directory / str(fault_index)) for each in controllers))
+            controllers = filter(None, map(self.controllers.get, self._list_candidates(fault_index, fault)))
+            await asyncio.gather(*(each.copy_disk(self.snapshot_directory / str(fault_index)) for each in controllers))
         await self._sleep_until(fault.at_s)
         if fault.is_store_disk_fault:
             await self._wait_for_earlier_disk_faults(fault)
         keys = await self._select_targets(fault_index, fault)
-        local_keys = [key for key in keys if key in self._controllers]
+        local_keys = [key for key in keys if key in self.controllers]
         if is_missed:
             pass
         elif fault.on_event:
@@ -89,20 +79,20 @@ class Injector:
         else:
             await self._hold_fault(fault_index, fault, keys)
         if fault.is_store_disk_fault and local_keys:
-            await self._controllers[local_keys[0]].wait_until_serving()
-            await self._hosts.publish_value(f"recovered/{fault_index}")
+            await self.controllers[local_keys[0]].wait_until_serving()
+            await self.hosts.publish_value(f"recovered/{fault_index}")
 
     async def _wait_for_earlier_disk_faults(self, fault: Fault) -> None:
         """A member's disk is lost until it has caught up, and etcd survives the loss of one disk at a time."""
-        for other_index, other in enumerate(self._scenario.faults):
+        for other_index, other in enumerate(self.scenario.faults):
             if other.is_store_disk_fault and other.end_s < fault.at_s:
-                await self._hosts.wait_for_value(f"recovered/{other_index}")
+                await self.hosts.wait_for_value(f"recovered/{other_index}")
 
     def _list_candidates(self, fault_index: int, fault: Fault) -> list[ProcessKey]:
         role = fault.role
         if role is Role.DEVICE:
-            return [(role, process.name) for process in self._fleet.select_processes(fault, fault_index)]
-        keys: list[ProcessKey] = [(role, endpoint.name) for endpoint in self._configuration.get_endpoints(role)]
+            return [(role, process.name) for process in self.fleet.select_processes(fault, fault_index)]
+        keys: list[ProcessKey] = [(role, endpoint.name) for endpoint in self.configuration.get_endpoints(role)]
         return [keys[fault.index]] if isinstance(fault.index, int) else keys
 
     async def _select_targets(self, fault_index: int, fault: Fault) -> list[ProcessKey]:
@@ -110,54 +100,54 @@ class Injector:
         keys = self._list_candidates(fault_index, fault)
         if fault.role is Role.DEVICE or len(keys) == 1:
             return keys
-        if self._hosts.host_index == 0:
-            leader_name = await self._find_leader_name(fault.role)
-            await self._hosts.publish_value(f"target/{fault_index}", leader_name.encode())
-        return [(fault.role, (await self._hosts.wait_for_value(f"target/{fault_index}")).decode())]
+        if self.hosts.host_index == 0:
+            leader_name = await self.find_leader_name(fault.role)
+            await self.hosts.publish_value(f"target/{fault_index}", leader_name.encode())
+        return [(fault.role, (await self.hosts.wait_for_value(f"target/{fault_index}")).decode())]
 
     async def _run_triggered_fault(self, fault_index: int, fault: Fault, key: ProcessKey) -> None:
         async with self._trigger_locks[key]:
             self._trigger_events[key].clear()
-            self._table.trigger_indexes[self._rows[key]] = fault_index
+            self.table.trigger_indexes[self._rows[key]] = fault_index
             try:
                 await self._trigger_events[key].wait()
             finally:
-                self._table.trigger_indexes[self._rows[key]] = NO_TRIGGER
+                self.table.trigger_indexes[self._rows[key]] = NO_TRIGGER
         await self._hold_fault(fault_index, fault, [key])
 
     async def _hold_fault(self, fault_index: int, fault: Fault, keys: Sequence[ProcessKey]) -> None:
-        start_s = self._table.get_time_s()
+        start_s = self.table.get_time_s()
         is_delayed = fault.on_event or fault.is_store_disk_fault
         end_s = fault.end_s + (start_s - fault.at_s if is_delayed else 0)
         names = [name for _, process_name in keys for name in self._device_ids.get(process_name, [process_name])]
         district = fault.index if fault.role is Role.EDGE and isinstance(fault.index, int) else fault.district
         build_record = functools.partial(FaultRecord, fault.action, fault.role, names, start_s, district=district)
-        self._injected_faults.append(injected_fault := InjectedFault(fault_index, build_record()))
+        self.injected_faults.append(injected_fault := InjectedFault(fault_index, build_record()))
         target = f"{len(names)} devices of district {fault.district}" if len(names) > 1 else names[0]
         description = f"{fault.action} {target}" + (f" at {fault.on_event}" if fault.on_event else "")
         is_printed = not (fault.on_event and fault.role is Role.DEVICE)
         if is_printed:
-            self._print_message(f"fault begins: {description}")
+            self.print_message(f"fault begins: {description}")
 
         async def hold_target(key: ProcessKey) -> None:
             async with self._apply_action(fault_index, fault, key):
                 await self._sleep_until(end_s)
 
         await run_concurrently(*map(hold_target, keys))
-        injected_fault.record = build_record(self._table.get_time_s())
+        injected_fault.record = build_record(self.table.get_time_s())
         if is_printed:
-            self._print_message(f"fault ends: {description}")
+            self.print_message(f"fault ends: {description}")
 
     @contextlib.asynccontextmanager
     async def _apply_action(self, fault_index: int, fault: Fault, key: ProcessKey) -> AsyncIterator[None]:
         table_changes = {
-            Action.PARTITION: (self._table.get_partition_counts(fault.peer_role), 1),
-            Action.DROP_REPLIES: (self._table.drop_counts, 1),
-            Action.DROP_REQUESTS: (self._table.request_drop_counts, 1),
-            Action.DROP_DATAGRAMS: (self._table.datagram_drop_counts, 1),
+            Action.PARTITION: (self.table.get_partition_counts(fault.peer_role), 1),
+            Action.DROP_REPLIES: (self.table.drop_counts, 1),
+            Action.DROP_REQUESTS: (self.table.request_drop_counts, 1),
+            Action.DROP_DATAGRAMS: (self.table.datagram_drop_counts, 1),
             # A multiple of 2^-40, so that the column returns to exactly zero.
-            Action.SLOW_LINK: (self._table.byte_durations_s, round(2**40 * 0.008 / (fault.rate_kbit_s or 1)) / 2**40),
-            Action.CLOCK_SKEW: (self._table.clock_offsets_s, fault.offset_s or 0),
+            Action.SLOW_LINK: (self.table.byte_durations_s, round(2**40 * 0.008 / (fault.rate_kbit_s or 1)) / 2**40),
+            Action.CLOCK_SKEW: (self.table.clock_offsets_s, fault.offset_s or 0),
         }
         if fault.action in table_changes:
             column, amount = table_changes[fault.action]
@@ -166,7 +156,7 @@ class Injector:
                 yield
             finally:
                 column[self._rows[key]] -= amount
-        elif (controller := self._controllers.get(key)) is None:
+        elif (controller := self.controllers.get(key)) is None:
             yield
         elif fault.action is Action.PAUSE_WORKER:
             with controller.pause_worker():
@@ -185,9 +175,9 @@ class Injector:
             async with controller.hold_state("paused" if fault.action is Action.PAUSE else "down"):
                 if fault.action in DISK_ACTIONS:
                     is_rollback = fault.action is Action.ROLLBACK_DISK
-                    await controller.replace_disk(self._snapshot_directory / str(fault_index) if is_rollback else None)
+                    await controller.replace_disk(self.snapshot_directory / str(fault_index) if is_rollback else None)
                 yield
 
     async def _sleep_until(self, time_s: float) -> None:
-        while (delay_s := time_s - self._table.get_time_s()) > 0:  # noqa: ASYNC110 (`time_s` may be infinite)
+        while (delay_s := time_s - self.table.get_time_s()) > 0:  # noqa: ASYNC110 (`time_s` may be infinite)
             await asyncio.sleep(min(delay_s, 3600))

@@ -1,16 +1,20 @@
 """B1 to B9 for one device: its grants and receipts, what it sent, and its account after recovery."""
 
+import functools
 import math
 from typing import NamedTuple
 
 import numpy as np
 
 from dpsplit.accountant.ledger import Account
+from dpsplit.common.errors import BudgetExhaustedError, UnavailableError
 from dpsplit.device.frames import Reason
-from dpsplit.protocol.budget_messages import OPEN_INCARNATION, RESERVE_BUDGET, Grant
+from dpsplit.protocol.budget_messages import CHARGE_UPDATE, OPEN_INCARNATION, RESERVE_BUDGET, Grant
 from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.messages import RoundParameters
+from dpsplit.simulation.checker.arithmetic import compute_upload_cost
 from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, is_first_occurrence, join_records
-from dpsplit.simulation.checker.training_budgets import check_training_spend
+from dpsplit.simulation.recorded_events import UploadTransmitted
 
 # The declared bound on the unused part of a run's grants, in seconds of frames at the cap: the first grant and twice
 # the run's age, up to one steady grant.
@@ -39,7 +43,7 @@ def check_budgets(history: DeviceHistory, account: Account | None) -> None:
     history.check_item("B7", budgets == enrolled_budgets, f"its budgets changed to {budgets}")
     _check_openings(history, account)
     _check_feature_spend(history, account)
-    check_training_spend(history, account)
+    _check_training_spend(history, account)
 
 
 def _check_openings(history: DeviceHistory, account: Account) -> None:
@@ -123,3 +127,39 @@ def _check_coverage(run: ProcessRun, number: int, grants: list[tuple[float, int]
     is_covered = np.cumsum(sent["cost"]) <= totals[times_s.searchsorted(sent["time_s"], "right")]
     run.check_items("B3", sent, is_covered, "sequence {[sequence]} left before a grant covered it")
     return int(releases["cost"].sum())
+
+
+def _check_training_spend(history: DeviceHistory, account: Account) -> None:
+    requested_costs: dict[int, int] = {}
+    acknowledged_costs: dict[int, int] = {}
+    unanswered_costs: dict[int, int] = {}  # of the requests that may have taken effect without a reply
+    receipt_times_s: dict[tuple[int, bytes], float] = {}
+    for run in history.runs:
+        for call in run.decode_calls(CHARGE_UPDATE):
+            parameters = decode_message(call.request.round_parameters.body, RoundParameters)
+            round_number, cost = parameters.round_number, compute_upload_cost(parameters.noise_multiplier)
+            requested_costs[round_number] = max(cost, requested_costs.get(round_number, 0))
+            if call.answered_at_s < math.inf:
+                acknowledged_costs[round_number] = cost
+                receipt_times_s.setdefault((round_number, call.request.upload_digest), call.answered_at_s)
+            elif call.error_code in (None, "", UnavailableError.code):
+                unanswered_costs[round_number] = cost
+            elif call.error_code == BudgetExhaustedError.code:
+                detail = f"round {round_number} was refused as exhausted, but its cost {cost} fits"
+                run.check_item("B6", account.training_spend + cost > account.training_budget, detail)
+    history.check_item("B4", len(receipt_times_s) == len(acknowledged_costs), "holds two receipts for one round")
+    for time_s, upload in history.list_events(UploadTransmitted):
+        has_receipt = receipt_times_s.get((upload.round_number, upload.upload_digest), math.inf) <= time_s
+        history.check_item("B3", has_receipt, f"the upload of round {upload.round_number} left before its receipt")
+    recorded, acknowledged = account.training_spend, sum(acknowledged_costs.values())
+    detail = f"its receipts cost {acknowledged} at their noise multipliers, and {recorded} is stored"
+    history.check_item(("B1", "B9"), recorded >= acknowledged, detail)
+    # Bit n is set if some of the rounds whose receipts were all lost cost n together.
+    lost_costs = [cost for number, cost in unanswered_costs.items() if number not in acknowledged_costs]
+    lost_sums = functools.reduce(lambda sums, cost: sums | sums << cost, lost_costs, 1)
+    excess = recorded - acknowledged
+    detail = f"{excess} is stored beyond its receipts, and no lost replies explain that"
+    history.check_item("B6", excess <= 0 or lost_sums >> excess & 1, detail)
+    requested = sum(requested_costs.values())
+    detail = f"one upload for each requested round costs {requested}, and {recorded} is stored"
+    history.check_item(("B5", "B6"), recorded <= requested, detail)

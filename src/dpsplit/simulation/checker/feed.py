@@ -4,7 +4,7 @@ import collections
 import functools
 import zlib
 from collections.abc import Mapping
-from typing import Any, cast
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -154,18 +154,10 @@ def _check_stored_crossings(runs: list[EventLog], service: Subject) -> None:
     service.check_items("F2", device_ids, is_distinct, "two edges supplied a crossing of {} from one release")
 
 
-def check_fleet_feed(summary: Summary) -> dict[str, Any]:
-    """Check the merged summary of all hosts, and return the feed's metrics for the report."""
-    returned, found = (summary.totals.get(name, np.zeros(_BUCKET_COUNT)) for name in ("feed/returned", "feed/found"))
-    if "feed/returned" in summary.totals:
-        excess_count = int(np.maximum(returned - found, 0).sum())
-        summary.check_item(
-            "F2", not excess_count, f"queries returned {excess_count} more crossings than the edges found"
-        )
-    metrics = {
-        name: summary.totals.get(f"feed/{name}", 0) for name in ("expected_count", "entered_count", "repeated_count")
-    }
-    return metrics | {"crossing_count": int(found.sum())}
+def check_fleet_feed(summary: Summary) -> None:
+    if (returned := summary.totals.get("feed/returned")) is not None:
+        count = int(np.maximum(returned - summary.totals.get("feed/found", 0), 0).sum())
+        summary.check_item("F2", not count, f"queries returned {count} more crossings than the edges found")
 
 
 def _add_crossings(summary: Summary, name: str, counts: Mapping[str, float]) -> None:

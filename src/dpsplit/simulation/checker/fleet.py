@@ -23,7 +23,6 @@ class CheckedRun:
     final_state: FinalState
     summary: Summary
     round_noise: list[dict[str, Any]]
-    feed_metrics: dict[str, Any]
 
     @property
     def violations(self) -> list[dict[str, str]]:
@@ -56,8 +55,8 @@ def check_history(history_directory: Path) -> CheckedRun:
     uploads.check_independence([label for label, _ in samples], [signs for _, signs in samples], summary)
     store.check_shared_keys(summary)
     _check_ignored_releases(summary)
-    feed_metrics = feed.check_fleet_feed(summary)
-    return CheckedRun(run_record, state, summary, round_noise, feed_metrics)
+    feed.check_fleet_feed(summary)
+    return CheckedRun(run_record, state, summary, round_noise)
 
 
 def _check_ignored_releases(summary: Summary) -> None:

@@ -20,22 +20,18 @@ _TAIL_SIGMA_COUNT = 12
 
 @functools.lru_cache(maxsize=16)
 def _tabulate_cdf(sigma: float) -> NDArray[np.float64]:
+    """Return the probability that a discrete Gaussian sample is strictly below each value, from the lowest on."""
     radius = math.ceil(_TAIL_SIGMA_COUNT * sigma)
     weights = np.exp(-0.5 * (np.arange(-radius, radius + 1) / sigma) ** 2)
     return np.concatenate([[0], np.cumsum(weights) / weights.sum()])
-
-
-def compute_probability_below(limits: NDArray[np.int64], *, sigma: float) -> NDArray[np.float64]:
-    """Return the probability that a discrete Gaussian sample is strictly below each limit."""
-    cdf = _tabulate_cdf(sigma)
-    return cdf.take(limits + (len(cdf) - 2) // 2, mode="clip")
 
 
 def draw_quantiles(
     lower_limits: NDArray[np.int64], upper_limits: NDArray[np.int64], *, sigma: float, generator: np.random.Generator
 ) -> NDArray[np.float64]:
     """Return a quantile for each noise value that is known to lie in [lower limit, upper limit)."""
-    lower, upper = (compute_probability_below(limits, sigma=sigma) for limits in (lower_limits, upper_limits))
+    cdf = _tabulate_cdf(sigma)
+    lower, upper = (cdf.take(limits + (len(cdf) - 2) // 2, mode="clip") for limits in (lower_limits, upper_limits))
     return lower + (upper - lower) * generator.random(len(lower))
 
 
@@ -95,11 +91,10 @@ def find_correlated_pair(packed_signs: list[bytes]) -> tuple[int, int] | None:
     return (first_index, second_index) if is_correlated else None
 
 
-def has_improbable_run(is_equal: NDArray[np.bool_], probabilities: NDArray[np.float64]) -> bool:
-    """Return whether consecutive equalities, of the given independent probabilities, are too unlikely to be chance."""
-    surprisals = np.cumsum(np.where(is_equal, -np.log(np.maximum(probabilities, 1e-300)), 0))
-    run_surprisals = surprisals - np.maximum.accumulate(np.where(is_equal, 0, surprisals))
-    return bool(run_surprisals.max() > SURPRISAL_LIMIT + math.log(len(is_equal)))
+def has_improbable_run(is_hit: NDArray[np.bool_], probability: float) -> bool:
+    """Return whether consecutive hits, each of this independent `probability`, are too many to be chance."""
+    run_length = np.diff(np.flatnonzero(~is_hit), prepend=-1, append=len(is_hit)).max() - 1
+    return bool(-run_length * math.log(probability) > SURPRISAL_LIMIT + math.log(len(is_hit)))
 
 
 def bound_variance_ratio(value_count: int) -> tuple[float, float]:

@@ -118,8 +118,6 @@ def count_in_bins(positions: NDArray[np.floating], bin_count: int) -> NDArray[np
 
 
 def encode_summary(summary: Summary) -> bytes:
-    for name in summary.samples:
-        summary.get_samples(name)
     return encode_values(summary)
 
 

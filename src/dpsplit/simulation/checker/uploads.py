@@ -19,7 +19,7 @@ MAX_SIGN_COUNT = 1024
 def is_masked(high_bytes: bytes) -> bool:
     """Return whether the values' high bytes are uniform, with no run of the 0 and 255 that unmasked values have."""
     values = np.frombuffer(high_bytes, np.uint8)
-    has_clear_run = statistics.has_improbable_run((values == 0) | (values == 255), np.full(len(values), 2 / 256))
+    has_clear_run = statistics.has_improbable_run((values == 0) | (values == 255), 2 / 256)
     return not has_clear_run and statistics.is_uniform(statistics.count_quantiles(values / 256))
 
 

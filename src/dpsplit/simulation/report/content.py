@@ -73,7 +73,8 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         "edge_queue_time_ms": _describe_edge_latencies(summary),
         "versions": _describe_versions(checked_run),
         "rounds": msgspec.to_builtins(outcomes),
-        "feed": checked_run.feed_metrics,
+        "feed": {name: totals.get(f"feed/{name}", 0) for name in ("expected_count", "entered_count", "repeated_count")}
+        | {"crossing_count": int(np.sum(totals.get("feed/found", 0)))},
         "round_noise": checked_run.round_noise,
         "aborted_round_count": sum(outcome.state == "aborted" for outcome in outcomes),
         "exhausted_device_count": totals.get("exhausted_device_count", 0),
