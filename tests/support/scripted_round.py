@@ -99,7 +99,7 @@ def close_round(script, uploads, defect=None):
     total = convert_to_signed(masked_sum + dropout_noise - answer)
     coordinator.recorder.record_event(events.SumUnmasked(1, PARAMETERS, device_ids, total))
     statement = build_version(3, origin="round", round_number=1, contributor_count=len(contributions))
-    coordinator.recorder.record_event(events.VersionCommitted(1, 3, statement.digest, len(contributions), b"weights"))
+    coordinator.recorder.record_event(events.VersionCommitted(1, 3, statement.digest, len(contributions)))
     state, version = ("aborted", 0) if defect == "false abort" else ("committed", 3)
     script.outcomes.append(round_messages.RoundOutcome(1, state, 0, NOISE_MULTIPLIER, PLANNED_COUNT, 200, version))
     if defect != "lost version":

@@ -56,7 +56,6 @@ class VersionCommitted(RoundEvent, frozen=True):
     version: int
     digest: bytes
     contributor_count: int
-    content: bytes
 
 
 class RoundAborted(RoundEvent, frozen=True):

@@ -287,15 +287,8 @@ class Leader:
         if await self._registry.commit_version(candidate, outcome.ended_at_s, transition):
             self._report_rejections(record.round_number, fixed_sum.rejected_ids)
             _logger.info("round %d committed version %d of %d devices", record.round_number, version, len(device_ids))
-            self._runtime.emit_event(
-                events.VersionCommitted(
-                    record.round_number,
-                    version=version,
-                    digest=trained.model.digest,
-                    contributor_count=len(device_ids),
-                    content=candidate.content,
-                )
-            )
+            event = events.VersionCommitted(record.round_number, version, trained.model.digest, len(device_ids))
+            self._runtime.emit_event(event)
 
     async def _prepare_model(self, version: int) -> Model:
         """Return the model of `version`, with its validation losses cached."""

@@ -7,9 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
-from dpsplit.aggregation.events import VersionCommitted
 from dpsplit.common.events import Event
 from dpsplit.detector.frames import Boxes
 from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved, UploadCreated
@@ -80,8 +78,6 @@ class Recorder:
                 self._append_event(event)
         elif isinstance(event, UploadCreated):
             self._record_upload(event)
-        elif isinstance(event, VersionCommitted):
-            self._append_event(replace(event, content=b""))
         else:
             self._append_event(event)
 
