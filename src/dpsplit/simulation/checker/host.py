@@ -1,6 +1,7 @@
 """Checks one host's history, device by device and in parallel, into a summary."""
 
 import concurrent.futures
+import functools
 import multiprocessing
 import secrets
 from pathlib import Path
@@ -46,14 +47,11 @@ def summarize_history(history_directory: Path) -> Summary:
     if worker_count < 2:
         summary = _check_devices(history_directory, 0, 1)
     else:
-        summary = Summary()
+        summary, check_part = Summary(), functools.partial(_check_devices, history_directory, step=worker_count)
         # The caller may have threads, so the workers are not forked.
         with concurrent.futures.ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as pool:
-            parts = [
-                pool.submit(_check_devices, history_directory, index, worker_count) for index in range(worker_count)
-            ]
-            for part in parts:
-                summary.merge_summary(part.result())
+            for part in pool.map(check_part, range(worker_count)):
+                summary.merge_summary(part)
     _check_servers(history_directory, run_record, state, summary)
     traffic.check_resources(run_record, summary)
     summary.add_total("host_count", 1)
@@ -96,7 +94,6 @@ def _check_devices(history_directory: Path, first_index: int, step: int) -> Summ
             decoys.check_decoys(history)
             uploads.check_uploads(history, registry)
             versions.check_seen_versions(history, registry)
-            versions.check_parents(history, registry)
             versions.check_approvals(history, state)
             budgets.check_budgets(history, state.accounts.get(device.device_id))
         except InvalidInputError as error:

@@ -109,13 +109,10 @@ def check_seen_versions(history: DeviceHistory, registry: Registry) -> None:
         results = np.concatenate([run.results[run.results["version"] > 0] for run in history.runs])
         detail = "the result of frame {[frame_index]} has an older version than an earlier result"
         history.check_items("M5", results, results["version"] == np.maximum.accumulate(results["version"]), detail)
-
-
-def check_parents(history: DeviceHistory, registry: Registry) -> None:
-    """The versions that a device trains from are a sequence of their own."""
+    # The versions that a device trains from are a sequence of their own.
     parents = [event for _, event in history.list_events(ParentSelected)]
     for parent in parents:
-        registry.check_acknowledgement(parent.version, parent.digest, history.label, history.summary)
+        registry.check_acknowledgement(parent.version, parent.digest, label, summary)
     if numbers := [parent.version for parent in parents]:
         history.check_item("M5", numbers == sorted(numbers), f"trained from the versions {numbers}")
 

@@ -47,10 +47,8 @@ def _render_svg(axes: Axes) -> bytes:
 
 
 def draw_timeline(report: dict[str, Any], checked_run: CheckedRun, *, width_inches: float) -> bytes:
-    timeline, axes = (
-        Timeline(checked_run),
-        _create_axes("seconds", "eligible frames offloaded", size_inches=(width_inches, 3.2)),
-    )
+    timeline = Timeline(checked_run)
+    axes = _create_axes("seconds", "eligible frames offloaded", size_inches=(width_inches, 3.2))
     fractions = np.where(timeline.eligible > 0, timeline.offloaded / np.maximum(timeline.eligible, 1), np.nan)
     for district, series in enumerate(fractions):
         is_named = district < len(_DISTRICT_COLORS)

@@ -20,6 +20,7 @@ from dpsplit.simulation.checker.metrics import (
     LATENCY_BIN_MS,
 )
 from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.final_read import StoredVersion
 from dpsplit.simulation.report.availability import Timeline, build_metrics, find_percentile_bin
 from dpsplit.simulation.report.conditions import CONDITION_TITLES
 
@@ -71,7 +72,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             if (values := _select_by_prefix(totals, f"kind/{kind}"))
         },
         "edge_queue_time_ms": _describe_edge_latencies(summary),
-        "versions": _describe_versions(checked_run),
+        "versions": [_describe_version(version, summary) for version in checked_run.final_state.versions[1:]],
         "rounds": msgspec.to_builtins(outcomes),
         "feed": {name: totals.get(f"feed/{name}", 0) for name in ("expected_count", "entered_count", "repeated_count")}
         | {"crossing_count": int(np.sum(totals.get("feed/found", 0)))},
@@ -147,24 +148,19 @@ def _describe_edge_latencies(summary: Summary) -> dict[str, float | None]:
     return {"p99": total_ms, "worst_second_p99": max(seconds_ms)}
 
 
-def _describe_versions(checked_run: CheckedRun) -> list[dict[str, Any]]:
+def _describe_version(version: StoredVersion, summary: Summary) -> dict[str, Any]:
     """`propagation_s` runs from the commit, or from a device's recovery, until the last device holds the version."""
-    descriptions = []
-    for version in checked_run.final_state.versions[1:]:
-        statement, summary = version.statement, checked_run.summary
-        committed_at_s = summary.facts.get("commit_times_s", {}).get(str(statement.version), version.committed_at_s)
-        load_times_s = _select_by_prefix(summary.maxima, f"loaded_at_s/{statement.version}")
-        delays_s = [time_s - max(committed_at_s, float(recovered_s)) for recovered_s, time_s in load_times_s.items()]
-        descriptions.append(
-            {
-                "version": statement.version,
-                "committed_at_s": committed_at_s,
-                "contributor_count": statement.contributor_count,
-                "propagation_s": max((delay_s for delay_s in delays_s if delay_s > 0), default=None),
-                "missing_device_count": summary.totals.get(f"missing_device_count/{statement.version}", 0),
-            }
-        )
-    return descriptions
+    number = version.statement.version
+    committed_at_s = summary.facts.get("commit_times_s", {}).get(str(number), version.committed_at_s)
+    load_times_s = _select_by_prefix(summary.maxima, f"loaded_at_s/{number}")
+    delays_s = [time_s - max(committed_at_s, float(recovered_s)) for recovered_s, time_s in load_times_s.items()]
+    return {
+        "version": number,
+        "committed_at_s": committed_at_s,
+        "contributor_count": version.statement.contributor_count,
+        "propagation_s": max((delay_s for delay_s in delays_s if delay_s > 0), default=None),
+        "missing_device_count": summary.totals.get(f"missing_device_count/{number}", 0),
+    }
 
 
 def _measure_accuracy(samples: list[dict[str, Any]]) -> dict[str, Any]:
