@@ -52,12 +52,12 @@ def check_uploads(history: DeviceHistory, registry: Registry) -> None:
     listed = registry.uploads_by_device.get(device_id, [])
     history.check_item("M2", len({digest for _, digest in listed}) == len(listed), "one upload is listed twice")
     for statement, digest in listed:
-        round_number, detail = statement.round_number, f"version {statement.version} lists an upload"
+        round_number, detail = statement.round_number, f"version {statement.version} lists an upload of {device_id}"
         is_sent = sent_digests.get(round_number) == digest and digest in created
-        history.check_item(("M1", "M9"), is_sent, f"{detail} that it did not send")
+        summary.check_item(("M1", "M9"), is_sent, f"{detail} that it did not send")
         if is_sent:
             norm_ratio = _compute_norm_ratio(created[digest])
-            history.check_item("M10", norm_ratio <= 1, f"{detail} with {norm_ratio:.4g} times the bound")
+            summary.check_item("M10", norm_ratio <= 1, f"{detail} with {norm_ratio:.4g} times the bound")
             summary.add_total(f"listed_count/{round_number}", 1)
             summary.add_total(f"clipped_sum/{round_number}", created[digest].clipped_update.astype(np.int64))
             summary.add_total(f"noised_sum/{round_number}", created[digest].noised_update.astype(np.int64))
