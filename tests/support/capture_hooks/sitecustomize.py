@@ -8,13 +8,13 @@ from pathlib import Path
 import aiohttp
 
 from dpsplit.common.errors import DpsplitError
-from dpsplit.device.device import Device
 from dpsplit.protocol import datagrams, messages
 from dpsplit.simulation import recorder
+from dpsplit.simulation.precomputed import PrecomputedDevice
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.rpc_client import _Call
 
-_build_context, _submit_frame = Credentials.build_context, Device.submit_frame
+_build_context, _submit_frame = Credentials.build_context, PrecomputedDevice.submit_frame
 
 
 def build_context(credentials, *arguments):
@@ -54,4 +54,4 @@ def submit_frame(device, frame):
 
 
 recorder.RELEASE_SAMPLE_INTERVAL = 1  # the first releases, which are always sampled, hold few clean cells
-Credentials.build_context, Device.submit_frame = build_context, submit_frame
+Credentials.build_context, PrecomputedDevice.submit_frame = build_context, submit_frame
