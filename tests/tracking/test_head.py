@@ -263,3 +263,21 @@ def test_intermittent_detections_flag_the_counts_until_the_tracks_are_steady_aga
     states = np.take(SCENE_STATES, track_observations(observe_trajectories(walkers, 240)).tracked.frames["state"])
     assert set(states[: 60 * 15]) == set(states[210 * 15 :]) == {"clear"}
     assert set(states[120 * 15 : 150 * 15]) == {"weak_tracks"}
+
+
+@pytest.mark.parametrize("step", [2, 3])
+def test_skipped_frames_keep_the_tracks_and_start_fewer_on_decoys(step):
+    """Both sessions get the same releases. The first has declared the full frame rate, so it sees that frames lack."""
+    observations = observe_trajectories(WALKERS, 10)[::step]
+    payloads, indexes = release_observations(observations, layout=SPEC.layout, cost=32000), np.arange(len(observations))
+    slot_counts = []
+    for fps in (15, 15 / step):
+        head, parts, slot_count = Head(1), [], 0
+        head.reset_session(0, fps=fps, letterbox=FULL_PICTURE)
+        for index in indexes:
+            release = [0], [index], [index * step * 1000 // 15], [payloads.cost], payloads.rows[[index]]
+            parts.append(head.process_releases(*release, spec=SPEC).tracked)
+            slot_count += int(head._arrays.sessions["slot_bits"][0]).bit_count()
+        assert len(list_confirmed_ids(TrackedFrames.join(parts))) == len(WALKERS)
+        slot_counts.append(slot_count)
+    assert slot_counts[0] < 0.7 * slot_counts[1]

@@ -145,17 +145,17 @@ def start_track(
 @compile_inline
 def store_candidates(session: Record, candidates: Array, cells: Array, settings: Record) -> None:
     """Keep the candidates that are still probable enough, and add the cells that started no track."""
-    count = 0
+    count, min_weight = 0, settings.min_candidate_weight * session.threshold_factor
     for index in range(session.candidate_count):
         candidate = candidates[index]
         kept = candidates[count]
         store_vector(kept.mean, load_vector(candidate.mean))
         kept.weight, kept.age_s, kept.anchor_index = candidate.weight, candidate.age_s, candidate.anchor_index
-        count += (candidate.weight > settings.min_candidate_weight) & (candidate.age_s < _MAX_CANDIDATE_AGE_S)
+        count += (candidate.weight > min_weight) & (candidate.age_s < _MAX_CANDIDATE_AGE_S)
     for cell in cells:
         if count < len(candidates):
             candidate = candidates[count]
             store_vector(candidate.mean, load_vector(cell.mean))
             candidate.weight, candidate.age_s, candidate.anchor_index = compute_birth_weight(cell), 0, cell.anchor_index
-            count += candidate.weight > settings.min_candidate_weight
+            count += candidate.weight > min_weight
     session.candidate_count = count

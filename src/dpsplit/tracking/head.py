@@ -36,7 +36,6 @@ class Head:
     """The state of sessions 0 to `session_count` - 1. It holds no setting, so it outlasts a change of the model."""
 
     def __init__(self, session_count: int) -> None:
-        self.states = np.zeros(session_count, np.uint8)  # the latest index into SCENE_STATES
         # With the frames outermost, no page holds the entries that a short lag leaves unused.
         histories = np.zeros(
             (records.MAX_HISTORY_LENGTH, session_count, records.MAX_TRACK_COUNT), records.HISTORY_DTYPE
@@ -58,11 +57,11 @@ class Head:
 
     def reset_session(self, session_id: int, *, fps: float, letterbox: Letterbox, first_track_id: int = 0) -> None:
         """Discard the session's tracks, and the frames that wait for the smoother."""
-        self._arrays.sessions[session_id] = self._arrays.regions[session_id] = self.states[session_id] = 0
+        self._arrays.sessions[session_id] = self._arrays.regions[session_id] = 0
         session = self._arrays.sessions[session_id]
         lag_frame_count = max(round(LAG_S * fps), min(_MIN_LAG_FRAME_COUNT, int(fps)))
         session["history_length"] = min(max(lag_frame_count, 1), records.MAX_LAG_FRAME_COUNT) + 1
-        session["picture"] = letterbox.picture_box
+        session["picture"], session["fps"] = letterbox.picture_box, fps
         session["next_track_id"], session["mean_interval_s"] = first_track_id, 1 / fps
         session["status_probabilities"], session["object_count"] = INITIAL_PROBABILITIES, 1
 
@@ -105,7 +104,6 @@ class Head:
         replies = np.zeros((len(session_ids), MAX_REPLY_SIZE_BYTES), np.uint8)
         sizes, (output, counts) = np.empty(len(session_ids), np.int64), _allocate_output(len(session_ids))
         kernel.process_batch(self._arrays, batch, self._scratch, grid, self._settings, replies, sizes, output, counts)
-        self.states[session_ids] = self._arrays.sessions["state"][session_ids]
         return HeadOutput(replies, sizes, TrackedFrames(output.frames[: counts[0]], output.tracks[: counts[1]]))
 
     def flush_sessions(self, session_ids: ArrayLike) -> TrackedFrames:

@@ -13,7 +13,7 @@ from dpsplit.tracking.motion import compute_size
 from dpsplit.tracking.records import MIN_COUNTED_SCORE, NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
 from dpsplit.tracking.scene_states import COVERED
 from dpsplit.tracking.tracks import find_lowest_bit
-from dpsplit.tracking.vector import Vector, load_vector, store_vector
+from dpsplit.tracking.vector import Vector, load_vector, prefetch_rows, store_vector
 
 MIN_REPLY_SCORE, MIN_TRACK_SCORE = 0.05, 0.03
 _MAX_GAP_S = 3.0  # a longer gap, or a step back in time, ends every track
@@ -21,6 +21,9 @@ _MIN_INTERVAL_S = 0.005
 _TIMESTAMP_MASK = 2**32 - 1
 _MIN_SENIOR_PROBABILITY = 0.5
 _MAX_COUNTED_AMBIGUITY = 0.25
+# After a skipped frame, the thresholds that start and keep a weak track rise by this factor. A decoy's weight grows
+# with the interval, so a camera that an overloaded edge throttles would cost twice as much (journal/edge-overload.md).
+_SKIP_THRESHOLD_FACTOR = 4
 
 
 class ReleaseBatch(NamedTuple):
@@ -47,20 +50,34 @@ def _select_session(arrays: SessionArrays, index: int) -> SessionArrays:
 
 
 @compile_inline
+def _prefetch_session(camera: SessionArrays) -> None:
+    """A worker's other sessions have evicted this one's state from the processor's caches since its last release."""
+    session = camera.sessions[0]
+    prefetch_rows(camera.pending, 0, session.history_length)
+    prefetch_rows(camera.regions, 0, len(camera.regions))
+    prefetch_rows(camera.candidates, 0, session.candidate_count)
+    bits = session.slot_bits
+    while bits:
+        slot = find_lowest_bit(bits)
+        bits &= bits - 1
+        prefetch_rows(camera.tracks, slot, slot + 1)
+
+
+@compile_inline
 def _predict_tracks(
     camera: SessionArrays, is_continuous: bool, clip_probabilities: tuple[float, float], level: Record, settings: Record
 ) -> int:
     """Advance the tracks that go on to the session's current frame, and return their slots as bits."""
     session, tracks = camera.sessions[0], camera.tracks
     frame, live_bits, senior_bits = camera.pending[session.frame_count % session.history_length], 0, 0
-    bits = session.slot_bits
+    bits, min_existence = session.slot_bits, settings.min_existence * session.threshold_factor
     while bits:
         slot = find_lowest_bit(bits)
         bits &= bits - 1
         track = tracks[slot]
         visible_probability = track.visibility[2] + track.visibility[3]
         existence = visible_probability + track.visibility[1] * track.is_confirmed
-        if is_continuous and track.last_frame == session.frame_count - 1 and existence > settings.min_existence:
+        if is_continuous and track.last_frame == session.frame_count - 1 and existence > min_existence:
             live_bits |= 1 << slot
             senior_bits |= (visible_probability > _MIN_SENIOR_PROBABILITY) << slot
         elif track.last_frame < session.output_count or track.peak_score < 2 * MIN_REPLY_SCORE:
@@ -70,6 +87,8 @@ def _predict_tracks(
         slot = find_lowest_bit(bits)
         bits &= bits - 1
         track = tracks[slot]
+        for index in range(session.history_length if track.track_id != NO_TRACK_ID else 0):  # for the smoother
+            prefetch_rows(camera.histories[slot], index, index + 1)
         rate_hz = steps.compute_death_rate(track, tracks, senior_bits, session.picture, settings)
         track.survival = 1 / (1 + rate_hz * frame.interval_s)
         clip_probability = steps.estimate_clip(
@@ -104,13 +123,14 @@ def _update_tracks(camera: SessionArrays, live_bits: int, scratch: Scratch, grid
         track = tracks[find_lowest_bit(bits)]
         bits &= bits - 1
         steps.correct_track(track, cells, pairs[track.pair_start : track.pair_end], grid, settings)
+    frame = camera.pending[session.frame_count % session.history_length]
+    min_weight = settings.min_birth_weight * session.threshold_factor
     for index in range(len(cells)):
         weight = births.compute_birth_weight(cells[index])
-        slot = births.find_slot(session, tracks, weight) if weight > settings.min_birth_weight else births.NO_SLOT
+        slot = births.find_slot(session, tracks, weight) if weight > min_weight else births.NO_SLOT
         if slot != births.NO_SLOT:
             births.start_track(tracks[slot], index, cells, camera, pairs[:1], grid, settings)
-            tracks[slot].first_frame = session.frame_count
-            tracks[slot].first_sequence = camera.pending[session.frame_count % session.history_length].sequence
+            tracks[slot].first_frame, tracks[slot].first_sequence = session.frame_count, frame.sequence
             cells[index].birth_density = 0
             session.slot_bits |= 1 << slot
             live_bits |= 1 << slot
@@ -191,6 +211,7 @@ def _process_release(
     is_continuous = interval_s <= _MAX_GAP_S
     frame.sequence, frame.timestamp_ms, frame.cost = batch.sequences[row], batch.timestamps_ms[row], level.cost
     frame.interval_s = min(interval_s, _MAX_GAP_S)
+    session.threshold_factor = _SKIP_THRESHOLD_FACTOR if interval_s * session.fps > 1.5 else 1
     steps.compute_transitions(frame.transitions, frame.interval_s, settings)
     dither = load_vector(batch.dithers[row])
     cell_count, status_bits = decode_payload(batch.payloads[row], level.slot_count, dither, grid, scratch.cells)
@@ -262,6 +283,8 @@ def process_batch(
 ) -> None:
     for row in range(len(batch.session_ids)):
         camera = _select_session(arrays, batch.session_ids[row])
+        if row + 1 < len(batch.session_ids):
+            _prefetch_session(_select_session(arrays, batch.session_ids[row + 1]))
         reply_sizes[row] = _process_release(camera, batch, row, reply_rows[row], scratch, grid, settings)
         if camera.sessions[0].frame_count - camera.sessions[0].output_count >= camera.sessions[0].history_length:
             _output_frame(camera, batch.session_ids[row], output, counts, settings)

@@ -44,6 +44,8 @@ SESSION_DTYPE = build_dtype(
     mean_load=np.float32,
     low_level_share=np.float32,  # see status._compute_low_level_probability
     mean_interval_s=np.float32,
+    fps=np.float32,  # as the camera declared it
+    threshold_factor=np.float32,  # of the current frame
     state=np.uint8,
     anchor_count=np.int32,  # of the grid that the candidates index
 )

@@ -4,12 +4,14 @@ import operator
 from collections.abc import Callable
 from typing import Any, Protocol
 
+import numpy as np
 from llvmlite import ir
 from numba import extending, types
 
 from dpsplit.tracking.compilation import Array, compile_inline
 
 LANE_COUNT = 4
+_CACHE_LINE_BYTES = 64
 _LLVM_TYPE = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _extending: Any = extending  # Numba's decorators have no annotations
 
@@ -70,6 +72,16 @@ def _define_store(_: Any, array: Any, vector: Any) -> Any:
     return (types.void(array, vector), generate_code) if array.dtype == types.float32 and array.layout == "C" else None
 
 
+def _define_prefetch(_: Any, address: Any) -> Any:
+    def generate_code(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        pointer = builder.inttoptr(arguments[0], ir.IntType(8).as_pointer())
+        operands = [pointer, *map(ir.IntType(32), (0, 2, 1))]  # for reading, into the second-level cache, of data
+        function_type = ir.FunctionType(ir.VoidType(), [operand.type for operand in operands])
+        builder.call(builder.module.declare_intrinsic("llvm.prefetch", [pointer.type], function_type), operands)
+
+    return types.void(address), generate_code
+
+
 def _define_operator(functions: tuple[Any, ...], instruction: str) -> None:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         operands = [
@@ -96,6 +108,15 @@ _extending.lower_builtin(operator.getitem, _VectorType, types.Integer)(
 create_vector: Callable[[float, float, float, float], Vector] = _extending.intrinsic(_define_creation)
 load_vector: Callable[[Array], Vector] = _extending.intrinsic(_define_load)
 store_vector: Callable[[Array, Vector], None] = _extending.intrinsic(_define_store)
+_prefetch_address: Callable[[int], None] = _extending.intrinsic(_define_prefetch)
+
+
+@compile_inline
+def prefetch_rows(rows: Array, start: int, end: int) -> None:
+    """Start to load the adjacent records from `start` to `end` into the processor's cache."""
+    address = np.int64(rows.ctypes.data) + start * rows.strides[0]
+    for line_address in range(address & -_CACHE_LINE_BYTES, address + (end - start) * rows.itemsize, _CACHE_LINE_BYTES):
+        _prefetch_address(line_address)
 
 
 @compile_inline
