@@ -17,7 +17,6 @@ from dpsplit.edge.reporting.exchange import FeedCommand, LayoutUpdate
 from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.worker import Worker
 from dpsplit.protocol import datagrams
-from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.feed_messages import REPORT_INTERVAL_S
 from dpsplit.protocol.signatures import Trust
@@ -27,13 +26,17 @@ import msgspec
 import psutil
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from edge_load.workload import ACTIVITY_SKEWS, CAMERA, CLIP_COUNT, Workload, build_workload, measure_inference_rate
+from edge_load.workload import (
+    ACTIVITY_SKEWS,
+    CAMERA,
+    CLIP_COUNT,
+    LAYOUT,
+    Workload,
+    build_workload,
+    measure_inference_rate,
+)
 
 BATCH_SIZE, WARM_UP_FRAME_COUNT = 300, 30
-LAYOUT = CameraLayout(
-    (Line("across", ((0.5, 1), (0.5, 0))), Line("along", ((0, 0.7), (1, 0.7)))),
-    (Zone("left", ((0, 0), (0.5, 0), (0.5, 1), (0, 1))),),
-)
 STAGES = {
     "receive_and_send": [(BatchSocket, "receive_batch"), (BatchSocket, "send_batch")],
     "decrypt_and_encrypt": [

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from dpsplit.configuration.deployment import Configuration
+from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import run_servers
@@ -29,9 +30,10 @@ class EdgeConnector:
     directory: Path
     configuration: Configuration
     process_group_ids: list[int]  # by edge
+    first_device_index: int = 0
 
     def build_runtime(self, device_index: int) -> Runtime:
-        name = f"device-{device_index}"
+        name = f"device-{self.first_device_index + device_index}"
         credentials_directory = self.configuration.get_credentials_directory(Role.DEVICE, name)
         if not credentials_directory.exists():
             Authority(self.directory / AUTHORITY_DIRECTORY_NAME).issue_credentials(
@@ -55,12 +57,13 @@ class EdgeConnector:
 
 @contextlib.asynccontextmanager
 async def serve_edges(
-    directory: Path, core_groups: Sequence[Sequence[int]], *, has_control_core: bool = False
+    directory: Path, core_groups: Sequence[Sequence[int]], *, has_control_core: bool = False, has_feed: bool = False
 ) -> AsyncIterator[EdgeConnector]:
     """Run one edge per group, with one worker per core. Its control process shares them, or has the first to itself."""
     table = build_local_table(edge_count=len(core_groups))
     for edge, cores in zip(table["edges"], core_groups, strict=True):
         edge["worker_count"] = len(cores) - has_control_core
+    table["feed_services"] = [build_feed_service_table()] if has_feed else []
     configuration = await asyncio.to_thread(initialize_deployment, directory, table | {"rounds": {"enabled": False}})
     async with run_servers(directory) as launcher:
         processes = [process for role, process in launcher.list_group_members() if role is Role.EDGE]

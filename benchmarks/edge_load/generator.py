@@ -61,17 +61,21 @@ def run_trial(
     cores: Sequence[int],
     device_count: int | None = None,
     has_backoff: bool = False,
+    round_trip_ms: int = 0,
 ) -> Trial:
     """Offer `frames_per_s` from one generator process per core, and measure `duration_s` after a warm-up.
 
     With `has_backoff`, devices withhold frames after refusals, as the product's do. A withheld frame is not on time.
+    `round_trip_ms` is subtracted from the time that a release has.
     """
     device_count = device_count or max(10, round(frames_per_s / MEAN_FPS))
     fps = frames_per_s / sum(map(get_relative_rate, range(device_count)))
-    shares = map_on_cores(_generate_load, (connect, workload, fps, duration_s, has_backoff), device_count, cores)
+    time_limit_ms = TIME_LIMIT_MS - round_trip_ms
+    arguments = connect, workload, fps, duration_s, has_backoff, time_limit_ms
+    shares = map_on_cores(_generate_load, arguments, device_count, cores)
     latencies_ms, statuses = (np.concatenate([share[index] for share in shares]) for index in (0, 1))
     answered_ms = latencies_ms[statuses == Status.OK]
-    on_time_count = int((answered_ms <= TIME_LIMIT_MS).sum())
+    on_time_count = int((answered_ms <= time_limit_ms).sum())
     p50_ms, p99_ms = np.percentile(answered_ms if len(answered_ms) else [0], [50, 99]).tolist()
     return Trial(
         offered_frames_per_s=round(len(statuses) / duration_s),
@@ -122,7 +126,7 @@ def _build_schedule(device_indexes: list[int], fps: float, duration_s: float) ->
     return sorted(schedule)
 
 
-async def _generate_load(connect, workload, fps, duration_s, has_backoff, barrier, device_indexes):
+async def _generate_load(connect, workload, fps, duration_s, has_backoff, time_limit_ms, barrier, device_indexes):
     schedule = _build_schedule(device_indexes, fps, WARMUP_S + duration_s)
     rows: dict[tuple[int, int], int] = {}  # by device index and sequence
     reply_times_s, statuses = [0.0] * len(schedule), [_UNANSWERED] * len(schedule)
@@ -155,7 +159,7 @@ async def _generate_load(connect, workload, fps, duration_s, has_backoff, barrie
         if has_backoff and not backoffs[device_index].admit_frame(time.monotonic()):
             statuses[row] = _WITHHELD
             continue
-        remaining_ms = max(0, int(TIME_LIMIT_MS - lateness_s * 1000))
+        remaining_ms = max(0, int(time_limit_ms - lateness_s * 1000))
         header, release = workload.get_release(device_index, frame_index)
         rows[device_index, header.sequence] = row
         senders[device_index](REQUEST_STRUCT.pack(*header[:-1], remaining_ms) + release.payload)

@@ -20,6 +20,7 @@ from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.privacy.release import Release, create_release
+from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.datagrams import Kind, RequestHeader, get_digest_prefix
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.scenes.clips import SceneSettings, render_clip
@@ -33,6 +34,10 @@ CLIP_FRAME_COUNT = 300
 # Clip i of the fixed and of the moving cameras has objects in view for the fraction (i + 1) ** -skew of the time.
 ACTIVITY_SKEWS = {"uneven": 1, "busy": 0}
 CAMERA = CameraDescription(FRAME_WIDTH, FRAME_HEIGHT, 1.0, float(FRAME_RATE_HZ), DEFAULT_PROFILE_NAME, "0")
+LAYOUT = CameraLayout(
+    (Line("across", ((0.5, 1), (0.5, 0))), Line("along", ((0, 0.7), (1, 0.7)))),
+    (Zone("left", ((0, 0), (0.5, 0), (0.5, 1), (0, 1))),),
+)
 LIMITS = compute_limits(get_profile(DEFAULT_PROFILE_NAME), fps=FRAME_RATE_HZ)
 _LETTERBOX = Letterbox(FRAME_WIDTH, FRAME_HEIGHT)
 _SEQUENCE_PERIOD = 2**32  # of the dither and of the status cells

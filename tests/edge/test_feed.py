@@ -19,6 +19,12 @@ TOPIC = "dpsplit/detections/+"
 BOXES = build_boxes([(50, 50), (100, 100)], class_index=[1, 0])
 
 
+@pytest.fixture(autouse=True, scope="module")
+def _compile_feed():
+    """A first compilation blocks the event loop for longer than the broker keeps a silent subscriber."""
+    ScriptedWorker().add_frames([BOXES] * 30)
+
+
 def build_deployment(directory, **feed_table):
     return Deployment(
         directory, overrides={"feed": {"port": next(generate_free_ports()), "interval_s": 0.1} | feed_table}

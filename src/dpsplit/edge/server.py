@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import gc
 
 import prometheus_client
 
@@ -26,10 +27,13 @@ from dpsplit.transport.runtime import Runtime
 
 _SOURCE_CHECK_INTERVAL_S = 0.1
 _START_POLL_INTERVAL_S = 0.02
+# A large district's report allocates tens of thousands of tuples, so the default of 700 causes full collections.
+_GC_THRESHOLD_OBJECT_COUNT = 50_000
 
 
 async def run_edge(runtime: Runtime) -> None:
     """Serve until cancelled. An edge takes the fleet statement and the models from other servers."""
+    gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
     edge = _Edge(runtime)
     await run_with_shutdown(edge.serve_forever(), edge.shut_down)
 

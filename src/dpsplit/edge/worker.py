@@ -3,6 +3,7 @@
 import gc
 import itertools
 import select
+import socket
 import time
 
 import msgspec
@@ -26,6 +27,7 @@ _POLL_TIMEOUT_S = 0.02
 _MAX_COMMAND_COUNT = 256
 # A running control process collects a report twice a second. A hung one applies no policy and delivers no feed.
 _COMMAND_TIMEOUT_S = 6.0
+_ANSWER_BUFFER_BYTES = 2**22  # a larger answer blocks the worker until the control process reads it
 
 
 class Worker:
@@ -147,5 +149,6 @@ def run_worker(parent: ParentConnection) -> None:
     except (DpsplitError, OSError) as error:
         raise UnavailableError(str(error)) from error
     gc.freeze()
+    parent.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _ANSWER_BUFFER_BYTES)
     parent.send_message(worker.sockets[0].getsockname()[1])
     worker.serve_forever(parent)

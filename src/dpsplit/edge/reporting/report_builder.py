@@ -4,6 +4,7 @@ Crossings enter the next report. Observed time and occupancy, which every camera
 reports. The deferred seconds form the tail, which stands in for them if the edge dies.
 """
 
+import functools
 from collections.abc import Mapping
 
 import numpy as np
@@ -28,6 +29,8 @@ _MAX_TIME_MS = 2**31 - 1
 _StreamKey = tuple[str, int, tuple[str, ...], int, int, int, int]
 _Records = dict[int, tuple[int, int]]  # the total and the peak of each series
 _Event = tuple[int, int, int, int, int]  # the fields of CROSSING_DTYPE after the first
+
+_encode_camera = functools.lru_cache(maxsize=2**15)(count_messages.encode_camera)
 
 
 class ReportBuilder:
@@ -98,15 +101,16 @@ class ReportBuilder:
         record_rows: list[tuple[int, ...]] = []
         crossing_rows: list[tuple[int, ...]] = []
         for index, key in enumerate(sorted(key for key, items in records.items() if items)):
-            device_id, layout_id, class_names, *session, minute = key
-            events = crossings.get(key, ())
-            sequences = min((event[1] for event in events), default=0), max((event[2] for event in events), default=0)
-            cameras.append(count_messages.encode_camera(device_id, self._shape_names[layout_id]))
-            streams.append(
-                (*session, class_set_indexes.setdefault(class_names, len(class_set_indexes)), minute, *sequences)
-            )
-            record_rows += [(index, series, *values) for series, values in records[key].items()]
-            crossing_rows += [(index, *event) for event in events]
+            device_id, layout_id, class_names, incarnation, epoch, stream_id, minute = key
+            first_sequence = last_sequence = 0
+            if events := crossings.get(key):
+                first_sequence, last_sequence = min(event[1] for event in events), max(event[2] for event in events)
+                crossing_rows += [(index, *event) for event in events]
+            class_set_index = class_set_indexes.setdefault(class_names, len(class_set_indexes))
+            cameras.append(_encode_camera(device_id, self._shape_names[layout_id]))
+            streams.append((incarnation, epoch, stream_id, class_set_index, minute, first_sequence, last_sequence))
+            for series, (total, peak) in records[key].items():
+                record_rows.append((index, series, total, peak))
         return CountReport(
             cameras,
             list(class_set_indexes),
