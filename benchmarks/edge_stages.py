@@ -36,7 +36,7 @@ from edge_load.workload import (
     measure_inference_rate,
 )
 
-BATCH_SIZE, WARM_UP_FRAME_COUNT = 300, 30
+WARM_UP_FRAME_COUNT = 30
 STAGES = {
     "receive_and_send": [(BatchSocket, "receive_batch"), (BatchSocket, "send_batch")],
     "decrypt_and_encrypt": [
@@ -78,7 +78,7 @@ def measure_floors(workload: Workload, mean_size_bytes: float) -> dict[str, floa
     return {"decrypt_and_encrypt": cipher_s, "head": 1 / measure_inference_rate(workload, 2 * CLIP_COUNT)}
 
 
-def measure_stages(workload: Workload, camera_count: int, frame_count: int) -> dict:
+def measure_stages(workload: Workload, camera_count: int, frame_count: int, batch_size: int) -> dict:
     worker = Worker(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(Trust(1, {}))))
     time_s, durations_s, size_bytes = 0.0, collections.Counter(), 0
     worker._feed._get_monotonic_time_s = lambda: time_s
@@ -96,8 +96,8 @@ def measure_stages(workload: Workload, camera_count: int, frame_count: int) -> d
         if frame_index == WARM_UP_FRAME_COUNT:
             durations_s.clear()
             size_bytes = 0
-        for start in range(0, camera_count, BATCH_SIZE):
-            for index in (indexes := range(start, min(start + BATCH_SIZE, camera_count))):
+        for start in range(0, camera_count, batch_size):
+            for index in (indexes := range(start, min(start + batch_size, camera_count))):
                 header, release = workload.get_release(index, frame_index)
                 envelope = datagrams.ENVELOPE_STRUCT.pack(datagrams.PROTOCOL_VERSION, index, frame_index + 1)
                 plaintext = datagrams.REQUEST_STRUCT.pack(*header) + release.payload
@@ -132,8 +132,10 @@ def main() -> None:
     parser.add_argument("--traffic", choices=ACTIVITY_SKEWS, default="uneven")
     parser.add_argument("--camera-count", type=int, default=1000)
     parser.add_argument("--frame-count", type=int, default=150, help="measured frames per camera")
+    parser.add_argument("--batch-size", type=int, default=300, help="releases per batch")
     arguments = parser.parse_args()
-    result = measure_stages(build_workload(arguments.traffic), arguments.camera_count, arguments.frame_count)
+    workload = build_workload(arguments.traffic)
+    result = measure_stages(workload, arguments.camera_count, arguments.frame_count, arguments.batch_size)
     print(json.dumps(result, indent=None if arguments.json else 2))
 
 
