@@ -3,6 +3,7 @@
 import math
 
 from dpsplit.tracking import motion, scene_prior
+from dpsplit.tracking.bits import iterate_bits
 from dpsplit.tracking.cells import (
     WORD_BITS,
     GridTables,
@@ -13,7 +14,7 @@ from dpsplit.tracking.cells import (
 )
 from dpsplit.tracking.compilation import Array, Record, compile_inline
 from dpsplit.tracking.records import CLASS_SLOT_COUNT, MAX_TRACK_COUNT, NO_TRACK_ID, SessionArrays
-from dpsplit.tracking.tracks import add_class_vote, correct_models, evaluate_pair, find_lowest_bit
+from dpsplit.tracking.tracks import add_class_vote, correct_models, evaluate_pair
 from dpsplit.tracking.vector import create_vector, load_vector, store_vector
 
 NO_PARENT = NO_SLOT = -1
@@ -70,10 +71,8 @@ def advance_candidates(
         mean, variance = mean + velocity * candidate.age_s, load_vector(anchor.variance) + variance * candidate.age_s**2
         radii = compute_radii(variance + load_vector(anchor.variance), _GATE_DEVIATION_COUNT)
         for word in range(count_words(len(cells))):
-            bits = select_cells(masks, word, mean, radii)
-            while bits:
-                cell = cells[WORD_BITS * word + find_lowest_bit(bits)]
-                bits &= bits - 1
+            for bit in iterate_bits(select_cells(masks, word, mean, radii)):
+                cell = cells[WORD_BITS * word + bit]
                 other = grid.anchors[cell.anchor_index]
                 density = compute_cell_probability(
                     load_vector(cell.mean) - mean, variance + load_vector(other.variance), other
@@ -95,8 +94,7 @@ def compute_birth_weight(cell: Record) -> float:
 @compile_inline
 def find_slot(session: Record, tracks: Array, weight: float) -> int:
     """Return a free slot, or that of the least probable unconfirmed track if it is less probable than `weight`."""
-    slot = find_lowest_bit(~session.slot_bits)
-    if slot < MAX_TRACK_COUNT:
+    for slot in iterate_bits(~session.slot_bits & (1 << MAX_TRACK_COUNT) - 1):
         return slot
     slot, min_existence = NO_SLOT, weight
     for index in range(MAX_TRACK_COUNT):

@@ -8,10 +8,12 @@ import numpy as np
 
 from dpsplit.detector.frames import Letterbox
 from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, MAX_ZONE_POINT_COUNT, CameraLayout, Point
+from dpsplit.tracking import gaps
+from dpsplit.tracking.bits import iterate_bits
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
+from dpsplit.tracking.lines import compute_distance
 from dpsplit.tracking.records import MAX_TRACK_COUNT, MIN_COUNTED_SCORE, TrackedFrames, build_dtype
-from dpsplit.tracking.scene_states import CLEAR, COVERED, MOVED
-from dpsplit.tracking.tracks import find_lowest_bit
+from dpsplit.tracking.scene_states import COVERED, MOVED
 
 # A crossing counts once the object is `_MARGIN` past the line, or its track has ended, and it has come `_MIN_TRAVEL`
 # across the line. A box that jitters on a line does neither. Both are in units of the box's size across the line.
@@ -28,17 +30,6 @@ _EXIT_DURATION_MS = 1000
 # A person whose track ends beside another's may be hidden by that person, and crosses with them for this time. Both
 # boxes are upright and have travelled their extent, and their velocities differ by at most this fraction.
 _HIDDEN_DURATION_MS, _MIN_UPRIGHT_ASPECT, _MAX_VELOCITY_DIFFERENCE = 5000, 1.2, 0.5
-# A track without cells can jump to another object or to decoys (journal/track-jumps.md). It has a gap once its score
-# falls from `_MIN_STEADY_SCORE` to below `_MAX_GAP_SCORE`. For `_MAX_GAP_MS`, its earlier velocity, multiplied by
-# `_MAX_SPEED_RATIO`, must then reach a crossed line, to within `_GAP_MARGIN` of the box's size.
-_MIN_STEADY_SCORE, _MAX_GAP_SCORE, _MAX_GAP_MS, _MAX_SPEED_RATIO, _GAP_MARGIN = 0.8, 0.6, 3000, 2.0, 0.3
-# The smoother spreads a jump over the adjacent velocities. So the earlier one is an average with this time constant,
-# and the later one is read after this delay.
-_VELOCITY_TIME_CONSTANT_MS, _JUMP_DELAY_MS = 500, 1000
-# A new session may see only the last cells of an object, and so no velocity. Its first paths have a gap if their score
-# is low after this time, without having been steady.
-_MIN_INITIAL_GAP_MS = 700
-_START_DELAY_MS = 300  # from an object's first cell to the start of its path
 # An object that appears in these first frames may have entered earlier, when another session or layout counted it.
 _INITIAL_FRAME_COUNT = 5
 # Boxes are clipped to the picture, so a position can lie exactly on its border. Points on the border move outwards.
@@ -68,18 +59,10 @@ _PATH_DTYPE = build_dtype(
     velocity=np.complex64,
     exit_velocity=np.complex64,  # 0 if the box is not leaving the picture
     exit_timestamp_ms=np.int64,
-    steady_x=np.float32,  # of its latest box with `_MIN_STEADY_SCORE`, or of its first box if it has none
-    steady_y=np.float32,
-    steady_velocity=np.complex64,
-    steady_weight=np.float32,  # the decaying number of such boxes
-    min_score=np.float32,  # since that box
-    steady_timestamp_ms=np.int64,
-    jump_velocity=np.complex64,
-    jump_timestamp_ms=np.int64,
+    **gaps.PATH_FIELDS,
     hidden_timestamp_ms=np.int64,
     hidden_track_id=np.int64,
     hidden_bits=np.uint16,  # by line: the person whom it hides has yet to cross it
-    jump_bits=np.uint16,  # by line: its crossing in a gap waits for the later velocity
     absent_count=np.int16,
     passed_bits=np.uint16,  # by line: its latest change of side was between the line's ends
     class_index=np.uint8,
@@ -143,22 +126,10 @@ def _map_points(points: Sequence[Point], letterbox: Letterbox) -> list[tuple[flo
 
 
 @compile_inline
-def _compute_distance(line: Array, x: float, y: float) -> float:
-    """Distances are positive to the right of the line, because y points down."""
-    return float(line[2] * (y - line[1]) - line[3] * (x - line[0]))
-
-
-@compile_inline
-def _compute_speed(line: Array, velocity: complex) -> float:
-    """Return the rate at which the distance from `line` changes."""
-    return float(line[2] * velocity.imag - line[3] * velocity.real)
-
-
-@compile_inline
 def _move_path(path: Record, layout: Record, x: float, y: float) -> None:
     for index in range(layout.line_count):
         line = layout.lines[index]
-        distance, previous_distance = _compute_distance(line, x, y), _compute_distance(line, path.x, path.y)
+        distance, previous_distance = compute_distance(line, x, y), compute_distance(line, path.x, path.y)
         if distance * path.distances[index] >= path.distances[index] ** 2:
             path.distances[index] = distance
         if (distance > 0) != (previous_distance > 0):
@@ -194,11 +165,10 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool, tim
         path.x, path.y = _extend_to_border(track, layout.picture, 0 if path.is_initial else -1)
         path.passed_bits = path.hidden_bits = path.exit_velocity = 0
         path.start_x, path.start_y, path.is_counted = path.x, path.y, False
-        path.jump_bits = path.steady_weight = path.steady_velocity = 0
-        path.steady_x, path.steady_y, path.steady_timestamp_ms = (box[0] + box[2]) / 2, box[3], timestamp_ms
+        gaps.start_path(path, (box[0] + box[2]) / 2, box[3], timestamp_ms)
     if is_new or track.is_ambiguous:
         for index in range(layout.line_count):
-            path.distances[index] = _compute_distance(layout.lines[index], path.x, path.y)
+            path.distances[index] = compute_distance(layout.lines[index], path.x, path.y)
     _move_path(path, layout, (box[0] + box[2]) / 2, box[3])
     path.velocity = complex(track.velocity[0], track.velocity[1])
     x, y = _extend_to_border(track, layout.picture, 1)
@@ -209,59 +179,11 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool, tim
         path.exit_x, path.exit_y, path.exit_velocity, path.exit_timestamp_ms = x, y, velocity, timestamp_ms
     path.width, path.height = box[2] - box[0], box[3] - box[1]
     path.track_id, path.first_sequence, path.class_index = track.track_id, track.first_sequence, track.class_index
-    path.min_score = 0 if path.absent_count else min(path.min_score, track.score)
-    if not path.steady_weight and np.uint32(timestamp_ms - path.steady_timestamp_ms) < _MIN_INITIAL_GAP_MS:
-        path.min_score = 1
+    gaps.observe_score(path, track.score, timestamp_ms)
     path.absent_count = 0
     if track.score >= MIN_COUNTED_SCORE and not path.is_counted:
-        _confirm_path(path, layout, timestamp_ms)
-
-
-@compile_inline
-def _confirm_path(path: Record, layout: Record, timestamp_ms: int) -> None:
-    """Start to count `path`, without the crossings that its velocity cannot explain: its first cell may be a decoy."""
-    path.is_counted, age_s = True, (np.uint32(timestamp_ms - path.steady_timestamp_ms) + _START_DELAY_MS) / 1000
-    for index in range(layout.line_count):
-        line = layout.lines[index]
-        distance = _compute_distance(line, path.x, path.y)
-        has_crossed = distance * _compute_distance(line, path.steady_x, path.steady_y) < 0
-        if has_crossed and _MAX_SPEED_RATIO * age_s * _compute_speed(line, path.velocity) / distance < 1:
-            path.distances[index] = distance
-
-
-@compile_inline
-def _defer_jump(path: Record, layout: Record, line_index: int, size: float, frame: Record) -> bool:
-    """Return whether a crossing must wait, because it is in a gap and the earlier velocity does not explain it."""
-    line, gap_ms = layout.lines[line_index], np.uint32(frame.timestamp_ms - path.steady_timestamp_ms)
-    has_reference = path.steady_weight > 0 or path.is_initial
-    has_gap = has_reference and path.min_score < _MAX_GAP_SCORE and 0 < gap_ms < _MAX_GAP_MS
-    if not has_gap or frame.state != CLEAR:  # Most tracks of a flagged scene have gaps.
-        return False
-    sign, gap_s = math.copysign(1, _compute_distance(line, path.x, path.y)), gap_ms / 1000
-    remaining_distance = -sign * _compute_distance(line, path.steady_x, path.steady_y)
-    max_travel = _MAX_SPEED_RATIO * gap_s * max(sign * _compute_speed(line, path.steady_velocity), 0)
-    if -_GAP_MARGIN * size <= remaining_distance <= max_travel + _GAP_MARGIN * size:
-        return False
-    path.jump_velocity = complex(path.x - path.steady_x, path.y - path.steady_y) / gap_s
-    path.jump_bits, path.jump_timestamp_ms = path.jump_bits | 1 << line_index, frame.timestamp_ms
-    return True
-
-
-@compile_inline
-def _record_steady_box(path: Record, layout: Record, timestamp_ms: int) -> None:
-    """Store the path's motion for a later gap, and restore the deferred crossings that its velocity now explains."""
-    decay = max(1 - np.uint32(timestamp_ms - path.steady_timestamp_ms) / _VELOCITY_TIME_CONSTANT_MS, 0)
-    path.steady_weight = 1 + decay * path.steady_weight
-    path.steady_velocity += (path.velocity - path.steady_velocity) * (1 / path.steady_weight)
-    path.steady_x, path.steady_y, path.steady_timestamp_ms, path.min_score = path.x, path.y, timestamp_ms, 1
-    if path.jump_bits and np.uint32(timestamp_ms - path.jump_timestamp_ms) >= _JUMP_DELAY_MS:
-        for index in range(layout.line_count):
-            line = layout.lines[index]
-            speed, jump_speed = _compute_speed(line, path.velocity), _compute_speed(line, path.jump_velocity)
-            is_receding = speed * path.distances[index] > 0
-            if path.jump_bits >> index & 1 and is_receding and 0 < jump_speed / speed < _MAX_SPEED_RATIO:
-                path.distances[index] = -math.copysign(math.inf, speed)  # The next frame counts the crossing.
-        path.jump_bits = 0
+        path.is_counted = True
+        gaps.discard_unexplained_crossings(path, layout, timestamp_ms)
 
 
 @compile_inline
@@ -270,7 +192,7 @@ def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array
     count, frame = 0, frames[frame_index]
     for index in range(layout.line_count):
         line = layout.lines[index]
-        distance, origin = _compute_distance(line, path.x, path.y), path.distances[index]
+        distance, origin = compute_distance(line, path.x, path.y), path.distances[index]
         size = math.sqrt((line[3] * path.width) ** 2 + (line[2] * path.height) ** 2)
         is_beyond = distance * origin < 0 and abs(distance) > margin * size
         if is_beyond and abs(distance - origin) > _MIN_TRAVEL * size and path.is_counted:
@@ -279,7 +201,7 @@ def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array
             row.frame_index, row.first_sequence, row.track_id = frame_index, path.first_sequence, path.track_id
             row.class_index, row.line_index, row.direction_index = path.class_index, index, distance < 0
             path.jump_bits &= ~(1 << index)
-            has_crossed = bool(path.passed_bits >> index & 1) and not _defer_jump(path, layout, index, size, frame)
+            has_crossed = bool(path.passed_bits >> index & 1) and not gaps.defer_jump(path, layout, index, size, frame)
             count += has_crossed
             is_recent = np.uint32(frame.timestamp_ms - path.hidden_timestamp_ms) < _HIDDEN_DURATION_MS
             if has_crossed and is_recent and path.hidden_bits >> index & 1:
@@ -340,12 +262,10 @@ def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_
                     if other.hidden_bits and (other.hidden_track_id == path.track_id or _are_adjacent(path, other)):
                         other.hidden_bits = 0
             count += _settle_crossings(path, layout, _MARGIN, tracked.frames, frame_index, rows[count:])
-            if track.score >= _MIN_STEADY_SCORE:
-                _record_steady_box(path, layout, frame.timestamp_ms)
+            if track.score >= gaps.MIN_STEADY_SCORE:
+                gaps.record_steady_box(path, layout, frame.timestamp_ms)
             layout.slot_bits, absent_bits = layout.slot_bits | bit, absent_bits & ~bit
-    while absent_bits:
-        slot = find_lowest_bit(absent_bits)
-        absent_bits &= absent_bits - 1
+    for slot in iterate_bits(absent_bits):
         paths[slot].absent_count += 1
         if paths[slot].absent_count == _ENDED_FRAME_COUNT:
             count += _end_path(paths[slot], layout, tracked.frames, frame_index, rows[count:])
@@ -384,13 +304,8 @@ def _count_frames(
             rows = output.crossings[crossing_count:]
             crossing_count += _find_crossings(layout, paths[frame.session_id], tracked, frame_index, rows)
         for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
-            zone_bits = _find_zones(layout, track.box) if track.score >= MIN_COUNTED_SCORE else 0
-            while zone_bits:
+            for zone_index in iterate_bits(_find_zones(layout, track.box) if track.score >= MIN_COUNTED_SCORE else 0):
                 row = output.occupants[occupant_count]
-                row.frame_index, row.zone_index, row.class_index = (
-                    frame_index,
-                    find_lowest_bit(zone_bits),
-                    track.class_index,
-                )
-                zone_bits, occupant_count = zone_bits & zone_bits - 1, occupant_count + 1
+                row.frame_index, row.zone_index, row.class_index = frame_index, zone_index, track.class_index
+                occupant_count += 1
     return len(tracked.frames), crossing_count, occupant_count

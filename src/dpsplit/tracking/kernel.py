@@ -7,12 +7,12 @@ from dpsplit.detector import replies
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.tracking import births, scene_prior, smoothing, status
 from dpsplit.tracking import tracks as steps
+from dpsplit.tracking.bits import iterate_bits
 from dpsplit.tracking.cells import GridTables, decode_payload, index_cells
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
 from dpsplit.tracking.motion import compute_size
 from dpsplit.tracking.records import MIN_COUNTED_SCORE, NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
 from dpsplit.tracking.scene_states import COVERED
-from dpsplit.tracking.tracks import find_lowest_bit
 from dpsplit.tracking.vector import Vector, load_vector, prefetch_rows, store_vector
 
 MIN_REPLY_SCORE, MIN_TRACK_SCORE = 0.05, 0.03
@@ -56,10 +56,7 @@ def _prefetch_session(camera: SessionArrays) -> None:
     prefetch_rows(camera.pending, 0, session.history_length)
     prefetch_rows(camera.regions, 0, len(camera.regions))
     prefetch_rows(camera.candidates, 0, session.candidate_count)
-    bits = session.slot_bits
-    while bits:
-        slot = find_lowest_bit(bits)
-        bits &= bits - 1
+    for slot in iterate_bits(session.slot_bits):
         prefetch_rows(camera.tracks, slot, slot + 1)
 
 
@@ -70,10 +67,8 @@ def _predict_tracks(
     """Advance the tracks that go on to the session's current frame, and return their slots as bits."""
     session, tracks = camera.sessions[0], camera.tracks
     frame, live_bits, senior_bits = camera.pending[session.frame_count % session.history_length], 0, 0
-    bits, min_existence = session.slot_bits, settings.min_existence * session.threshold_factor
-    while bits:
-        slot = find_lowest_bit(bits)
-        bits &= bits - 1
+    min_existence = settings.min_existence * session.threshold_factor
+    for slot in iterate_bits(session.slot_bits):
         track = tracks[slot]
         visible_probability = track.visibility[2] + track.visibility[3]
         existence = visible_probability + track.visibility[1] * track.is_confirmed
@@ -82,10 +77,7 @@ def _predict_tracks(
             senior_bits |= (visible_probability > _MIN_SENIOR_PROBABILITY) << slot
         elif track.last_frame < session.output_count or track.peak_score < 2 * MIN_REPLY_SCORE:
             session.slot_bits ^= 1 << slot
-    bits = live_bits
-    while bits:
-        slot = find_lowest_bit(bits)
-        bits &= bits - 1
+    for slot in iterate_bits(live_bits):
         track = tracks[slot]
         for index in range(session.history_length if track.track_id != NO_TRACK_ID else 0):  # for the smoother
             prefetch_rows(camera.histories[slot], index, index + 1)
@@ -110,18 +102,15 @@ def _predict_tracks(
 def _update_tracks(camera: SessionArrays, live_bits: int, scratch: Scratch, grid: GridTables, settings: Record) -> int:
     """Apply the release's cells to the tracks of `live_bits`, start new tracks, and return the bits of both."""
     session, tracks, cells, pairs = camera.sessions[0], camera.tracks, scratch.cells, scratch.pairs
-    bits, pair_count = live_bits, 0
-    while bits:
-        track = tracks[find_lowest_bit(bits)]
-        bits &= bits - 1
+    pair_count = 0
+    for slot in iterate_bits(live_bits):
+        track = tracks[slot]
         track.pair_start = pair_count
         steps.gate_track(track, cells, scratch.masks, pairs, grid, settings)
         pair_count = track.pair_end
     steps.propagate_beliefs(tracks, live_bits, cells, pairs)
-    bits = live_bits
-    while bits:
-        track = tracks[find_lowest_bit(bits)]
-        bits &= bits - 1
+    for slot in iterate_bits(live_bits):
+        track = tracks[slot]
         steps.correct_track(track, cells, pairs[track.pair_start : track.pair_end], grid, settings)
     frame = camera.pending[session.frame_count % session.history_length]
     min_weight = settings.min_birth_weight * session.threshold_factor
@@ -164,9 +153,7 @@ def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings:
     """Enter the current frame into the tracks' histories, write its reply, and return the reply's size in bytes."""
     session, size_bytes = camera.sessions[0], 1
     activity = still_count = visible_count = 0.0
-    while live_bits:
-        slot = find_lowest_bit(live_bits)
-        live_bits &= live_bits - 1
+    for slot in iterate_bits(live_bits):
         track, entry = camera.tracks[slot], camera.histories[slot, session.frame_count % session.history_length]
         smoothing.record_frame(track, entry)
         mean, size = load_vector(entry.mean), load_vector(track.size)
@@ -238,12 +225,10 @@ def _output_frame(
 ) -> None:
     """Append the session's oldest waiting frame to `output`, whose numbers of frames and tracks are `counts`."""
     session, frame = camera.sessions[0], output.frames[counts[0]]
-    pending, bits = camera.pending[session.output_count % session.history_length], session.slot_bits
+    pending = camera.pending[session.output_count % session.history_length]
     frame.session_id, frame.sequence, frame.timestamp_ms = session_id, pending.sequence, pending.timestamp_ms
     frame.cost, frame.state, frame.track_start = pending.cost, pending.state, counts[1]
-    while bits:
-        slot = find_lowest_bit(bits)
-        bits &= bits - 1
+    for slot in iterate_bits(session.slot_bits):
         track = camera.tracks[slot]
         if track.track_id == NO_TRACK_ID or track.last_frame < session.output_count:
             continue

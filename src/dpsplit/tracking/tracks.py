@@ -5,10 +5,8 @@ A track has hypotheses on its motion model, its visibility and its cell. Each st
 
 import math
 
-import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
-
 from dpsplit.tracking import motion
+from dpsplit.tracking.bits import iterate_bits
 from dpsplit.tracking.cells import (
     WORD_BITS,
     GridTables,
@@ -29,12 +27,6 @@ _MIN_PAIR_RATIO = 0.01  # of a pair's likelihood to the density of clutter
 _OUTSIDE_DEATH_RATE_HZ = 12.0
 _STARTING_RATE_HZ = 2.0  # at which the stillness of an object falls once it moves
 _TINY = 1e-12
-
-
-@compile_inline
-def find_lowest_bit(bits: int) -> int:
-    index: int = trailing_zeros(np.int64(bits))  # type: ignore[call-arg]
-    return index
 
 
 @compile_inline
@@ -72,9 +64,8 @@ def compute_death_rate(track: Record, tracks: Array, senior_bits: int, picture: 
     is_inside = picture[0] < mean[0] < picture[2] and picture[1] < mean[1] < picture[3]
     rate = 0.0 if is_inside else _OUTSIDE_DEATH_RATE_HZ
     precisions = create_vector(1, 1, 0.7, 0) / (size * settings.duplicate_distance)
-    while senior_bits:
-        other = tracks[find_lowest_bit(senior_bits)]
-        senior_bits &= senior_bits - 1
+    for slot in iterate_bits(senior_bits):
+        other = tracks[slot]
         offsets = (load_vector(other.combined[0]) - mean) * precisions
         distance = sum_lanes(offsets * offsets)
         if distance < 4 and other.log_odds > track.log_odds:
@@ -166,11 +157,11 @@ def gate_track(track: Record, cells: Array, masks: Array, pairs: Array, grid: Gr
     predicted, size = motion.combine_models(track), load_vector(track.size)
     radii = compute_radii(predicted.variance + size * size * create_vector(*_CELL_VARIANCES), _GATE_DEVIATION_COUNT)
     for word in range(count_words(len(cells))):
-        bits = select_cells(masks, word, predicted.mean, radii)
-        while bits and track.pair_end < len(pairs):
+        for bit in iterate_bits(select_cells(masks, word, predicted.mean, radii)):
+            if track.pair_end == len(pairs):
+                return
             pair = pairs[track.pair_end]
-            pair.cell_index, pair.message = WORD_BITS * word + find_lowest_bit(bits), 0
-            bits &= bits - 1
+            pair.cell_index, pair.message = WORD_BITS * word + bit, 0
             cell = cells[pair.cell_index]
             probability = evaluate_pair(pair, track, cell, grid, settings)
             pair.likelihood = hit_probability * probability
@@ -181,10 +172,8 @@ def gate_track(track: Record, cells: Array, masks: Array, pairs: Array, grid: Gr
 def propagate_beliefs(tracks: Array, slot_bits: int, cells: Array, pairs: Array) -> None:
     """Set each pair's weight: its likelihood, relative to every other explanation of its cell."""
     for _ in range(_ITERATION_COUNT):
-        bits = slot_bits
-        while bits:
-            track = tracks[find_lowest_bit(bits)]
-            bits &= bits - 1
+        for slot in iterate_bits(slot_bits):
+            track = tracks[slot]
             total_weight = track.miss_weight
             for index in range(track.pair_start, track.pair_end):
                 pair = pairs[index]
