@@ -22,7 +22,6 @@ from dpsplit.protocol.feed_messages import REPORT_INTERVAL_S
 from dpsplit.protocol.signatures import Trust
 from dpsplit.tracking.head import Head
 
-import msgspec
 import psutil
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -79,7 +78,7 @@ def measure_floors(workload: Workload, mean_size_bytes: float) -> dict[str, floa
 
 
 def measure_stages(workload: Workload, camera_count: int, frame_count: int, batch_size: int) -> dict:
-    worker = Worker(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(Trust(1, {}))))
+    worker = Worker(worker_messages.Start("127.0.0.1", 0, Trust(1, {})))
     time_s, durations_s, size_bytes = 0.0, collections.Counter(), 0
     worker._feed._get_monotonic_time_s = lambda: time_s
     worker.run_command(worker_messages.LoadModel(1, workload.digest_prefix, workload.spec))

@@ -35,6 +35,7 @@ from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
+from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.scenes.sprites import CLASS_NAMES
@@ -46,7 +47,6 @@ import psutil
 import uvloop
 from tests.support.broker import serve_broker, subscribe_to_topic
 from tests.support.control_room import ControlRoom, poll_until, run_edge_feed
-from tests.support.feed import FIXED_CAMERA
 
 FPS = 15
 SKEW = 0.5
@@ -80,12 +80,11 @@ class District:
             )
             for index, (offset, *rest) in zip(indexes.tolist(), values, strict=True)
         ]
-        camera = None if self._first_second and second > self._first_second else FIXED_CAMERA
         summaries = [
             StreamSummary(
-                *(device_id, incarnation, 0, stream_id, layout_id, minute, 1, second + 1, 1, FPS, second + 1),
+                *(device_id, incarnation, 0, stream_id, layout_id, minute, 1, second + 1, 1, FPS),
                 *(1 << second % 60, 5, [Occupancy(0, (second + count) % 3, 5 * count, count)] if count else []),
-                *("clear", "", False, camera),
+                "clear",
             )
             for device_id, stream_id, count in zip(self.device_ids, self._stream_ids, counts.tolist(), strict=True)
         ]
@@ -119,7 +118,7 @@ class District:
         self._layout_ids |= {item.device_id: item.layout_id for item in command.layouts if item.layout_id}
         new_ids = self.device_ids if not command.layouts and not self._layout_ids else []
         output, now = (
-            FeedOutput(new_ids, NAMES_BY_VERSION, [], [], [], []),
+            FeedOutput(new_ids, NAMES_BY_VERSION, [], [], [], [], []),
             int(time.monotonic() + command.clock_offset_s),
         )
         if self.is_counting and (self._first_second or self._layout_ids.keys() >= set(self.device_ids)):
@@ -128,6 +127,9 @@ class District:
                 crossings, summaries = self.build_second(second, 2, self._layout_ids[self.device_ids[0]])
                 output.crossings += crossings
                 output.summaries += summaries
+                if (second - self._first_second) % LIVENESS_INTERVAL_S == 0:
+                    state = second + 1, second + 1, FPS, 1, "clear", "", False, 4 / 3, FPS
+                    output.liveness += [StreamLiveness(item.device_id, item.stream_id, *state) for item in summaries]
             self._second = max(now, self._second)
         return [encode_message(output)]
 

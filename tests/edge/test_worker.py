@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import time
 
-import msgspec
 import numba.core.event
 import numpy as np
 
@@ -23,7 +22,7 @@ from tests.support.camera_description import CAMERA
 def test_no_camera_description_or_release_ends_a_worker_or_makes_it_compile(deployment, monkeypatch):
     monkeypatch.setattr(detection, "_DEADLINE_MARGIN_S", -600)
     random, trust = np.random.default_rng(0), deployment.build_runtime(Role.EDGE).credentials.trust
-    worker = Worker(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(trust)))
+    worker = Worker(worker_messages.Start("127.0.0.1", 0, trust))
     worker.run_command(MODEL)
     exchange = FeedCommand(0.0, watched_device_ids=["camera"], needs_snapshot=True)
 
@@ -68,7 +67,7 @@ async def test_worker_asks_its_devices_to_move_while_the_control_process_sends_n
         return client.receive_reply()[0].should_move
 
     async with spawn_worker(print) as worker:
-        port = await run_command(worker_messages.Start("127.0.0.1", 0, msgspec.json.encode(trust)))
+        port = await run_command(worker_messages.Start("127.0.0.1", 0, trust))
         await run_command(worker_messages.AddSession(0, bytes(32), "camera", 1, 1, CAMERA, False, 0))
         client = Client(("127.0.0.1", port), 0, bytes(32))
         with client.socket:

@@ -24,7 +24,7 @@ class Harness:
 
     def __init__(self, layout=LAYOUT, **options):
         self.time_s, self.frames, self.crossings, self.summaries = 0.01, [], [], []
-        self.pictures, self.layout = [], encode_message(layout)
+        self.pictures, self.liveness, self.layout = [], [], encode_message(layout)
         self.worker = ScriptedWorker(get_time_s=lambda: self.time_s, **options)
         self.collect_output()
 
@@ -44,6 +44,7 @@ class Harness:
             self.pictures += part.pictures.values()
         self.crossings += output.crossings
         self.summaries += output.summaries
+        self.liveness += output.liveness
 
     def list_observed_seconds(self):
         self.collect_output(delay_s=10)
@@ -99,7 +100,7 @@ def test_a_standby_reports_nothing():
     harness.add_frames(WALK, is_counted=False)
     harness.worker.feed.close_sessions([0])
     harness.collect_output()
-    assert not harness.frames + harness.crossings + harness.summaries
+    assert not harness.frames + harness.crossings + harness.summaries + harness.liveness
 
 
 @pytest.mark.parametrize(
@@ -142,7 +143,7 @@ def test_a_worker_spreads_many_layouts_over_exchanges_and_loses_nothing():
     worker.session_count = 100
     worker.feed.close_sessions(range(100, 900))
     harness.add_frames(WALK[26:])
-    assert {summary.device_id for summary in harness.summaries if summary.is_closed} == set(device_ids[100:])
+    assert {item.device_id for item in harness.liveness if item.is_closed} == set(device_ids[100:])
     assert sorted(crossing.device_id for crossing in harness.crossings) == sorted(device_ids)
     for _ in range(2):
         harness.collect_output(delay_s=10)

@@ -26,14 +26,10 @@ def build_summary(time_s, *, occupancies=(), **fields):
         "time_s": time_s + 0.99,
         "duration_s": 0.99,
         "frame_count": 10,
-        "last_release_time_s": time_s + 0.99,
         "minute": int(time_s // 60),
         "observed_seconds": 1 << int(time_s % 60),
         "observed_frame_count": 10,
         "occupancies": [Occupancy(*values) for values in occupancies],
         "view_state": "clear",
-        "idle_reason": "",
-        "is_closed": False,
-        "camera": None,
     }
     return StreamSummary(**_STREAM | defaults | fields)

@@ -25,7 +25,7 @@ MIN_STALL_DURATION_S, _MIN_STALL_COUNT, _STALL_WINDOW_S = 0.04, 8, 3.0
 # A worker is missing deadlines once it has missed this fraction in several consecutive rate windows.
 _MAX_MISSED_FRACTION, _MIN_MISSED_COUNT, _MISSED_WINDOW_COUNT = 0.02, 5, 3
 # A chunk's fixed cost equals that of about this many frames. The capacity is that with chunks of `_FULL_CHUNK_SIZE`.
-_CHUNK_OVERHEAD_FRAME_COUNT, _FULL_CHUNK_SIZE = 10, 240
+_CHUNK_OVERHEAD_FRAME_COUNT, _FULL_CHUNK_SIZE = 20, 240
 _MIN_MEASURED_BATCH_SIZE = 16
 _INITIAL_FRAME_DURATION_S, _INITIAL_FRAME_COUNT = 1e-4, 512
 _FRAME_OVERHEAD_S = 3e-5  # sockets, encryption and cold caches

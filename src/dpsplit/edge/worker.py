@@ -6,8 +6,6 @@ import select
 import socket
 import time
 
-import msgspec
-
 from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.edge import admission, worker_messages
@@ -20,7 +18,6 @@ from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.warm_up import measure_head_duration_s
 from dpsplit.edge.worker_messages import WorkerReport
-from dpsplit.protocol.signatures import Trust
 
 # An idle worker wakes this often, so that it notices its own stalls.
 _POLL_TIMEOUT_S = 0.02
@@ -34,8 +31,7 @@ class Worker:
     def __init__(self, start: worker_messages.Start) -> None:
         self._table, self._models, self._feed = SessionTable(), ServedModels(), WorkerFeed()
         self._socket = SecureSocket(start.host, start.port)
-        trust = msgspec.json.decode(start.trust_json, type=Trust)
-        self.service = DetectionService(self._socket, self._table, self._models, trust, self._feed)
+        self.service = DetectionService(self._socket, self._table, self._models, start.trust, self._feed)
         self.service.compile_kernels()
         self.service.load.set_head_duration(measure_head_duration_s())
         self._closed_session_ids: list[int] = []

@@ -5,12 +5,13 @@ from msgspec import Struct
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.protocol.messages import CameraDescription
+from dpsplit.protocol.signatures import Trust
 
 
 class Start(Struct):
     host: str
     port: int
-    trust_json: bytes
+    trust: Trust
 
 
 class AddSession(Struct):

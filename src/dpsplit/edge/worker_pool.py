@@ -213,11 +213,8 @@ class WorkerPool:
     async def _start_worker(self, index: int, client: WorkerClient) -> WorkerState:
         endpoint = self._endpoint
         first_port = endpoint.listen_datagram_port or endpoint.datagram_port
-        start = worker_messages.Start(
-            host=endpoint.bind_host,
-            port=first_port + index if first_port else 0,
-            trust_json=msgspec.json.encode(self._runtime.credentials.trust),
-        )
+        trust = self._runtime.credentials.trust
+        start = worker_messages.Start(endpoint.bind_host, first_port + index if first_port else 0, trust)
         with log_progress(_logger, lambda: f"worker {index} is starting; {COMPILATION_NOTICE}"):
             bound_port = await client.run_command(start, max_stall_s=_START_TIMEOUT_S)
         async with self._model_lock:

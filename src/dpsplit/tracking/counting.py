@@ -77,7 +77,7 @@ OCCUPANT_DTYPE = build_dtype(frame_index=np.int64, zone_index=np.int64, class_in
 
 
 class Counts(NamedTuple):
-    """`frame_index` is a row of the counted frames, and `direction_index` one of camera_layout.DIRECTIONS."""
+    """`frame_index` is a row of the tracked frames, and `direction_index` one of camera_layout.DIRECTIONS."""
 
     crossings: Array
     occupants: Array
@@ -108,12 +108,13 @@ class TrackCounter:
         record["sides"][: len(sides)] = np.reshape(sides, (-1, 5))
         record["line_count"], record["side_count"], record["slot_bits"] = len(layout.lines), len(sides), 0
 
-    def count_frames(self, tracked: TrackedFrames) -> Counts:
-        """Take every frame that the head outputs, in order."""
+    def count_frames(self, tracked: TrackedFrames, is_counted: Array = None) -> Counts:
+        """Take every frame that the head outputs, in order. `is_counted` may select some of them."""
+        is_counted = np.ones(len(tracked.frames), np.bool_) if is_counted is None else is_counted
         parts: list[Counts] = []
         start = 0
         while start < len(tracked.frames) or not parts:
-            start, *counts = _count_frames(self._layouts, self._paths, tracked, start, self._output)
+            start, *counts = _count_frames(self._layouts, self._paths, tracked, is_counted, start, self._output)
             parts.append(Counts(*(rows[:count].copy() for rows, count in zip(self._output, counts, strict=True))))
         return parts[0] if len(parts) == 1 else Counts(*map(np.concatenate, zip(*parts, strict=True)))
 
@@ -287,13 +288,15 @@ def _find_zones(layout: Record, box: Array) -> int:
 
 @compile_cached
 def _count_frames(
-    layouts: Array, paths: Array, tracked: TrackedFrames, start: int, output: Counts
+    layouts: Array, paths: Array, tracked: TrackedFrames, is_counted: Array, start: int, output: Counts
 ) -> tuple[int, int, int]:
     """Count frames from `start` on while `output` has room. Return the next frame's index and the output's counts."""
     crossing_count = occupant_count = 0
     for frame_index in range(start, len(tracked.frames)):
         if max(crossing_count, occupant_count) + 4 * MAX_TRACK_COUNT * MAX_LINE_COUNT >= len(output.crossings):
             return frame_index, crossing_count, occupant_count
+        if not is_counted[frame_index]:
+            continue
         frame = tracked.frames[frame_index]
         layout = layouts[frame.session_id]
         if frame.state in (MOVED, COVERED):

@@ -9,7 +9,6 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from typing import NoReturn
 
 import msgspec
@@ -19,7 +18,7 @@ from dpsplit.common.events import Event
 from dpsplit.common.tasks import run_concurrently, run_for_each
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
+from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
@@ -28,16 +27,13 @@ from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import COUNT_REPORT_INTERVAL_S, ShapeNames
 from dpsplit.protocol.feed_messages import (
-    LIVENESS_INTERVAL_S,
     REPORT_INTERVAL_S,
     REPORT_LIVENESS,
     LivenessReport,
     LivenessResponse,
-    StreamLiveness,
 )
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.layout_table import LayoutTable
-from dpsplit.protocol.messages import CameraDescription
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 
@@ -45,7 +41,6 @@ _MIN_CLOCK_CORRECTION_S = 0.25
 _REPORT_PHASE_S = REPORT_INTERVAL_S + 0.05  # the summaries of a second have arrived by then
 # One exchange with the workers, the next report, and a poll of each feed service.
 _FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
-_STREAM_TIMEOUT_S = 3600  # outlasts a paused worker
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
 _logger = logging.getLogger(__name__)
@@ -55,21 +50,11 @@ class CrossingsFound(Event, frozen=True):
     device_ids: list[str]  # one for each crossing, before it is reported
 
 
-@dataclass(slots=True)
-class _Stream:
-    camera: CameraDescription
-    summarized_at_s: float = 0.0
-    state: tuple[object, ...] = ()  # as last sent
-    frame_count: int = 0  # since then
-    duration_s: float = 0.0
-
-
 class EdgeFeed:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime, self._outbox = runtime, ReportOutbox(runtime.data_directory)
         self.handlers: Handlers = {count_messages.READ_REPORTS: lambda _, request: self._outbox.read_reports(request)}
         self._queues: dict[Endpoint, LivenessQueue] = {}
-        self._streams: dict[int, _Stream] = {}
         self._layouts = LayoutTable()
         self._unsent_layout_ids: set[str] = set()
         self._moved_ids: set[str] = set()
@@ -107,7 +92,6 @@ class EdgeFeed:
             await run_concurrently(
                 collect_outputs(),
                 self._write_reports(),
-                self._forget_streams(),
                 run_for_each(self._runtime.fleet.get_endpoints(Role.FEED), self._serve_liveness),
                 *([publisher.publish_forever()] if publisher else []),
             )
@@ -130,66 +114,24 @@ class EdgeFeed:
         return FeedCommand(self._clock_offset_s, layouts, watched_ids, needs_snapshot)
 
     def _add_output(self, output: FeedOutput) -> None:
-        """A recording does not say when it was made, so nothing of it is counted."""
         self._unsent_layout_ids.update(output.new_device_ids)
         if output.crossings:
             self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
         for summary in output.summaries:
-            self._add_liveness(summary)
             if summary.view_state == "clear" and summary.device_id in self._moved_ids:
                 summary.view_state = "moved"
-            if not self._is_recorded(summary.stream_id):
-                self._builder.add_summary(summary, output.class_names)
+            self._builder.add_summary(summary, output.class_names)
         for crossing in output.crossings:
-            if not self._is_recorded(crossing.stream_id):
-                self._builder.add_crossing(crossing, output.class_names)
+            self._builder.add_crossing(crossing, output.class_names)
         for queue in self._queues.values():
+            queue.add_streams(output.liveness)
             queue.add_frame_parts(output.frame_parts)
-
-    def _is_recorded(self, stream_id: int) -> bool:
-        return stream_id in self._streams and self._streams[stream_id].camera.is_recorded
-
-    def _add_liveness(self, summary: StreamSummary) -> None:
-        """Send a stream's state when it changes, and at regular intervals."""
-        if summary.camera:
-            self._streams[summary.stream_id] = _Stream(summary.camera)
-        if not (stream := self._streams.get(summary.stream_id)):
-            return
-        stream.summarized_at_s, camera = time.monotonic(), stream.camera
-        stream.frame_count += summary.frame_count
-        stream.duration_s += summary.duration_s
-        state = summary.view_state, summary.idle_reason, summary.is_closed, summary.model_version
-        if state == stream.state and stream.duration_s < LIVENESS_INTERVAL_S - 0.5:
-            return
-        liveness = StreamLiveness(
-            device_id=summary.device_id,
-            stream_id=summary.stream_id,
-            time_s=summary.time_s,
-            last_release_time_s=summary.last_release_time_s,
-            releases_per_s=stream.frame_count / stream.duration_s if stream.duration_s >= 1 else None,
-            model_version=summary.model_version,
-            view_state=summary.view_state if stream.frame_count else None,
-            idle_reason=summary.idle_reason,
-            is_closed=summary.is_closed,
-            aspect_ratio=camera.frame_width * camera.pixel_aspect_ratio / camera.frame_height,
-            fps=camera.fps,
-        )
-        stream.state, stream.frame_count, stream.duration_s = state, 0, 0.0
-        for queue in self._queues.values():
-            queue.add_stream(liveness)
 
     async def _write_reports(self) -> NoReturn:
         while True:
             await asyncio.sleep((_REPORT_PHASE_S - time.monotonic() - self._clock_offset_s) % COUNT_REPORT_INTERVAL_S)
             await self._outbox.add_report(self._builder.take_report(), self._builder.build_tail())
             await asyncio.sleep(COUNT_REPORT_INTERVAL_S / 2)
-
-    async def _forget_streams(self) -> NoReturn:
-        """A dead worker's streams end without a last summary."""
-        while True:
-            await asyncio.sleep(_STREAM_TIMEOUT_S / 10)
-            min_time_s = max((item.summarized_at_s for item in self._streams.values()), default=0) - _STREAM_TIMEOUT_S
-            self._streams = {key: item for key, item in self._streams.items() if item.summarized_at_s > min_time_s}
 
     async def _serve_liveness(self, endpoint: Endpoint) -> None:
         try:

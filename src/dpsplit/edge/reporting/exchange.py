@@ -7,8 +7,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Boxes
-from dpsplit.protocol.feed_messages import ViewState
-from dpsplit.protocol.messages import CameraDescription
+from dpsplit.protocol.feed_messages import StreamLiveness, ViewState
 
 TRACK_DTYPE = np.dtype([("track_id", np.int64), ("box", np.float32, 6)])
 
@@ -88,14 +87,10 @@ class StreamSummary(StreamItem):
     time_s: float
     duration_s: float
     frame_count: int
-    last_release_time_s: float
     observed_seconds: int  # bit i: counting ran during second i of `minute`
     observed_frame_count: int
     occupancies: list[Occupancy]
     view_state: ViewState
-    idle_reason: str
-    is_closed: bool
-    camera: CameraDescription | None  # in the stream's first summary only
     is_takeover: bool = False  # the stream continues another session's, and its tracks are still new
 
 
@@ -106,6 +101,7 @@ class FeedOutput(Struct):
     class_names: dict[int, tuple[str, ...]]  # by model version
     crossings: list[Crossing]
     summaries: list[StreamSummary]
+    liveness: list[StreamLiveness]
     frame_parts: list[bytes]  # encoded FramePart values
     snapshot: list[LatestFrame]
 

@@ -18,11 +18,12 @@ class LivenessQueue:
         self._frame_parts: collections.deque[bytes] = collections.deque()
         self._frame_bytes = 0
 
-    def add_stream(self, stream: StreamLiveness) -> None:
+    def add_streams(self, streams: Iterable[StreamLiveness]) -> None:
         """Of two sessions of one camera, the one with the newer release describes it."""
-        queued = self._streams.get(stream.device_id, stream)
-        if not (stream.is_closed and stream.last_release_time_s < queued.last_release_time_s):
-            self._streams[stream.device_id] = stream
+        for stream in streams:
+            queued = self._streams.get(stream.device_id, stream)
+            if not (stream.is_closed and stream.last_release_time_s < queued.last_release_time_s):
+                self._streams[stream.device_id] = stream
 
     def add_frame_parts(self, parts: Iterable[bytes]) -> None:
         for part in parts if self.watched_device_ids else ():

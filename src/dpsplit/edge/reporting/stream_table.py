@@ -12,7 +12,7 @@ from dpsplit.detector.frames import Letterbox
 from dpsplit.edge.compilation import compile_cached
 from dpsplit.edge.reporting.exchange import TRACK_DTYPE, Occupancy, Releases, StreamSummary
 from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
-from dpsplit.protocol.feed_messages import ViewState
+from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness, ViewState
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames
 from dpsplit.tracking.scene_states import COVERED, SCENE_STATES
@@ -51,8 +51,10 @@ class Stream:
     stream_id: int = field(default_factory=lambda: secrets.randbits(52))
     epoch: int = 0
     layout_id: int = 0
-    is_described: bool = False
     observed_frame_count: int = 0
+    reported_state: tuple[object, ...] = ()  # of the latest liveness
+    unreported_frame_count: int = 0
+    unreported_duration_s: float = 0.0
 
     def get_identifiers(self) -> tuple[str, int, int, int, int]:
         """Return the first fields of a StreamItem."""
@@ -61,6 +63,30 @@ class Stream:
     @functools.cached_property
     def letterbox(self) -> Letterbox:
         return Letterbox(self.camera.frame_width, self.camera.frame_height, self.camera.pixel_aspect_ratio)
+
+    def take_liveness(
+        self, summary: StreamSummary, release_time_s: float, idle_reason: str, is_closed: bool
+    ) -> StreamLiveness | None:
+        """Return the stream's state when it has changed, and at regular intervals."""
+        frame_count = self.unreported_frame_count = self.unreported_frame_count + summary.frame_count
+        duration_s = self.unreported_duration_s = self.unreported_duration_s + summary.duration_s
+        state = summary.view_state, idle_reason, is_closed, summary.model_version
+        if state == self.reported_state and duration_s < LIVENESS_INTERVAL_S - 0.5:
+            return None
+        self.reported_state, self.unreported_frame_count, self.unreported_duration_s = state, 0, 0.0
+        return StreamLiveness(
+            device_id=self.device_id,
+            stream_id=self.stream_id,
+            time_s=summary.time_s,
+            last_release_time_s=release_time_s,
+            releases_per_s=frame_count / duration_s if duration_s >= 1 else None,
+            model_version=summary.model_version,
+            view_state=summary.view_state if frame_count else None,
+            idle_reason=idle_reason,
+            is_closed=is_closed,
+            aspect_ratio=self.camera.frame_width * self.camera.pixel_aspect_ratio / self.camera.frame_height,
+            fps=self.camera.fps,
+        )
 
 
 @compile_cached
@@ -131,11 +157,12 @@ def _add_occupants(occupancies: NDArray[np.int32], session_ids: NDArray[np.intp]
 
 
 class StreamTable:
-    """Arrays are indexed by session identifier. `summaries` collects the output until the caller takes it."""
+    """Arrays are indexed by session identifier. `summaries` and `liveness` grow until the caller takes them."""
 
     def __init__(self, session_count: int) -> None:
         self.streams: dict[int, Stream] = {}
         self.summaries: list[StreamSummary] = []
+        self.liveness: list[StreamLiveness] = []
         self.idle_reasons: dict[int, str] = {}
         self.totals = np.zeros(session_count, _TOTALS_DTYPE)
         self.latest_tracks = np.zeros((session_count, MAX_TRACK_COUNT), TRACK_DTYPE)
@@ -212,20 +239,20 @@ class StreamTable:
                 time_s=time_s,
                 duration_s=max(0.0, time_s - start_s),
                 frame_count=frame_count,
-                last_release_time_s=release_time_s,
                 model_version=version,
                 minute=minute,
                 observed_seconds=seconds,
                 observed_frame_count=observed_count,
                 occupancies=occupancy,
                 view_state=cast(ViewState, SCENE_STATES[state]),
-                idle_reason=self.idle_reasons.get(session_id, ""),
-                is_closed=is_closed,
-                camera=None if stream.is_described else stream.camera,
                 is_takeover=stream.epoch > 1 and stream.observed_frame_count < _TAKEOVER_DURATION_S * stream.camera.fps,
             )
-            self.summaries.append(summary)
-            stream.is_described = True
+            if not stream.camera.is_recorded:  # a recording does not say when it was made
+                self.summaries.append(summary)
+            if liveness := stream.take_liveness(
+                summary, release_time_s, self.idle_reasons.get(session_id, ""), is_closed
+            ):
+                self.liveness.append(liveness)
             stream.observed_frame_count += observed_count
         self._occupancies[:, session_ids], self.totals["start_time_s"][session_ids] = 0, time_s
         for name in ("frame_count", "observed_seconds", "observed_frame_count"):

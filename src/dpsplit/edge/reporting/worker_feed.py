@@ -29,15 +29,6 @@ _MAX_VERSION_COUNT = 64
 _NO_SEQUENCE = 2**63 - 1
 
 
-def _select_frames(tracked: TrackedFrames, is_selected: NDArray[np.bool_]) -> TrackedFrames:
-    if is_selected.all():
-        return tracked
-    frames, tracks = tracked.frames[is_selected], tracked.tracks[is_selected[tracked.tracks["frame_index"]]]
-    frames["track_start"] = frames["track_count"].cumsum() - frames["track_count"]
-    tracks["frame_index"] = (is_selected.cumsum() - 1)[tracks["frame_index"]]
-    return TrackedFrames(frames, tracks)
-
-
 class WorkerFeed:
     """The head runs every release. Only those that a device has sent under its session's epoch enter the feed."""
 
@@ -128,22 +119,23 @@ class WorkerFeed:
             class_names=self._class_names,
             crossings=self._crossings,
             summaries=table.summaries,
+            liveness=table.liveness,
             frame_parts=self._watched.take_parts(),
             snapshot=self._take_snapshot(session_ids) if command.needs_snapshot else [],
         )
-        self._crossings, table.summaries = [], []
+        self._crossings, table.summaries, table.liveness = [], [], []
         return encode_message(output)
 
     def _advance_time(self) -> None:
         self._table.advance_time(self._get_monotonic_time_s() + self._command.clock_offset_s)
 
     def _apply_layouts(self, updates: dict[str, LayoutUpdate]) -> None:
-        """A new stream's first summary leaves now, so that the feed service learns of the camera at once."""
+        """A new stream's first liveness leaves now, so that the feed service learns of the camera at once."""
         self._new_device_ids -= updates.keys()
         streams, pending = self._table.streams, self._layout_updates
         for session_id, stream in streams.items():
             update = updates.get(stream.device_id)
-            if update and (stream.layout_id != update.layout_id or not stream.is_described or session_id in pending):
+            if update and (stream.layout_id != update.layout_id or not stream.reported_state or session_id in pending):
                 pending[session_id] = update
         session_ids = list(itertools.islice(pending, _MAX_LAYOUT_COUNT))
         self._table.summarize_streams(np.array(session_ids, np.intp))
@@ -191,10 +183,9 @@ class WorkerFeed:
         is_owned = frames["sequence"] >= self._first_sequences[frames["session_id"]]
         self._watched.add_tracks(tracked)
         self._table.add_frames(tracked, is_owned, is_counted & is_current)
-        counted = _select_frames(tracked, is_counted)
-        crossings, occupants = self._counter.count_frames(counted)
+        crossings, occupants = self._counter.count_frames(tracked, is_counted)
         if is_current:
-            self._table.add_occupants(counted.frames["session_id"], occupants)
+            self._table.add_occupants(frames["session_id"], occupants)
         if len(crossings):
             self._add_crossings(crossings)
 
@@ -210,7 +201,8 @@ class WorkerFeed:
             *(crossings[name] for name in ("sequence", "line_index", "class_index", "direction_index", "track_id")),
         )
         for session_id, *values in zip(*(column.tolist() for column in columns), strict=True):
-            self._crossings.append(Crossing(*self._streams[session_id].get_identifiers(), table.minute, *values))
+            if not (stream := self._streams[session_id]).camera.is_recorded:
+                self._crossings.append(Crossing(*stream.get_identifiers(), table.minute, *values))
 
     def _take_snapshot(self, session_ids: NDArray[np.intp]) -> list[LatestFrame]:
         totals = self._table.totals
