@@ -12,7 +12,7 @@ import time
 from collections.abc import Generator, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 import av
 import numpy as np
@@ -188,12 +188,18 @@ def _read_connection(source: VideoSource, schedule: LiveSchedule, stop: threadin
 @contextlib.contextmanager
 def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
     try:
-        with (
-            contextlib.nullcontext(source.address)
-            if source.is_live
-            else Path(source.address).open("rb") as url_or_file,
-            _open_container(source, url_or_file) as container,
-        ):
+        with contextlib.ExitStack() as stack:
+            url_or_file = source.address if source.is_live else stack.enter_context(Path(source.address).open("rb"))
+            with _check_ffmpeg_log(source):
+                container = av.open(
+                    url_or_file,
+                    "r",
+                    format=_FORMAT_NAMES[source.kind],
+                    options=_DECODER_OPTIONS,
+                    container_options=_build_options(source),
+                    timeout=(_OPEN_TIMEOUT_S, STALL_TIMEOUT_S) if source.is_live else None,
+                )
+                stack.enter_context(container)
             stream = container.streams.best("video")
             if not isinstance(stream, av.VideoStream):
                 raise InvalidInputError(f"{source}: has no video stream")
@@ -208,22 +214,6 @@ def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
         if not source.is_live and isinstance(error, av.InvalidDataError | av.ArgumentError):
             cause = f"{cause}; expected one video file, and not a playlist"
         raise (UnavailableError if source.kind == "rtsp" else InvalidInputError)(f"{source}: {cause}") from None
-
-
-def _open_container(source: VideoSource, url_or_file: str | BinaryIO) -> av.container.InputContainer:
-    with contextlib.ExitStack() as stack:
-        with _check_ffmpeg_log(source):
-            container = av.open(
-                url_or_file,
-                "r",
-                format=_FORMAT_NAMES[source.kind],
-                options=_DECODER_OPTIONS,
-                container_options=_build_options(source),
-                timeout=(_OPEN_TIMEOUT_S, STALL_TIMEOUT_S) if source.is_live else None,
-            )
-            stack.enter_context(container)
-        stack.pop_all()
-    return container
 
 
 @contextlib.contextmanager

@@ -145,9 +145,21 @@ class Driver:
         )
 
     async def _run_incarnations(self) -> None:
+        """A restore from a backup fences every device, and each then opens a new incarnation."""
         try:
             while True:
-                await self._run_incarnation()
+                minimum_version = await self._account.open_incarnation(self._models.held.signed_version)
+                try:
+                    await run_concurrently(
+                        self._account.maintain_reservation(),
+                        self._maintain_session(minimum_version),
+                        self._models.follow_versions(minimum_version),
+                        self.trainer.join_rounds(),
+                    )
+                except FencedError as error:
+                    _logger.warning("%s", error)
+                finally:
+                    self.handle_input(transitions.IncarnationEnded(is_final=False))
         except DpsplitError as error:
             _logger.error("offloading has ended for this run, and all further results are local: %s", error)
             self.failure = error
@@ -222,21 +234,6 @@ class Driver:
         elif reason not in self._logged_reasons and time.monotonic() > self._offloaded_at_s + _LOCAL_MESSAGE_DELAY_S:
             self._logged_reasons.add(reason)
             _logger.warning("frames are not offloaded: %s", reason)
-
-    async def _run_incarnation(self) -> None:
-        """Return when fenced. A restore from a backup fences every device, and each then opens a new incarnation."""
-        minimum_version = await self._account.open_incarnation(self._models.held.signed_version)
-        try:
-            await run_concurrently(
-                self._account.maintain_reservation(),
-                self._maintain_session(minimum_version),
-                self._models.follow_versions(minimum_version),
-                self.trainer.join_rounds(),
-            )
-        except FencedError as error:
-            _logger.warning("%s", error)
-        finally:
-            self.handle_input(transitions.IncarnationEnded(is_final=False))
 
     async def _maintain_session(self, minimum_version: int) -> None:
         await self._account.has_grant.wait()

@@ -5,6 +5,7 @@ zero-concentrated differential privacy (zCDP). Addition remains valid when each 
 The two kinds are never added to each other.
 """
 
+import bisect
 import functools
 import math
 from fractions import Fraction
@@ -62,14 +63,8 @@ def compute_max_cost(*, epsilon: float, delta: float = DEFAULT_DELTA) -> int:
     """Return the largest cost whose epsilon at `delta` does not exceed `epsilon`."""
     if not 0 < epsilon < math.inf:
         raise ValueError(f"epsilon must be finite and positive, got {epsilon}")
-    low, high = 0, convert_rho_to_cost(epsilon + 1)
-    while high - low > 1:
-        middle = (low + high) // 2
-        if compute_epsilon(rho=convert_cost_to_rho(middle), delta=delta) <= epsilon:
-            low = middle
-        else:
-            high = middle
-    return low
+    costs = range(1, convert_rho_to_cost(epsilon + 1))
+    return bisect.bisect(costs, epsilon, key=lambda cost: compute_epsilon(rho=convert_cost_to_rho(cost), delta=delta))
 
 
 def compute_update_cost(*, noise_multiplier: float) -> int:

@@ -21,9 +21,9 @@ Records = NDArray[np.void]
 class RecordKind(enum.IntEnum):
     CAPTURE = 1  # value: the scheduled capture time; spend: the source timestamp in microseconds
     SKIP = 2  # size: the number of frames from frame_index
-    RELEASE = 3  # created by the mechanism, before any transmission
+    RELEASE = 3  # created by the mechanism, before any transmission; value: the incarnation
     REQUEST = 4  # a datagram to the edge; status: its datagram kind; value: remaining_ms
-    REPLY = 5  # a datagram from the edge; reason: its datagram kind; spend: covered_total
+    REPLY = 5  # a datagram from the edge; reason: its datagram kind; spend: covered_total; value: edge_latency_ms
     RESULT = 6  # status: 1 if offloaded; reason: an index into the run's reason names; value: latency_ms
 
 

@@ -16,37 +16,33 @@ import socket
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.parallel import count_cores
-from dpsplit.detector.frames import Pixels
+from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.model import Model, load_model
 from dpsplit.detector.view import expand_frame
 from dpsplit.device.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism
-from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.codec import encode_message
 
 TRAINER_NAME_PREFIX = "trainer-"
 _DEVICES_PER_TRAINER = 40
 _MAX_TRAINER_COUNT = 16
 _MAX_JOB_BYTES = 2**16
 _QUEUE_BYTES = 2**22
-_LABEL_COLUMN_COUNT = 5
 
 
-class _Job(msgspec.Struct, frozen=True, array_like=True):
-    """A frame is its index and its labels. The trainer reads its pixels from the frame bank."""
-
+class _Job(NamedTuple):
     device_index: int
     cached_clip_index: int | None  # precomputed devices of one clip share an update
-    pickled_source: bytes
-    frames: list[tuple[int, bytes | None]]
+    source: UpdateSource
+    frames: list[tuple[int, Boxes | None]]  # the index and the labels; the trainer reads the pixels from the frame bank
     model_digest: bytes
     mechanism: UpdateMechanism
     deadline_s: float
@@ -86,20 +82,12 @@ class TrainerPool:
             own_path = self._model_directory / str(device_index)  # Other devices may be writing the same model.
             await asyncio.to_thread(write_file_atomically, own_path, model.content)
             own_path.replace(model_path)
-        rows = [(frame.frame_index, None if frame.labels is None else frame.labels.tobytes()) for frame in frames]
-        job = _Job(
-            device_index,
-            cached_clip_index,
-            pickle.dumps(source),
-            rows,
-            model.digest,
-            mechanism,
-            deadline_s,
-        )
+        rows = [(frame.frame_index, frame.labels) for frame in frames]
+        job = _Job(device_index, cached_clip_index, source, rows, model.digest, mechanism, deadline_s)
         device_socket, trainer_socket = socket.socketpair()
         with device_socket:
             with trainer_socket:
-                socket.send_fds(self._submission_socket, [encode_message(job)], [trainer_socket.fileno()])
+                socket.send_fds(self._submission_socket, [pickle.dumps(job)], [trainer_socket.fileno()])
             device_socket.setblocking(False)
             output = b""
             async with asyncio.timeout(deadline_s - time.monotonic()):
@@ -114,7 +102,7 @@ class TrainerPool:
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         while True:
             content, descriptors, *_ = socket.recv_fds(self._job_socket, _MAX_JOB_BYTES, 1)
-            job = decode_message(content, _Job)
+            job: _Job = pickle.loads(content)
             with socket.socket(fileno=descriptors[0]) as connection:
                 if (remaining_s := job.deadline_s - time.monotonic()) > 0:
                     update = self._run_job(job) if job.cached_clip_index is None else self._run_cached_job(job)
@@ -133,11 +121,9 @@ class TrainerPool:
         return np.fromfile(path, np.int64)
 
     def _run_job(self, job: _Job) -> NDArray[np.int64]:
-        source = pickle.loads(job.pickled_source)
         frames = []
-        for index, content in job.frames:
-            labels = None if content is None else np.frombuffer(content, np.float32).reshape(-1, _LABEL_COLUMN_COUNT)
+        for index, labels in job.frames:
             previous_pixels, pixels = (expand_frame(self._read_frame(job.device_index, index - age)) for age in (1, 0))
             frames.append(TrainingFrame(previous_pixels, pixels, index, labels))
         model = self._load_model(self._model_directory / job.model_digest.hex())
-        return source.compute_update(model, frames, job.mechanism)
+        return job.source.compute_update(model, frames, job.mechanism)
