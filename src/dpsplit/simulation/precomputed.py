@@ -8,6 +8,7 @@ accuracy leaves it out.
 import collections
 import random
 import time
+import types
 from typing import Any
 
 import numpy as np
@@ -19,6 +20,7 @@ from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.device import Device
 from dpsplit.device.frames import DetectionResult, Frame, Reason
+from dpsplit.device.link_messages import CheckModel, LoadCheckedModel, ModelChecked
 from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameDue, FrameEncoded, TimerExpired
 from dpsplit.privacy.emission import EmittedObjects, encode_objects
@@ -46,31 +48,23 @@ def select_draw(draws: list[list[EmittedObjects]], scene: BankCamera, timestamp_
     return draws[scene.locate_frame(get_scene_index(timestamp_s))][int(random.random() * _DRAW_COUNT)]
 
 
-class _IdleDetector:
-    """Holds the model, and runs no network."""
-
-    def __init__(self, graphs: Graphs, model: Model, view: CameraView) -> None:
-        self.model, self.view = model, view
-
-    def prepare_model(self, model: Model) -> None:
-        pass
-
-    def load_model(self, model: Model) -> None:
-        self.model = model
+def _build_idle_detector(graphs: Graphs, model: Model, view: CameraView) -> Any:
+    """The camera's state machine of a precomputed device only holds its training frames."""
+    return types.SimpleNamespace(model=model, view=view)
 
 
 class PrecomputedDevice(Device):
     """Answers each tick's messages itself. It needs a `run_update` that reads the training frames' pixels by index."""
 
     def __init__(self, draws: list[list[EmittedObjects]], scene: BankCamera, runtime: Runtime, **options: Any) -> None:
-        super().__init__(runtime, create_detector=_IdleDetector, **options)  # type: ignore[arg-type]
-        self._draws, self._scene = draws, scene
+        super().__init__(runtime, create_detector=_build_idle_detector, **options)
+        self._draws, self._scene, self._model = draws, scene, self.detector.model
         self.driver.machine.reports_controller_calls = False
         self._pending: collections.deque[tuple[Frame, Model]] = collections.deque()
 
     def submit_frame(self, frame: Frame) -> None:
         """Call this at the time of the frame's release, which then needs no timer and finds the caches warm."""
-        self._pending.append((frame, self.detector.model))
+        self._pending.append((frame, self._model))
         self.driver.apply_input(FrameDue(frame.index, frame.timestamp_s, frame.captured_at_s), time.monotonic())
         self.driver.handle_input(TimerExpired())
 
@@ -85,6 +79,11 @@ class PrecomputedDevice(Device):
                 self.driver.apply_input(FrameEncoded(message.tick_number, cells), 0)
         elif type(message) is DeliverResult:
             self._deliver_result(message, *self._pending.popleft())
+        elif type(message) is CheckModel:  # a thread of low priority could be preempted while it holds the interpreter
+            self._checked_model = message.model
+            self.driver.handle_message(ModelChecked(message.model.digest, None))
+        elif type(message) is LoadCheckedModel:
+            self._model = self._checked_model
         else:
             super()._send_to_camera(message)
 

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import math
 import os
+import random
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -22,8 +23,6 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
@@ -50,7 +49,9 @@ FAULT_TRIGGERED = "fault_triggered"
 START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
-_PRECOMPUTED_RESOLUTION_S = 0.005  # of the timers; a coarser one saves no more CPU time
+_PRECOMPUTED_RESOLUTION_S = 0.005  # of the timers; twice that saves 6% of the CPU time, and adds late results
+# At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
+_SPARSE_RESOLUTION_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
@@ -71,14 +72,16 @@ class SimulationProgram:
         self._configuration = load_configuration(self._layout.deployment_directory)
         fleet = Fleet(self._scenario)
         self._devices_by_process = {process.name: process.devices for process in fleet.processes}
-        self._plans = {plan.index: plan for process in fleet.processes for plan in process.devices}
+        self._plans = fleet.devices
         self._table = FaultTable(self._layout.table_path)
         self._rows = assign_rows(self._configuration, fleet)
         self._server_rows = {name: row for (role, name), row in self._rows.items() if role is not Role.DEVICE}
         for role in roles.SERVER_ROLES:
             roles.load_entry_point(role)
         host_frame_rate = int(local_device_count) * self._scenario.fleet.mean_fps
-        self._shedder = LoadShedder(self._table, host_frame_rate, self._scenario.network)
+        self._shedder = LoadShedder(self._table, host_frame_rate, network := self._scenario.network)
+        has_delay = network.round_trip_ms + network.jitter_ms > 0
+        self._has_sparse_frames = host_frame_rate <= _MAX_SPARSE_FRAME_RATE and not has_delay
         if int(local_device_count):
             cameras = [CameraKind(device.condition, device.is_moving, device.activity) for device in fleet.devices]
             clip_count = self._scenario.fleet.clip_count or min(1 + len(cameras) // _DEVICES_PER_CLIP, _MAX_CLIP_COUNT)
@@ -110,7 +113,11 @@ class SimulationProgram:
             return
         device_memory.limit_threads()
         plans = self._devices_by_process[name]
-        self._timers = TimerWheel(_PRECOMPUTED_RESOLUTION_S if plans[0].is_precomputed else MIN_RESOLUTION_S)
+        if plans[0].is_precomputed and self._has_sparse_frames:
+            self._timers = TimerWheel(_SPARSE_RESOLUTION_S, offset_s=0)
+        else:  # a random offset keeps the processes of a busy host from waking together
+            resolution_s = _PRECOMPUTED_RESOLUTION_S if plans[0].is_precomputed else MIN_RESOLUTION_S
+            self._timers = TimerWheel(resolution_s, offset_s=random.uniform(0, resolution_s))
         online_barrier = asyncio.Barrier(len(plans))
         await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
 
@@ -123,7 +130,7 @@ class SimulationProgram:
 
         model = load_initial_model(self._configuration.model.path)
         device_indexes = {
-            self._scenes[plan.index].clip_index: plan.index for plan in self._plans.values() if plan.is_precomputed
+            self._scenes[plan.index].clip_index: plan.index for plan in self._plans if plan.is_precomputed
         }
         return dict(zip(device_indexes, map_in_processes(observe_device_clip, [*device_indexes.values()]), strict=True))
 
@@ -180,7 +187,7 @@ class SimulationProgram:
             recorder.record_result(result)
             counts[result.reason][row] += 1
 
-        clip_index = self._scenes[plan.index].clip_index if plan.is_precomputed else None
+        clip_index = scene.clip_index if plan.is_precomputed else None
         compute_in_pool = functools.partial(self._trainer_pool.compute_update, plan.index, clip_index)
         create_device = (
             Device if clip_index is None else functools.partial(PrecomputedDevice, self._clip_draws[clip_index], scene)
@@ -210,10 +217,9 @@ class SimulationProgram:
         async def capture_frames() -> None:
             while math.isinf(self._table.header.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
                 await asyncio.sleep(START_POLL_INTERVAL_S)
-            delay_s = LIVE_LEAD_S + RELEASE_OFFSET_S if plan.is_precomputed else 0
             submit_frame = device.submit_frame if self._scenario.fleet.has_labels else submit_unlabelled_frame
             camera = SimulatedCamera(
-                scene, recorder, submit_frame, self._shedder, self._timers, plan.phase_s, fps, delay_s
+                scene, recorder, submit_frame, self._shedder, self._timers, plan.phase_s, fps, plan.is_precomputed
             )
             await camera.capture_frames(self._table.header.start_monotonic_s, self._scenario.duration_s)
 

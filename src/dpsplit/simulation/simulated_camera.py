@@ -25,7 +25,7 @@ from dpsplit.simulation.timer_wheel import TimerWheel
 _ONSET_SLACK_FRACTION, _ONSET_CAPTURE_FRACTION = 1 / 4, 0.1
 # It then holds the mean wait at this share of the slack.
 _TARGET_SLACK_FRACTION = 1 / 18
-_MIN_SLACK_S = 0.06
+_MIN_SLACK_S, _EDGE_ALLOWANCE_S = 0.06, 0.03
 _MAX_EXCESS = 3
 _LEVEL_CHANGE_PER_S = 0.5
 _MIN_CONTROL_FRAME_RATE = 100
@@ -46,13 +46,13 @@ class LoadShedder:
 
     def __init__(self, table: FaultTable, host_frame_rate: float, network: NetworkSettings) -> None:
         slack_s = REPLY_TIMEOUT_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
-        self._slack_s = max(slack_s, _MIN_SLACK_S)
+        self.slack_s = max(slack_s, _MIN_SLACK_S)
         self._table = table
         self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
 
     def decide_skip(self, delay_s: float) -> bool:
         """Take the delay of one capture. An update that another process overwrites is merely lost."""
-        level, slack_fraction = self._table.header.overload_level, delay_s / self._slack_s
+        level, slack_fraction = self._table.header.overload_level, delay_s / self.slack_s
         if not self._table.header.can_skipping_help:
             excess = -1.0
         elif level > 0:
@@ -82,15 +82,18 @@ class SimulatedCamera:
     timers: TimerWheel
     phase_s: float
     fps: float
-    delay_s: float = 0  # of the ticker, and thereby of each submission
+    is_precomputed: bool = False
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
-        request_start_s = start_monotonic_s - LIVE_LEAD_S
-        index, frame_count = map(self._count_frames_before, (time.monotonic() - request_start_s, duration_s))
+        # A precomputed frame is submitted when its release is due, and omitted once its reply would probably be late.
+        lead_s = max(LIVE_LEAD_S, self.shedder.slack_s - _EDGE_ALLOWANCE_S) if self.is_precomputed else LIVE_LEAD_S
+        ticker_start_s = start_monotonic_s + (lead_s + RELEASE_OFFSET_S if self.is_precomputed else 0)
+        elapsed_s = time.monotonic() - start_monotonic_s
+        index, frame_count = map(self._count_frames_before, (elapsed_s + LIVE_LEAD_S, duration_s))
         completion = asyncio.get_running_loop().create_future()
-        ticker = Ticker(None, wall_offset_s=-(ticker_start_s := start_monotonic_s + self.delay_s))
-        ticker.start_ticks(StartTicks(ticker_start_s + self.phase_s + index / self.fps, 1 / self.fps, LIVE_LEAD_S))
+        ticker = Ticker(None, wall_offset_s=-ticker_start_s)
+        ticker.start_ticks(StartTicks(ticker_start_s + self.phase_s + index / self.fps, 1 / self.fps, lead_s))
 
         def skip_frames_before(end_index: int) -> None:
             if (skipped_count := min(end_index, frame_count) - index) > 0:
@@ -111,8 +114,8 @@ class SimulatedCamera:
                 tick = early_tick or ticker.take_tick(now_s)
                 assert tick is not None
                 # After a stall, the ticker requests the next tick before a live source would have its frame.
-                if now_s < tick.captured_at_s - LIVE_LEAD_S:
-                    self.timers.call_at(tick.captured_at_s - LIVE_LEAD_S, functools.partial(capture_frame, tick))
+                if now_s < tick.captured_at_s - lead_s:
+                    self.timers.call_at(tick.captured_at_s - lead_s, functools.partial(capture_frame, tick))
                     return
                 tick_index = round((tick.timestamp_s - self.phase_s) * self.fps)
                 is_shed = self.shedder.decide_skip(now_s - self.timers.due_at_s) and tick_index == index

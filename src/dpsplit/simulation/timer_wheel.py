@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import random
 import time
 from collections.abc import Callable
 
@@ -22,13 +21,10 @@ class Timer(Struct, gc=False):
 
 
 class TimerWheel:
-    """Rounds each expiry up to a grid, so that one wake-up runs the same step for several devices with warm caches.
+    """Rounds each expiry up to a grid, so that one wake-up serves several devices with warm caches."""
 
-    The grid's offset is random, so that the processes of a host do not wake together.
-    """
-
-    def __init__(self, resolution_s: float) -> None:
-        self._resolution_s, self._offset_s = resolution_s, random.uniform(0, resolution_s)
+    def __init__(self, resolution_s: float, *, offset_s: float = 0) -> None:
+        self._resolution_s, self._offset_s = resolution_s, offset_s
         self._slots: dict[int, list[Timer]] = {}
         self.due_at_s = 0.0  # of the slot that is running
 
