@@ -9,7 +9,7 @@ from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.scenario import Fault, Scenario
 
 # A denser process has warmer caches. At these limits, its frames use under half of a core.
-_FRAMES_PER_PROCESS_S, _MAX_DEVICES_PER_PROCESS = 1500, 100
+_FRAMES_PER_PROCESS_S, _MAX_DEVICES_PER_PROCESS = 750, 100
 # A district has this many processes if a fault selects a fraction of them, and up to as many if rounds are short:
 # a process that builds more than one upload per `_MIN_UPLOAD_INTERVAL_S` delays its frames on a saturated host.
 _SPARSE_PROCESS_COUNT, _MIN_UPLOAD_INTERVAL_S = 10, 3

@@ -89,7 +89,8 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
     summary.add_total("captured_count", len(captures))
     summary.add_total("skipped_count", len(skip_times_s))
     summary.add_total("local_count", int((has_result & ~is_offloaded).sum()))
-    summary.add_total("late_count", int((is_timed & (latencies_ms > DEADLINE_MS)).sum()))
+    is_late = is_timed & (latencies_ms > DEADLINE_MS)
+    summary.add_total("late_count", int(is_late.sum()))
     summary.add_total(f"eligible/{district}", count_in_bins(eligible_times_s, second_count))
     summary.add_total(f"offloaded/{district}", count_in_bins(times_s[is_offloaded], second_count))
     summary.add_total("latency_counts", count_in_bins(latencies_ms[is_timed] / LATENCY_BIN_MS, LATENCY_BIN_COUNT))
@@ -97,6 +98,7 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
     kind = "precomputed" if history.device.is_precomputed else "full"
     for name, values in (
         ("eligible", is_eligible),
+        ("late", is_late),
         ("latency_ms", latencies_ms[is_offloaded]),
         ("edge_latency_ms", run.answers["value"]),
         ("reply_bytes", run.answers["size"]),

@@ -122,6 +122,7 @@ def _describe_device_kind(totals: dict[str, NDArray[np.int64]]) -> dict[str, flo
     counts = {
         "eligible_captured_count": int(totals.pop("eligible")[0]),
         "offloaded_count": int(totals["latency_ms"][1]),
+        "late_count": int(totals.pop("late")[0]),
     }
     return counts | {f"mean_{name}": float(total / max(count, 1)) for name, (total, count) in totals.items()}
 
