@@ -179,13 +179,14 @@ def test_car_whose_track_rebounds_as_it_leaves_crosses_a_line_at_the_border(rebo
     assert len(counter.count_frames(TrackedFrames(frames, tracks)).crossings) == expected_count
 
 
-def test_hidden_person_who_returns_apart_from_the_companion_is_counted_once():
-    """Track 1 ends beside track 0, and returns 60 pixels below it before both cross the line."""
+@pytest.mark.parametrize("return_index", [40, 66, 74])
+def test_hidden_person_who_returns_apart_from_the_companion_is_counted_once(return_index):
+    """Track 1 ends beside track 0, and returns 60 pixels below it before, as or after track 0 crosses the line."""
     rows = [
         (index, slot, 20 + 2 * index + 4 * slot, 60 + 60 * (slot == 1 and index > 30))
         for index in range(80)
         for slot in (0, 1)
-        if slot == 0 or not 25 <= index < 40
+        if slot == 0 or not 25 <= index < return_index
     ]
     frame_indexes, slots, lefts, tops = np.transpose(rows)
     frames, tracks = np.zeros(80, FRAME_DTYPE), np.zeros(len(rows), TRACK_ROW_DTYPE)

@@ -62,7 +62,9 @@ _PATH_DTYPE = build_dtype(
     **gaps.PATH_FIELDS,
     hidden_timestamp_ms=np.int64,
     hidden_track_id=np.int64,
+    hidden_slot=np.int64,
     hidden_bits=np.uint16,  # by line: the person whom it hides has yet to cross it
+    proxied_bits=np.uint16,  # by line: its next crossing was counted while another person hid it
     absent_count=np.int16,
     passed_bits=np.uint16,  # by line: its latest change of side was between the line's ends
     class_index=np.uint8,
@@ -164,7 +166,7 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool, tim
     if is_new:
         path.is_initial = layout.frame_count <= _INITIAL_FRAME_COUNT
         path.x, path.y = _extend_to_border(track, layout.picture, 0 if path.is_initial else -1)
-        path.passed_bits = path.hidden_bits = path.exit_velocity = 0
+        path.passed_bits = path.hidden_bits = path.proxied_bits = path.exit_velocity = 0
         path.start_x, path.start_y, path.is_counted = path.x, path.y, False
         gaps.start_path(path, (box[0] + box[2]) / 2, box[3], timestamp_ms)
     if is_new or track.is_ambiguous:
@@ -188,7 +190,9 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool, tim
 
 
 @compile_inline
-def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array, frame_index: int, rows: Array) -> int:
+def _settle_crossings(
+    path: Record, layout: Record, paths: Array, margin: float, frames: Array, frame_index: int, rows: Array
+) -> int:
     """Write the crossings of the lines that the path is clearly beyond, and return their count."""
     count, frame = 0, frames[frame_index]
     for index in range(layout.line_count):
@@ -203,20 +207,23 @@ def _settle_crossings(path: Record, layout: Record, margin: float, frames: Array
             row.class_index, row.line_index, row.direction_index = path.class_index, index, distance < 0
             path.jump_bits &= ~(1 << index)
             has_crossed = bool(path.passed_bits >> index & 1) and not gaps.defer_jump(path, layout, index, size, frame)
-            count += has_crossed
+            count += has_crossed and not path.proxied_bits >> index & 1
+            path.proxied_bits &= ~(1 << index)
             is_recent = np.uint32(frame.timestamp_ms - path.hidden_timestamp_ms) < _HIDDEN_DURATION_MS
             if has_crossed and is_recent and path.hidden_bits >> index & 1:
                 rows[count] = row
                 rows[count].track_id = path.hidden_track_id
                 count += 1
+                hidden_path = paths[path.hidden_slot]
+                hidden_path.proxied_bits |= (hidden_path.track_id == path.hidden_track_id) << index
             path.hidden_bits &= ~(1 << index)
     return count
 
 
 @compile_inline
-def _end_path(path: Record, layout: Record, frames: Array, frame_index: int, rows: Array) -> int:
+def _end_path(path: Record, layout: Record, paths: Array, frames: Array, frame_index: int, rows: Array) -> int:
     _move_path(path, layout, path.exit_x, path.exit_y)
-    return _settle_crossings(path, layout, 0.0, frames, frame_index, rows)
+    return _settle_crossings(path, layout, paths, 0.0, frames, frame_index, rows)
 
 
 @compile_inline
@@ -234,8 +241,9 @@ def _is_walking(path: Record) -> bool:
 
 
 @compile_inline
-def _hide_path(path: Record, layout: Record, paths: Array, timestamp_ms: int) -> None:
-    """Attach the ended `path` to a person who walks beside it, if any: the detector gives two such people one box."""
+def _hide_path(ended_slot: int, layout: Record, paths: Array, timestamp_ms: int) -> None:
+    """Attach an ended path to a person who walks beside it, if any: the detector gives two such people one box."""
+    path = paths[ended_slot]
     for slot in range(MAX_TRACK_COUNT if _is_walking(path) and not path.exit_velocity else 0):
         other = paths[slot]
         is_parallel = abs(other.velocity - path.velocity) < _MAX_VELOCITY_DIFFERENCE * abs(other.velocity)
@@ -244,6 +252,7 @@ def _hide_path(path: Record, layout: Record, paths: Array, timestamp_ms: int) ->
             other.hidden_timestamp_ms, other.hidden_track_id, other.hidden_bits = timestamp_ms, path.track_id, 0
             for index in range(layout.line_count):
                 other.hidden_bits |= (other.distances[index] * path.distances[index] > 0) << index
+            other.hidden_slot, other.hidden_bits = ended_slot, other.hidden_bits & ~path.proxied_bits
             return
 
 
@@ -255,22 +264,22 @@ def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_
         is_new = not layout.slot_bits & bit or path.track_id != track.track_id
         if track.score >= (MIN_COUNTED_SCORE if path.is_counted and not is_new else _MIN_STARTING_SCORE):
             if is_new and layout.slot_bits & bit:
-                count += _end_path(path, layout, tracked.frames, frame_index, rows[count:])
+                count += _end_path(path, layout, paths, tracked.frames, frame_index, rows[count:])
             was_present = not is_new and path.is_counted and path.absent_count < _ENDED_FRAME_COUNT
             _follow_track(path, layout, track, is_new, frame.timestamp_ms)
             if path.is_counted and not was_present:  # a hidden person may have reappeared
                 for other in paths:
                     if other.hidden_bits and (other.hidden_track_id == path.track_id or _are_adjacent(path, other)):
                         other.hidden_bits = 0
-            count += _settle_crossings(path, layout, _MARGIN, tracked.frames, frame_index, rows[count:])
+            count += _settle_crossings(path, layout, paths, _MARGIN, tracked.frames, frame_index, rows[count:])
             if track.score >= gaps.MIN_STEADY_SCORE:
                 gaps.record_steady_box(path, layout, frame.timestamp_ms)
             layout.slot_bits, absent_bits = layout.slot_bits | bit, absent_bits & ~bit
     for slot in iterate_bits(absent_bits):
         paths[slot].absent_count += 1
         if paths[slot].absent_count == _ENDED_FRAME_COUNT:
-            count += _end_path(paths[slot], layout, tracked.frames, frame_index, rows[count:])
-            _hide_path(paths[slot], layout, paths, frame.timestamp_ms)
+            count += _end_path(paths[slot], layout, paths, tracked.frames, frame_index, rows[count:])
+            _hide_path(slot, layout, paths, frame.timestamp_ms)
         layout.slot_bits ^= (paths[slot].absent_count == _MAX_ABSENT_FRAME_COUNT) << slot
     return count
 
