@@ -18,6 +18,7 @@ from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.feed import database
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
+from dpsplit.protocol.count_messages import ReadReportsRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -202,6 +203,36 @@ async def test_a_service_that_a_hung_edge_does_not_answer_never_answers_below_it
             is_hung = True
             worker.add_frames(WALK)
             await poll_until(lambda: count_crossings_at(room, second), lambda count: count == 2)
+            assert await count_crossings_at(room, first) == 2
+
+
+async def test_a_service_refuses_a_query_while_a_backlog_keeps_it_behind_its_peer(tmp_path):
+    """The edge tells the first service that reports remain, and supplies none."""
+    has_backlog = False
+
+    def wrap_handler(handler):
+        async def handle_call(caller, request):
+            response = await handler(caller, request)
+            if has_backlog and caller.name == "feed" and isinstance(request, ReadReportsRequest):
+                await asyncio.sleep(0.1)
+                return msgspec.structs.replace(response, reports=[], remaining_count=1)
+            return response
+
+        return handle_call
+
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await room.enroll_devices("camera")
+        first, second = room.configuration.feed_services
+        async with room.run_scripted_edge(wrap_handler=wrap_handler) as worker:
+            worker.add_frames(WALK)
+            await poll_until(lambda: count_crossings_at(room, first))
+            has_backlog = True
+            worker.add_frames(WALK)
+            await poll_until(lambda: count_crossings_at(room, second), lambda count: count == 2)
+            with pytest.raises(UnavailableError, match="another service may have returned"):
+                await count_crossings_at(room, first)
+            assert await room.count_crossings() == 2
+            has_backlog = False
             assert await count_crossings_at(room, first) == 2
 
 

@@ -106,28 +106,32 @@ class CatchUp:
     async def wait_until_current(self) -> None:
         """Return once every report that any service may have answered from is stored, so that no count decreases.
 
-        The time of an edge with a backlog appears as missing. A peer may hold reports that an edge no longer supplies,
-        so the wait then lasts until a poll of a hung edge has failed, and until a new copy is stored.
+        A peer may hold reports that an edge no longer supplies, so the wait lasts until a poll of a hung edge has
+        failed, and until a new copy is stored. Without a reachable peer, the time of a backlog appears as missing.
 
         Raises:
-            UnavailableError: No edge and no peer is reachable, so a peer may have returned counts that are not here.
+            UnavailableError: A peer may have returned counts that are not here.
         """
         start_s, edges, peers = time.monotonic(), self._edges.values(), self._peers.values()
         await self.wait_for_start()
-        timeout_s = _MAX_START_WAIT_S if peers and not self.count_remaining_reports() else _MAX_QUERY_DELAY_S
-        if await wait_with_timeout(self._wait_for_servers(edges, start_s), timeout_s) and (
-            any(peer.remaining_count for peer in peers) or not all(edge.is_reachable for edge in edges)
-        ):
-            await wait_with_timeout(self._wait_for_copies(start_s), _MAX_COPY_DELAY_S)
+        timeout_s = _MAX_START_WAIT_S if peers else _MAX_QUERY_DELAY_S
+        is_current = await wait_with_timeout(self._wait_for_servers(edges, start_s), timeout_s)
+        if is_current and (any(peer.remaining_count for peer in peers) or not all(edge.is_reachable for edge in edges)):
+            is_current = await self._wait_for_copies(start_s)
+        if not is_current and any(peer.is_reachable for peer in peers):
+            raise UnavailableError("the feed service is catching up on counts that another service may have returned")
         if peers and not any(server.is_reachable for server in (*edges, *peers)):
             raise UnavailableError("the feed service reaches no edge and no other service, so its counts may be old")
 
-    async def _wait_for_copies(self, time_s: float) -> None:
+    async def _wait_for_copies(self, time_s: float) -> bool:
+        """The poll of a hung peer fails within the first wait. A peer that was unreachable may return in the second."""
+
         def are_read(servers: dict[str, _ReadProgress]) -> bool:
             return all(item.is_reachable and item.settled_at_s >= time_s for item in servers.values())
 
-        await self._wait_for_servers(self._peers.values(), time_s)
-        await self._wait_until(lambda: are_read(self._edges) or are_read(self._peers))
+        await wait_with_timeout(self._wait_for_servers(self._peers.values(), time_s), _MAX_START_WAIT_S)
+        reads = self._wait_until(lambda: are_read(self._edges) or are_read(self._peers))
+        return await wait_with_timeout(reads, max(_POLL_INTERVAL_S, time_s + _MAX_COPY_DELAY_S - time.monotonic()))
 
     async def _follow_edge(self, endpoint: Endpoint) -> NoReturn:
         progress, tail = self._edges.setdefault(endpoint.name, _ReadProgress()), b""

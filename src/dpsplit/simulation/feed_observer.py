@@ -20,7 +20,7 @@ from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountSeries, Co
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest, TrackedFrame
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.fleet import DevicePlan
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, retry_unavailable
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, ReplicaClient, retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
 FILE_NAME = "feed.msgpack"
@@ -33,6 +33,7 @@ _MAX_FLEET_SAMPLE_SIZE = 128  # below the number of cameras that the feed servic
 _FRAME_POLL_INTERVAL_S = 0.5
 _QUERY_INTERVAL_S = 2
 _MAX_QUERY_COUNT = 100
+_FINAL_QUERY_TIMEOUT_S, _CATCH_UP_TIMEOUT_S = 10, 180
 _SETTLING_DURATION_S = DEFAULT_TIMEOUT_S + 2  # a service's call that a fault swallowed times out, and is repeated
 
 
@@ -87,14 +88,16 @@ class FeedObserver:
         write_file_atomically(history_directory / FILE_NAME, encode_message(self._observations))
 
     async def _follow_frames(self, device_id: str) -> None:
-        """After a change of service, the first answer may repeat recent frames, which `FeedReader` drops too."""
+        """A service may return frames that another one has returned before. `FeedReader` drops those too."""
         request, observations, last_service = ReadFramesRequest(device_id), self._observations[device_id], None
+        replayed_keys: set[tuple[int, int]] = set()
         while True:
             with contextlib.suppress(UnavailableError):
                 service, response = await call_any_service(
                     self._operator, READ_FRAMES, request, timeout_s=DEFAULT_TIMEOUT_S
                 )
-                replayed_keys = set(observations.frames if service != last_service else ())
+                if service != last_service:
+                    replayed_keys = set(observations.frames)
                 for frame in response.frames:
                     if (frame.incarnation, frame.sequence) not in replayed_keys:
                         observations.add_frame(frame)
@@ -113,11 +116,12 @@ class FeedObserver:
         self._observations[device_id].answers.append(Answer(time.monotonic(), service.name, response.series))
 
     async def _query_final_counts(self, service: Endpoint) -> None:
+        client = ReplicaClient(self._operator.client, [service])
+
         async def query_device(device_id: str) -> None:
             request = CountsRequest(self._boundaries, device_id)
-            response = await retry_unavailable(
-                lambda: self._operator.client.call_method(service, QUERY_COUNTS, request)
-            )
+            async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
+                response = await client.call_until_answered(QUERY_COUNTS, request, timeout_s=_FINAL_QUERY_TIMEOUT_S)
             self._observations[device_id].answers.append(Answer(time.monotonic(), service.name, response.series, True))
 
         await run_concurrently(*map(query_device, self._observations))
