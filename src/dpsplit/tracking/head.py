@@ -59,11 +59,16 @@ class Head:
         """Discard the session's tracks, and the frames that wait for the smoother."""
         self._arrays.sessions[session_id] = self._arrays.regions[session_id] = 0
         session = self._arrays.sessions[session_id]
-        lag_frame_count = max(round(LAG_S * fps), min(_MIN_LAG_FRAME_COUNT, int(fps)))
-        session["history_length"] = min(max(lag_frame_count, 1), records.MAX_LAG_FRAME_COUNT) + 1
+        session["history_length"] = _compute_history_length(fps)
         session["picture"], session["fps"] = letterbox.picture_box, fps
         session["next_track_id"], session["mean_interval_s"] = first_track_id, 1 / fps
         session["status_probabilities"], session["object_count"] = INITIAL_PROBABILITIES, 1
+
+    def allocate_session(self, session_id: int, *, fps: float) -> None:
+        """Touch the session's pages, so that their faults delay no release."""
+        arrays = self._arrays._replace(histories=self._arrays.histories[:, :, : _compute_history_length(fps)])
+        for array in arrays:
+            array[session_id] = array[session_id].copy()
 
     def process_releases(
         self,
@@ -120,6 +125,11 @@ class Head:
         if (session_ids < 0).any() or not self._arrays.sessions["history_length"][session_ids].all():
             raise ValueError(f"session_ids must be of sessions that reset_session has started, got {session_ids}")
         return session_ids
+
+
+def _compute_history_length(fps: float) -> int:
+    lag_frame_count = max(round(LAG_S * fps), min(_MIN_LAG_FRAME_COUNT, int(fps)))
+    return min(max(lag_frame_count, 1), records.MAX_LAG_FRAME_COUNT) + 1
 
 
 def compile_head(spec: ModelSpec) -> None:

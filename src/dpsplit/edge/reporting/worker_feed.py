@@ -63,6 +63,7 @@ class WorkerFeed:
         """The device has given its counting to the session."""
         stream = self._streams[session_id]
         stream.epoch = epoch
+        self._head.allocate_session(session_id, fps=stream.camera.fps)
         self._table.add_stream(session_id, stream)
         self._counter.set_layout(session_id, CameraLayout(), stream.letterbox)
         self._watched.set_watched(session_id, stream.device_id in self._command.watched_device_ids)
