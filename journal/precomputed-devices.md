@@ -89,3 +89,56 @@ What remains is interpreted Python without a peak. Batched noise draws and syste
 **Density has a price when rounds are short.** With 15 s rounds, a process of about 50 devices reached 673 MB, which violates L4. In the demo, processes of 58 devices had a 90th percentile of 41 to 59 ms for the capture's delay, against 11 to 17 ms in those of 13: a saturated scheduler delays the processes that want more than an equal share. So a process gets at most one upload per 3 s until its district has ten processes.
 
 Full devices were not moved to `Ticker`. It shifts its schedule after a stall, which would hide the frames that a slow simulator skips, and `JitterSelector` needs a link process per device. No simulator code duplicates either.
+
+## A shorter frame path
+
+The goal of 0.25 ms is still missed. A frame costs 18% less than at 311fa27.
+
+`benchmarks/simulated_frame_cost.py` runs 190 precomputed devices at 15 frames/s, with a round trip of 30 to 50 ms. The same code took between 0.35 and 0.52 ms within one hour on a shared AMD EPYC virtual machine, so only runs that overlap in time are compared. Bytecode counts come from `sys.settrace` with 8 devices, and repeat within 1%.
+
+| Code | Bytecodes per frame | Python calls | ms per frame | Late results of 54,150 |
+| --- | --- | --- | --- | --- |
+| 311fa27 | 7,221 | 244 | 0.61, 0.61, 0.63 | 1,323, 1,157, 1,631 |
+| All changes below, at the same three times | 5,107 | 153 | 0.48, 0.52, 0.52 | 19, 128, 106 |
+
+| Change, in order | Bytecodes | Time against the step before |
+| --- | --- | --- |
+| Events as structs; a precomputed device answers its ticks without the camera's state machine; inputs are dispatched by type; the reserve is checked twice a second; one call reads a link's faults; digests are truncated by `struct` | 5,463 | 0.51 to 0.44 ms |
+| Actions are dispatched by a table; no controller events; cells without arrays, and a cached dither | 5,296 | Not measured alone |
+| The frame is submitted when its release is due, which saves one timer | 5,107 | 0.35 to 0.35, and 0.39 to 0.38 |
+
+The parts of the first row were not timed separately, because each is below the noise.
+
+**Cache misses limit it, not instructions.** A bytecode takes 2 ns in a tight loop, and about 24 ns of the interpreter's loop here. `perf annotate` puts over 90% of that loop's samples directly after a memory operand, and a quarter on the loads of instance attributes. The link's state machine takes 56 microseconds per frame in a loop, and 100 if the process sleeps for 2 ms after every seven frames. So 29% fewer bytecodes gave 18% less time. None of these attempts on the misses was kept:
+
+| Attempt | Time, against a simultaneous run |
+| --- | --- |
+| Sorting a slot's timers by their callback | 0% |
+| Sorting, and sleeping until the next slot, on a grid of 5, 10 or 20 ms | -3%, -9%, -13%, with more late results |
+| 24 devices at 60 frames/s per process, to shrink the working set | -8% |
+| Huge pages by `MADV_COLLAPSE`; by the system allocator | 0%; +5% |
+| Pinning each process to a core | -4% to -8%, and a collapse when the core was shared |
+| Prefetching a device's 100 objects with `gc.get_referents` | 0% to +6% |
+| Debian's Python, which has profile-guided optimisation | -4% to -6% |
+| An inexact sampler that draws only the decoys' indexes, as a bound | -10%. An exact one would lengthen the mechanism and its proof. The checker rejected the inexact one. |
+
+The garbage collector does not appear in the profile. Of 420 microseconds, `create_release` takes 75, encryption and sending 22, and the canary scan 14. With receiving, records and the event loop, we estimate 200 for the work that any driver would do, so a second driver could hardly reach the goal on this machine.
+
+**The rest of a fleet.** A full device takes 10.8 to 11.1 ms per frame, of which ONNX Runtime has a third and NumPy 30%. So 1,000 full devices need about 160 cores, beside 280 for 39,000 precomputed ones at 0.48 ms. A precomputed device's upload takes about 22 ms in its threads, which is 0.5% of its frames in a round of 600 s. Its download of a 45 KB delta did not show in the profile. It no longer copies its training frames, which took 1.2 MB each.
+
+## The demo on 2 cores
+
+The demo's processes need 80% to 100% of two cores, depending on the hour, so the worst district follows the machine's speed. A precomputed frame at 1 frame/s costs 2 ms, because it brings a heartbeat and about five cold wake-ups. Frames are lost while every device fetches a round and a model, and the one full device loses 30% to 50% of them. Runs in one group were simultaneous, on separate cores.
+
+| Group | Code | Worst district |
+| --- | --- | --- |
+| 1 | The shorter frame path | 98.6%, 97.5%, 98.2% |
+| 2 | No low-priority thread for a precomputed device's model, and a later skip of a delayed frame | 99.1% |
+| 2 | The same, with precomputed processes at a niceness of 3; of 5 | 99.75%; 96.4%. Both lost three times as many frames in the whole run. |
+| 3 | All processes share a 20 ms grid (chosen), which cut the edges' CPU time from 54 to 47 s | 99.4% |
+| 3 | The same in 14 processes; a 30 ms grid in 16 | 99.7%; 99.3% |
+| 4 | The chosen code, while a frame cost a quarter more on that machine | 68%, 87%, 78% |
+| 5 | The chosen code; 311fa27, in the same slow period | 92%, 88%; 70% |
+| 6 | The chosen code; in 13 processes; in 7 | 99.98%; 99.96%; 99.87%. Fewer processes save only 5% of the devices' CPU time. |
+
+A thread of low priority can be preempted while it holds the interpreter's lock, which stalls all devices of its process. Its effect was not measured apart from that of the later skip.
