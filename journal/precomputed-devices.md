@@ -140,5 +140,6 @@ The demo's processes need 80% to 100% of two cores, depending on the hour, so th
 | 4 | The chosen code, while a frame cost a quarter more on that machine | 68%, 87%, 78% |
 | 5 | The chosen code; 311fa27, in the same slow period | 92%, 88%; 70% |
 | 6 | The chosen code; in 13 processes; in 7 | 99.98%; 99.96%; 99.87%. Fewer processes save only 5% of the devices' CPU time. |
+| 7 | The chosen code, at a load of 40 | 90%, 93%, 93%. Each also missed L2 and L3. |
 
 A thread of low priority can be preempted while it holds the interpreter's lock, which stalls all devices of its process. Its effect was not measured apart from that of the later skip.
