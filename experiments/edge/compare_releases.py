@@ -1,11 +1,13 @@
 """The held capacity of one server, in any release's checkout: `python compare_releases.py edge|mosec [TRAFFIC]`.
 
-It runs the functions of that checkout's `benchmarks/edge_capacity.py` on three servers at a time, so that a comparison
-takes minutes. It needs six cores. Releases before 0.2 have one kind of traffic.
+It runs the functions of that checkout's `benchmarks/edge_capacity.py`, with the server on the first core that this
+process may use, and the generators on the others. Releases before 0.2 have one kind of traffic.
 """
 
+import argparse
 import asyncio
 import contextlib
+import inspect
 import json
 import os
 import sys
@@ -16,66 +18,69 @@ sys.path.insert(0, str(Path("benchmarks").resolve()))
 
 from edge_load import dpsplit_edge, generator, search, workload
 
-MOSEC_SETTINGS = ((64, 5), (128, 10), (192, 10))
-HELD_FRACTIONS = ((0.98, 0.91, 0.84), (0.77, 0.68, 0.55))
+MOSEC_SETTINGS = ((32, 3), (128, 10), (256, 20))
+HELD_FRACTIONS = (0.94, 0.85, 0.72, 0.55)
 TRIALS = []
 
 
 class Tester(search.Tester):
-    async def measure_rate(self, name, connect, frames_per_s):
+    async def measure_rate(self, name, connect, frames_per_s, **options):
         """Wrong replies are counted in the result, and do not end the run."""
-        options = {"frames_per_s": frames_per_s, "duration_s": self.duration_s, "cores": self.generator_cores}
+        options |= {"frames_per_s": frames_per_s, "duration_s": self.duration_s, "cores": self.generator_cores}
         TRIALS.append(trial := await asyncio.to_thread(generator.run_trial, connect, self.workload, **options))
+        print(name, trial, file=sys.stderr)
         return trial
 
 
-async def start_servers(stack, server_name, cores, settings):
-    if server_name == "mosec":
-        from edge_load.mosec_server import serve_mosec
+@contextlib.asynccontextmanager
+async def serve_core(core, mosec_setting):
+    """Run mosec, or without a setting an edge."""
+    serve_edge = getattr(dpsplit_edge, "serve_edge", lambda path, group: dpsplit_edge.serve_edges(path, [group]))
+    with tempfile.TemporaryDirectory() as directory:
+        if mosec_setting:
+            from edge_load.mosec_server import serve_mosec
 
-        servers = [serve_mosec([core], *setting) for core, setting in zip(cores, settings, strict=True)]
-    else:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        serve_edge = getattr(dpsplit_edge, "serve_edge", lambda path, group: dpsplit_edge.serve_edges(path, [group]))
-        servers = [serve_edge(directory / str(core), [core]) for core in cores]
-    return await asyncio.gather(*map(stack.enter_async_context, servers))
+            server = serve_mosec([core], *mosec_setting)
+        else:
+            server = serve_edge(Path(directory) / "deployment", [core])
+        async with server as connect:
+            yield connect
 
 
-async def measure_server(server_name, traffic):
-    cores, releases = sorted(os.sched_getaffinity(0)), workload.build_workload(*traffic)
-    os.sched_setaffinity(0, cores[3:])
+async def measure_server(name, traffic, hold_s):
+    (core, *generator_cores), releases = sorted(os.sched_getaffinity(0)), workload.build_workload(*traffic)
+    os.sched_setaffinity(0, generator_cores)
     roofline = workload.measure_inference_rate(releases, **({} if traffic else {"duration_s": 1}))
-    result = {"server": server_name, "traffic": traffic, "roofline": round(roofline), "trials": [], "held": 0}
-
-    async def run_trials(duration_s, rates):
-        jobs = zip(cores[3:], connectors, rates, strict=False)
-        return await asyncio.gather(
-            *(Tester(releases, [core], duration_s).measure_rate(server_name, *job) for core, *job in jobs)
-        )
-
-    async with contextlib.AsyncExitStack() as stack:
-        connectors = await start_servers(stack, server_name, cores[:3], MOSEC_SETTINGS)
-        result["short"] = capacities = await asyncio.gather(
-            *(
-                Tester(releases, [core], 3).search_capacity(
-                    server_name, connect, low=0.15 * roofline, high=roofline, step_count=5
-                )
-                for core, connect in zip(cores[3:], connectors, strict=False)
+    result = {"server": name, "traffic": traffic, "roofline": round(roofline), "trials": [], "held": 0}
+    capacities, is_mosec = {}, name == "mosec"
+    for setting in MOSEC_SETTINGS if is_mosec else [None]:
+        async with serve_core(core, setting) as connect:
+            capacities[setting] = await Tester(releases, generator_cores, 3).search_capacity(
+                name, connect, low=0, high=roofline / 3 if is_mosec else roofline, step_count=5 if is_mosec else 6
             )
-        )
-    capacity, setting = max(zip(capacities, MOSEC_SETTINGS, strict=True))
-    async with contextlib.AsyncExitStack() as stack:
-        connectors = await start_servers(stack, server_name, cores[:3], [setting] * 3)
-        for fractions in HELD_FRACTIONS:
-            trials = await run_trials(60, [fraction * capacity for fraction in fractions])
-            result["trials"] += [(trial.offered_frames_per_s, trial.on_time_fraction) for trial in trials]
-            if held_rates := [rate for rate, fraction in result["trials"] if fraction >= search.MIN_ON_TIME_FRACTION]:
-                result["held"] = max(held_rates)
+    setting, tester = max(capacities, key=capacities.get), Tester(releases, generator_cores, hold_s)
+    result["short"] = capacities[setting]
+    async with serve_core(core, setting) as connect:
+        for fraction in HELD_FRACTIONS if result["short"] else ():
+            trial = await tester.measure_rate(name, connect, fraction * result["short"])
+            result["trials"].append((trial.offered_frames_per_s, trial.on_time_fraction))
+            if trial.on_time_fraction >= search.MIN_ON_TIME_FRACTION:
+                result["held"] = trial.offered_frames_per_s
                 break
-        if server_name == "edge" and result["held"]:
-            result["overload"] = [trial.on_time_frames_per_s for trial in await run_trials(5, [2 * result["held"]] * 3)]
+        if result["held"] and not is_mosec:
+            options = (
+                {"has_backoff": True} if "has_backoff" in inspect.signature(generator.run_trial).parameters else {}
+            )
+            result["overload"] = (
+                await tester.measure_rate(name, connect, 2 * result["held"], **options)
+            ).on_time_frames_per_s
     return result | {"wrong_reply_count": sum(trial.wrong_reply_count for trial in TRIALS)}
 
 
 if __name__ == "__main__":
-    print(json.dumps(asyncio.run(measure_server(sys.argv[1], sys.argv[2:]))))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("server", choices=["edge", "mosec"])
+    parser.add_argument("traffic", nargs="*")
+    parser.add_argument("--hold-s", type=float, default=60)
+    arguments = parser.parse_args()
+    print(json.dumps(asyncio.run(measure_server(arguments.server, arguments.traffic, arguments.hold_s))))
