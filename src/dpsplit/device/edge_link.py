@@ -248,6 +248,8 @@ class EdgeLink:
         else:
             await self._refresh_listings()
             spare_rates = {listing.name: listing.spare_frame_rate for listing in self._listings}
+            # If no accountant has answered, any edge may have spare capacity. A full one refuses a new session.
+            spare_rates = spare_rates or {item.name: 1 for item in self._list_candidates()}
             # Another worker of the current edge may have spare capacity too.
             edges = [item for item in (*self._list_candidates(), edge) if item and spare_rates.get(item.name)]
             edges.sort(key=lambda item: random.expovariate(spare_rates[item.name]))  # a weighted shuffle
