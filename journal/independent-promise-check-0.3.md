@@ -192,7 +192,8 @@ one session found a second crossing on another track, which F2 leaves to trackin
 | Are the changed tests as strict? | Reading | Those in `tests/edge` are additions. `test_trainer.py` requires more of the first round. `test_simulated_camera.py` is weaker: it allows a frame 40 ms early, which is the design, and a whole period early after a skip. |
 
 These findings were open at a74efbb. Findings 11, 13 and 14 were fixed afterwards, the first by keeping 2 s of another service's watched
-frames. Finding 12 is now part of the documented bound.
+frames. Finding 12 was fixed last: a renewal subtracts the unsent ticks, and this check's B6 lost its extra second. Subtraction alone
+would make a source below about 1 frame/s renew in a loop, since those ticks use up its grant, so such a source waits for them to leave.
 
 | | Fault | Evidence | Proposed fix |
 | --- | --- | --- | --- |

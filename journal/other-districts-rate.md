@@ -148,7 +148,7 @@ Sixteen schedules ran at 5247845 on 8 cores each, most of them chosen for earlie
 
 The "after" runs also had the shipped ticker ([simulator-overload.md](simulator-overload.md#the-shipped-ticker)) and other rows' changes, so no change was measured alone.
 
-- **L2 does not count a device that never loads a version, in a run with faults.** Seed 0 met L2 with 5.9 s although a whole district lacked version 4. Moving a quarter of the devices at a time then gave 15.2 s, and 20.3 s in seed 83, because each step of moves takes seconds.
+- **L2 did not count a device that never loads a version, in a run with faults.** It [now does](#seed-83-and-devices-that-never-load-a-version). Seed 0 met L2 with 5.9 s although a whole district lacked version 4. Moving a quarter of the devices at a time then gave 15.2 s, and 20.3 s in seed 83, because each step of moves takes seconds.
 - The hedge made no difference in seeds 3 and 27 (8.0 s against 8.3 s, and 4.7 s against 4.9 s). Hedged attempts may share the caller's own slow link, so each gets the sum of their timeouts.
 - The hedge's "after" run shared its cores with a test suite, and missed F1 with 537 of 553 frames. That miss was not diagnosed.
 - The misses of seeds 435, 443 and 452 did not recur on the unchanged code, which gave 99.9%, 99.3% and 99.9%. That code met L3 in 15 of the 16 schedules. The rule for frames in flight and the load on the machine's other cores may therefore explain much of the earlier 37 of 50.
@@ -163,3 +163,36 @@ With those changes, seeds 500 to 549 ran once each, two at a time on 8 cores eac
 | L3 | 50 | 97.0%, 99.3%, 99.6% |
 
 A separate pass over the histories looked for the devices that L2 omits. Every device without a fault of its own loaded every version that was committed in the first 40 s, or a later one, within 10 s.
+
+## Seed 83, and devices that never load a version
+
+L2 now counts every device: from the commit, or from 10 s after its own fault, until it holds that version or a later one, or the run ends. One overloaded demo, whose first version was approved only after the run, went from "met, 0 s" to 58 s.
+
+In seed 83, edge 0 gets a slow link at 30 s and cannot fetch version 3. Its 118 devices are asked to move at about 36.5 s, just as edge 1's worker is paused. Listing the last devices' calls gave three delays.
+
+| Delay | Change |
+| --- | --- |
+| A device whose new edge failed went back to its outdated home edge, and had to be moved again: 2.5 s. | An edge that asked for a move is the last candidate for a standby or a failover. |
+| It then waited up to 2 s before the download. | The wait is a tenth of a round instead of a fifth. Rounds of 10 minutes keep 60 s. |
+| On busy cores, the district's calls for the list of edges timed out, and a device without a list stayed for another 3 s. | Without a list, it tries the configured edges. |
+
+Every run had 7 cores of a machine with a load average of 25 to 67, where the scenario needs 8. The slow link starts 40 ms after round 2 closes, so that round often aborts, and the version in question does not exist. Such runs meet L2 and say nothing.
+
+| Code | Propagation of that version | Runs without it |
+| --- | --- | --- |
+| Before | 10.9, 11.7, 11.6 s | 0 |
+| Before, with the approver at niceness 5 or 0 instead of 12 | 7.7, 11.6 s | 2 |
+| The first two changes | 8.9, 8.7, 6.4 s | 1 |
+| The first two changes, with the approver at niceness 5 | 12.9, 13.5 s | 1 |
+| All three changes | 6.3 s | 4 |
+
+The first two changes were not measured apart, and the versions were not run alternately. The third came from the runs with 12.9 and 13.5 s. It addresses the first of them; in the second, edge 2 had no spare capacity while edge 1 was paused, so no device could move. **That miss can recur.** Downloading from another edge without moving would remove it, and is untried.
+
+**The approver starves on saturated cores.** Three demos each on 2 busy cores gave L2 26.7, 27.7 and 47.6 s at niceness 12, against 18.3, 17.5 and 28.6 s at 5, and 14.0, 16.3 and 22.3 s at 0; the limit is 35 s. It stays at 12, because at 5 three of five random schedules missed L3, and load could not be ruled out or confirmed as the cause.
+
+## The demo's miss of F1
+
+Six demos on 2 busy cores each all missed F1, with 96.9 to 99.9%. The lost releases of three were listed beside their transmissions.
+
+- **The check was wrong.** It expected every release with a successful reply. In two runs, all 11 lost ones were hedges that the standby had served and the owning edge had refused as late. A standby counts nothing, by design, and F1 is a promise about the owning edge. The check now takes only that edge's replies, and nine later demos gave 100%.
+- **One loss was real.** In the third run, the feed service answered no query for 7.8 s. An edge's `report_liveness` timed out, so it dropped the watched frames of that call and stopped forwarding until the next answer. That run keeps its miss, with 97.4%. Counts take another path, and F2 held.
