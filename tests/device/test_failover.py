@@ -104,3 +104,16 @@ def test_equally_slow_standby_does_not_take_over():
     edges = TwoEdges(0.06)
     edges.run_frames(30 * FPS, lambda _, time_s: get_throttled_delay_s(time_s))
     assert edges.count_lost_frames() > FPS and not edges.takeover_times_s
+
+
+def test_few_devices_move_between_edges_that_miss_deadlines_independently():
+    def has_takeover(seed):
+        def get_delay_s(session_number, time_s):
+            is_stalled = random.Random(f"{seed}/{session_number}/{time_s // 0.14}").random() < 0.3
+            return 0.2 if is_stalled else 0.04
+
+        edges = TwoEdges(0.04)
+        edges.run_frames(15 * FPS, get_delay_s)
+        return bool(edges.takeover_times_s)
+
+    assert sum(map(has_takeover, range(40))) < 14

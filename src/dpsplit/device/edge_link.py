@@ -186,7 +186,8 @@ class EdgeLink:
         if edge == self._home_edge != self.edge:
             is_repeated = time.monotonic() < self._return_at_s + _MAX_ABSENCE_S
             self._absence_s = min(2 * self._absence_s, _MAX_ABSENCE_S) if is_repeated else _MIN_ABSENCE_S
-            self._return_at_s = time.monotonic() + self._absence_s
+            # A district that left together must not return together: each device costs its edge a handshake.
+            self._return_at_s = time.monotonic() + self._absence_s * random.uniform(1, 2)
 
     async def _maintain_standby(self) -> None:
         delay_s = STANDBY_DELAY_S

@@ -28,9 +28,11 @@ MAX_TRANSMISSION_COUNT = 3
 _FIRST_PROBE_S, _PROBE_INTERVAL_S, _MIN_PROBE_COUNT = 0.15, 0.075, 2
 # Each release earns this fraction of a hedge. Comparisons leave some hedges for a dead edge.
 HEDGE_FRACTION, MAX_HEDGE_COUNT, _RESERVED_HEDGE_COUNT = 0.005, 40, 8
-# Releases are hedged for comparison while the primary misses this fraction of the deadlines. The standby takes over
-# once it has answered `_MIN_ADVANTAGE_COUNT` more of them on time.
-_MIN_MISSED_FRACTION, _MISS_SMOOTHING_FACTOR, _MIN_ADVANTAGE_COUNT = 0.05, 1 / 32, 3
+# Releases are hedged for comparison while the primary misses this fraction of the deadlines.
+_MIN_MISSED_FRACTION, _MISS_SMOOTHING_FACTOR = 0.05, 1 / 32
+# The standby gains a point for each deadline that only it meets, and takes over at `_TAKEOVER_SCORE`. Its own misses
+# weigh more, or chance would move the devices of equally loaded edges, whose handshakes then sustain the overload.
+_TAKEOVER_SCORE, _MISS_SCORE, _MIN_SCORE = 6, -3, -12
 _MAX_OVERDUE_S = 0.12
 _MAX_SENT_COUNT = 16
 _MIN_RETRY_MARGIN_S = 0.02
@@ -57,7 +59,7 @@ class SessionPair:
         self._sent: dict[int, _SentRelease] = {}  # by sequence
         self._response_time_s, self._response_deviation_s, self.round_trip_s = 0.05, 0.01, 0.0
         self._hedge_credit: float = MAX_HEDGE_COUNT
-        self._missed_fraction, self._advantage_count = 0.0, 0
+        self._missed_fraction, self._standby_score = 0.0, 0
         # Since the first release that the primary has not answered.
         self._silent_since_s = self._probe_at_s = self._standby_reply_s = math.inf
         self._probe_count = 0
@@ -75,7 +77,7 @@ class SessionPair:
     def open_session(self, number: int, now_s: float, *, is_standby: bool) -> None:
         session = EdgeSession(number, self._budget, self._actions)
         if is_standby:
-            self._standby, self._advantage_count = session, 0
+            self._standby, self._standby_score = session, 0
             session.check_heartbeat(now_s, has_standby=True)
         else:
             self._replace_primary(session, now_s)
@@ -181,7 +183,7 @@ class SessionPair:
 
     def _replace_primary(self, session: EdgeSession, now_s: float) -> None:
         self.primary, self._epoch = session, self._epoch + 1
-        self._missed_fraction, self._advantage_count = 0.0, 0
+        self._missed_fraction, self._standby_score = 0.0, 0
         self._end_silence()
         session.start_epoch(self._epoch, now_s)
         for sent in self._sent.values():
@@ -220,13 +222,13 @@ class SessionPair:
                 sent.is_scored, is_on_time = True, sent.is_on_time.get(sent.sessions[0], False)
                 self._missed_fraction += _MISS_SMOOTHING_FACTOR * ((not is_on_time) - self._missed_fraction)
                 if self._standby and self._standby in sent.sessions:
-                    advantage = sent.is_on_time.get(self._standby, False) - is_on_time
-                    self._advantage_count = max(0, self._advantage_count + advantage)
+                    score = int(not is_on_time) if sent.is_on_time.get(self._standby) else _MISS_SCORE
+                    self._standby_score = max(self._standby_score + score, _MIN_SCORE)
                 elif self._missed_fraction < _MIN_MISSED_FRACTION / 2:
-                    self._advantage_count = 0
+                    self._standby_score = 0
             if sent.is_on_time or len(self._sent) > _MAX_SENT_COUNT:
                 del self._sent[sequence]
-        if self._advantage_count >= _MIN_ADVANTAGE_COUNT:
+        if self._standby_score >= _TAKEOVER_SCORE:
             self._promote_standby("it misses deadlines that the standby meets", now_s)
 
     def _record_response_time(self, response_time_s: float, header: ReplyHeader) -> None:
