@@ -234,6 +234,27 @@ async def test_large_change_of_the_coefficients_is_not_signed_although_it_passes
     assert "above 500" in (await approver.approve_version(0, inspector)).describe_outcome()
 
 
+async def test_large_change_of_the_coefficients_is_not_signed_in_several_steps(cluster):
+    approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_model=lambda model: None)
+    direction = TRAINED.get_trainable_vector() / np.linalg.norm(TRAINED.get_trainable_vector())
+
+    async def judge_norm(norm, *, is_own_file=False, max_norm=None):
+        model = PACKAGED.replace_trainable_vector(norm * direction)
+        await cluster.registry.commit_model(content=model.content)
+        expected_model = model if is_own_file else None
+        verdict = await approver.approve_version(0, inspector, max_norm=max_norm, expected_model=expected_model)
+        return verdict.describe_outcome()
+
+    assert "is approved" in await judge_norm(450)
+    assert "a norm of 900" in await judge_norm(900)
+    assert "a norm of 650" in await judge_norm(650, max_norm=250)
+    assert "is approved" in await judge_norm(900, is_own_file=True)
+    assert "is approved" in await judge_norm(1350)
+    assert "a norm of 900" in await judge_norm(1800)
+    assert "is approved" in await judge_norm(100)  # a rollback
+
+
 async def test_import_signs_no_model_that_the_coordinator_has_substituted(cluster, tmp_path, monkeypatch):
     write_configuration(cluster, tmp_path)
     substitution = {"content": build_trained_model(1, 1e-5).content}

@@ -39,6 +39,7 @@ class ApproverState(Struct):
     serial: int = 0
     reference_content: bytes = b""
     base_digests: frozenset[bytes] = frozenset()  # of the base model of each model that a person approved
+    origin_content: bytes = b""  # the last model that a person supplied as a file, and that was approved
     format_version: Literal[1] = 1
 
 
@@ -69,7 +70,7 @@ class Verdict(NamedTuple):
 def read_state(key_directory: Path) -> ApproverState:
     path = key_directory / STATE_FILE_NAME
     try:
-        return decode_message(read_bounded_file(path, 2 * MAX_MODEL_BYTES), ApproverState)
+        return decode_message(read_bounded_file(path, 3 * MAX_MODEL_BYTES), ApproverState)
     except FileNotFoundError:
         return ApproverState()
     except (OSError, ValueError, InvalidInputError) as error:
@@ -78,7 +79,11 @@ def read_state(key_directory: Path) -> ApproverState:
 
 def load_reference_model(configuration: Configuration, key_directory: Path) -> Model:
     """Return the last model that a person approved here, or else the installed one. No server has a part in it."""
-    if content := read_state(key_directory).reference_content:
+    return _parse_or_load_installed_model(read_state(key_directory).reference_content, configuration)
+
+
+def _parse_or_load_installed_model(content: bytes, configuration: Configuration) -> Model:
+    if content:
         return parse_model(content)
     if configuration.model.path and (model := load_model(configuration.model.path)).format_version == FORMAT_VERSION:
         return model
@@ -96,13 +101,16 @@ def list_unattended_faults(model: Model, reference: Model, max_norm: float) -> l
     return []
 
 
-def find_untrusted_change(model: Model, reference: Model, base_digests: frozenset[bytes]) -> str | None:
-    """Return why not even a person may take `model` from a server: no measurement finds a backdoor."""
-    base = model.build_base_model()
-    origin = reference if base == reference.build_base_model() else base
-    if origin is base and base.digest not in base_digests | {load_packaged_model().digest}:
+def find_untrusted_change(model: Model, state: ApproverState, configuration: Configuration) -> str | None:
+    """Return why not even a person may take `model` from a server: no measurement finds a backdoor.
+
+    The norm counts from weights that no server has supplied. From the reference, several approvals would add up.
+    """
+    base, origin = model.build_base_model(), _parse_or_load_installed_model(state.origin_content, configuration)
+    origins = [base, origin] if base == origin.build_base_model() else [base]
+    if origin not in origins and base.digest not in state.base_digests | {load_packaged_model().digest}:
         return "its base weights are new to this key"
-    norm = float(np.linalg.norm(model.get_trainable_vector() - origin.get_trainable_vector()))
+    norm = min(float(np.linalg.norm(model.get_trainable_vector() - each.get_trainable_vector())) for each in origins)
     return f"it has moved by a norm of {norm:.0f}, above {_MAX_ATTENDED_NORM:g}" if norm > _MAX_ATTENDED_NORM else None
 
 
@@ -136,11 +144,12 @@ class Approver:
             return Verdict(statement.version, 0, faults)
         if expected_model not in (None, model):
             return Verdict(statement.version, 0, ["it is not the given model"])
-        base_digests = read_state(self._key_directory).base_digests
-        if expected_model is None and (cause := find_untrusted_change(model, reference, base_digests)):
+        state = read_state(self._key_directory)
+        if expected_model is None and (cause := find_untrusted_change(model, state, self._runtime.configuration)):
             return Verdict(statement.version, 0, [f"{cause}; if you trust its source, pass its file with --model"])
         faults = inspector.list_faults(model, reference)
-        serial = 0 if faults else await self._publish_approval(statement, model if max_norm is None else None)
+        new_reference = model if max_norm is None else None
+        serial = 0 if faults else await self._publish_approval(statement, new_reference, expected_model)
         return Verdict(statement.version, serial, faults, tuple(map(inspector.measure_model, (reference, model))))
 
     async def watch_versions(self, inspector: Inspector, max_norm: float) -> AsyncIterator[Verdict | DpsplitError]:
@@ -176,7 +185,9 @@ class Approver:
         await poll_servers(self._runtime, self._runtime.fleet.get_endpoints(Role.COORDINATOR))
         return serving, serial
 
-    async def _publish_approval(self, statement: ModelVersion, new_reference: Model | None) -> int:
+    async def _publish_approval(
+        self, statement: ModelVersion, new_reference: Model | None, origin: Model | None
+    ) -> int:
         """A serial number is stored before its signature exists, so that none is used twice."""
         serving, serial = await self._read_serving_version()
         if statement.version < serving.version:
@@ -191,6 +202,8 @@ class Approver:
             if new_reference:
                 state.reference_content = new_reference.content
                 state.base_digests |= {new_reference.build_base_model().digest}
+            if origin:
+                state.origin_content = origin.content
             write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
         graph_digest = compute_graph_digest(self._runtime.configuration.model.graph_directory)
         approval = sign_approval(Approval(state.serial, statement.digest, graph_digest), self._key)
