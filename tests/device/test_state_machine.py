@@ -3,6 +3,7 @@
 import collections
 import itertools
 import math
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ from dpsplit.device.budget import FIRST_GRANT_S, STEADY_AGE_S
 from dpsplit.device.edge_session import MAX_UNSERVED_S
 from dpsplit.device.events import ReleaseCreated, StatusObserved
 from dpsplit.device.frames import Reason
+from dpsplit.device.link_process import _LinkProcess
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.session_pair import MAX_TRANSMISSION_COUNT
 from dpsplit.device.state_machine import DeviceStateMachine
@@ -46,7 +48,9 @@ def describe_public_part(action):
     if isinstance(action, transitions.SendDatagram):
         header, body = parse_datagram(action)
         return header, len(body) if header.kind == Kind.RELEASE else body
-    return type(action) if isinstance(action, transitions.DeliverResult | Event) else action
+    if isinstance(action, transitions.DeliverResult):  # the link process waits for the last served release's frame
+        return action.tick_number, action.is_served and (action.incarnation, action.sequence)
+    return type(action) if isinstance(action, Event) else action
 
 
 class World:
@@ -312,6 +316,18 @@ def test_missed_tick_sends_a_charged_release_of_decoys_on_time_and_gives_a_local
     assert world.releases[header.sequence].clean_cells is None
     world.answer_request(world.requests[-1])
     assert world.outcomes[-1].reason == Reason.DEVICE_OVERLOADED
+
+
+@pytest.mark.parametrize("is_encoded", [False, True])
+def test_wait_for_the_feed_at_the_end_of_a_run_shows_no_missed_tick(is_encoded):
+    world = World().go_online()
+    world.run_frames(3)
+    world.run_frames(1, is_encoded=is_encoded)
+    world.run_frames(3, status=Status.DEADLINE)
+    link = mock.Mock()
+    for outcome in world.outcomes:
+        _LinkProcess._send_message(link, outcome)
+    assert link._last_served_release == (1, 4)
 
 
 def test_status_is_read_only_after_its_release_has_left():

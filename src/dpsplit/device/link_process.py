@@ -159,7 +159,7 @@ class _LinkProcess:
             self._has_outcome.set()
             if message.reports_miss:
                 self._ticker.observe_reported_miss(message.tick_number)
-            if message.reason is None and message.sequence is not None:
+            if message.is_served and message.sequence is not None:
                 self._last_served_release = message.incarnation, message.sequence
 
     def _collect_answers(self, due_at_s: float) -> None:

@@ -128,7 +128,9 @@ class OffloadQueue:
             sequence = tick.header.sequence if tick.header and tick.release else None
             reason, reply = (Reason.DEVICE_OVERLOADED, None) if tick.is_missed else (tick.reason, tick.reply)
             cost, reports_miss = (tick.release.cost, tick.release.reports_miss) if tick.release else (0, False)
-            version = tick.model.version
+            version, is_served = tick.model.version, tick.reason is None
             self._actions.append(
-                DeliverResult(tick.number, reason, reply, tick.incarnation, sequence, version, cost, reports_miss)
+                DeliverResult(
+                    tick.number, reason, reply, tick.incarnation, sequence, version, cost, reports_miss, is_served
+                )
             )

@@ -107,6 +107,7 @@ class DeliverResult(Command, frozen=True):
     model_version: int | None
     cost: int = 0
     reports_miss: bool = False  # that of the `Release`, which is noised, unlike `reason`
+    is_served: bool = False  # the edge has replied in time; unlike `reason` and `reply`, it shows no missed tick
 
 
 class SendDatagram(Command, frozen=True):
