@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from dpsplit.device.offload_queue import OffloadQueue
+from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.datagram_channel import DatagramChannel
 from dpsplit.transport.rpc_client import RpcClient
@@ -34,4 +35,10 @@ DatagramChannel.send_message, RpcClient.call_identified_method = send_message, c
 if os.environ.get("HOSTILE_REPLIES"):
     OffloadQueue.receive_reply = lambda queue, header, body, now_s: _receive_reply(
         queue, header, os.urandom(os.urandom(1)[0] * 2), now_s
+    )
+if os.environ.get("CAPTURE_REPLIES"):
+    _receive_datagram = DeviceStateMachine._receive_datagram
+    DeviceStateMachine._receive_datagram = lambda machine, datagram: (
+        _receive_datagram(machine, datagram),
+        append_record("reply", datagram.plaintext),
     )
