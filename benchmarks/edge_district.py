@@ -149,6 +149,10 @@ class District:
         }
         print(json.dumps(self.phases[name]), file=sys.stderr)
 
+    async def close_clients(self) -> None:
+        await self._operator.client.close()
+        await self._coordinator.client.close()
+
     async def _run_devices(self, run_device) -> None:
         devices = iter(self._devices)
 
@@ -171,7 +175,7 @@ async def measure_district(arguments: argparse.Namespace, workload: Workload, di
         return asyncio.create_task(asyncio.to_thread(run_trial, connector, workload, **options))
 
     async with serve_edges(directory, [edge_cores], has_control_core=True, has_feed=True) as connector:
-        district = District(connector, arguments.caller_count)
+        district = District(connector, min(arguments.caller_count, arguments.camera_count))
         total_count = arguments.camera_count + arguments.guest_count
         await district.enroll_cameras(total_count)
         watcher = asyncio.create_task(district.watch_cameras(arguments.watched_count))
@@ -190,6 +194,7 @@ async def measure_district(arguments: argparse.Namespace, workload: Workload, di
         watcher.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await watcher
+        await district.close_clients()
         own_trial, guest_trial = map(dataclasses.asdict, await asyncio.gather(*loads))
     return {"phases": district.phases, "district": own_trial, "guests": guest_trial}
 
