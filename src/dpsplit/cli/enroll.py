@@ -121,7 +121,7 @@ def sign_requests(
             runtime, lambda client: client.enroll_devices(enrollments, replace_keys=is_replacement, reason=reason)
         )
         if not is_replacement:
-            _print_caps([enrollments[device_id].plan for device_id in changed_ids])
+            _print_cap(runtime, [enrollments[device_id].plan for device_id in changed_ids])
     elif csv_path or is_replacement or options != BudgetOptions():
         raise InvalidInputError(f"--csv, --replace and budget options apply to devices, but --role is {role}")
     else:
@@ -147,12 +147,16 @@ def _confirm_replacements(
         confirm_changes(summary, changes, is_confirmed=is_confirmed)
 
 
-def _print_caps(plans: "list[BudgetPlan]") -> None:
+def _print_cap(runtime: OperatorRuntime, plans: "list[BudgetPlan]") -> None:
     """A profile's name stood for another guarantee in earlier releases, so an enrolment states the present one."""
     from dpsplit.privacy.profiles import PROFILE_EPSILONS
 
-    for name in sorted({plan.usage.profile for plan in plans if plan.usage}):
+    name = runtime.configuration.privacy.profile
+    if plans:
         print_note(f"profile {name}: a release has at most epsilon {PROFILE_EPSILONS[name]}, faces included")
+    for other_name in sorted({plan.usage.profile for plan in plans if plan.usage} - {name}):
+        step = f'set privacy.profile = "{other_name}" in the device\'s dpsplit.toml'
+        print_note(f"profile {other_name} only sizes a budget; for epsilon {PROFILE_EPSILONS[other_name]}, {step}")
 
 
 @app.command("install")
@@ -184,7 +188,7 @@ def enroll_devices_locally(
 
     plans = build_plans(runtime.configuration, select_devices(device_ids, csv_path, options))
     changed_ids = run_calls(runtime, enroll_local_devices(runtime, authority, plans, reason=reason))
-    _print_caps([plans[device_id] for device_id in changed_ids])
+    _print_cap(runtime, [plans[device_id] for device_id in changed_ids])
     return describe_changes("enrolled", changed_ids, len(plans))
 
 
