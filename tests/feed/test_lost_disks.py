@@ -310,7 +310,7 @@ async def test_one_backup_restores_counts_and_lines_after_every_disk_is_lost(tmp
             await room.start_server()
         await room.run_command("restore", "all.backup")
         await room.launcher.start_servers(room.configuration, lambda role, _: role in roles[: 4 - is_service_running])
-        await room.run_command("feed", "restore", "all.backup")
+        assert await room.run_command("feed", "restore", "all.backup", "--json") == {"merged_into": "feed"}
         assert await room.count_crossings() == 1 and await list_accountant_restarts(room) == restarts
         assert await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest()) == {"camera": LAYOUT}
         with pytest.raises(Exception, match="has expired"):

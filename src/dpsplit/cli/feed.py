@@ -44,9 +44,10 @@ def restore_database(path: FileArgument, runtime: OperatorRuntime, name: ServerN
         from dpsplit.administration.backup_file import restore_counts
 
         name = run_calls(runtime, restore_counts(runtime, path))
-    else:
-        restore_backup(_get_database_path(runtime.configuration, name), path)
-    return _describe_paths(_get_database_path(runtime.configuration, name))
+        return Result({"merged_into": name}, f"merged the counts into those of {name}")
+    database_path = _get_database_path(runtime.configuration, name)
+    restore_backup(database_path, path)
+    return _describe_paths(database_path)
 
 
 def _get_database_path(configuration: ConfigurationGroup, name: str | None) -> Path:
