@@ -19,7 +19,7 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError
 
 def calibrate_camera(
     source_text: SourceArgument,
-    output_path: Annotated[Path, typer.Option("--output")] = Path("calibration.toml"),
+    output_path: Annotated[Path, typer.Option("--output", dir_okay=False)] = Path("calibration.toml"),
     masks: Annotated[
         list[str] | None,
         typer.Option("--mask", metavar="X,Y,WIDTH,HEIGHT", help="No layer reads this rectangle. Repeatable."),

@@ -38,7 +38,7 @@ def print_counts(
     since: Annotated[str | None, typer.Option(help=f"{_TIME_HELP} By default, the start of the day.")] = None,
     until: Annotated[str | None, typer.Option(help="As --since. By default, now.")] = None,
     interval: Annotated[str, typer.Option(help="The length of a row's interval, such as 1m, 1h or 1d.")] = "15m",
-    csv_path: Annotated[Path | None, typer.Option("--csv", help="Write the rows to this file.")] = None,
+    csv_path: Annotated[Path | None, typer.Option("--csv", dir_okay=False, help="Write the rows to this file.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Print stored line crossings and zone occupancy. Time without a feed is missing, never zero."""

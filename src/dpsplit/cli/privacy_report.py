@@ -20,7 +20,7 @@ _LINE_WIDTH = 100
 def create_privacy_report(
     runtime: OperatorRuntime,
     output_path: Annotated[
-        Path | None, typer.Option("--output", help="Write a printable HTML report to this file.")
+        Path | None, typer.Option("--output", dir_okay=False, help="Write a printable HTML report to this file.")
     ] = None,
 ) -> Result:
     """Print what is claimed, the guarantee of each camera, the spend and the log of operator actions."""
