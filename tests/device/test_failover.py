@@ -24,7 +24,7 @@ class TwoEdges:
         self._request_count = 0
         self.run_frames(2 * FPS, lambda *_: round_trip_s)
         self.world.requests, self._request_count, self._outcome_count = [], 0, len(self.world.outcomes)
-        self.start_s, self.takeover_times_s = self.world.now_s, []
+        self.start_s, self.takeover_times_s, self.move_times_s = self.world.now_s, [], []
 
     def run_frames(self, count, get_delay_s):
         world = self.world
@@ -42,6 +42,8 @@ class TwoEdges:
                 world.answer_request(heapq.heappop(self._replies)[2])
             if world.list_actions(transitions.PromoteStandby):
                 self.takeover_times_s.append(world.now_s - self.start_s)
+            if world.list_actions(transitions.LeaveEdge):
+                self.move_times_s.append(world.now_s - self.start_s)
             world.actions.clear()
 
     def count_lost_frames(self):
@@ -85,7 +87,7 @@ def test_pause_of_the_device_causes_no_takeover():
 def test_lossy_link_causes_no_takeover_and_little_standby_traffic(loss_fraction):
     edges, generator = TwoEdges(0.04), random.Random(0)
     edges.run_frames(60 * FPS, lambda *_: math.inf if generator.random() < loss_fraction else 0.04)
-    assert not edges.takeover_times_s
+    assert not edges.takeover_times_s and not edges.move_times_s
     assert edges.measure_standby_share() < 0.01
 
 
@@ -117,3 +119,17 @@ def test_few_devices_move_between_edges_that_miss_deadlines_independently():
         return bool(edges.takeover_times_s)
 
     assert sum(map(has_takeover, range(40))) < 14
+
+
+def test_device_without_hedges_asks_ever_less_often_to_leave_a_slow_edge():
+    """The standby is as slow, so the comparison spends the hedges. No other edge takes the device."""
+    edges = TwoEdges(0.06)
+    edges.run_frames(100 * FPS, lambda _, time_s: get_throttled_delay_s(time_s))
+    assert edges.move_times_s == pytest.approx([30, 90], abs=3)
+
+
+def test_overload_that_has_passed_moves_no_device():
+    edges = TwoEdges(0.06)
+    edges.run_frames(20 * FPS, lambda _, time_s: get_throttled_delay_s(time_s))
+    edges.run_frames(50 * FPS, lambda *_: 0.06)
+    assert edges.count_lost_frames() > 3 * FPS and not edges.move_times_s

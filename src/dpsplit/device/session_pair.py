@@ -33,6 +33,10 @@ _MIN_MISSED_FRACTION, _MISS_SMOOTHING_FACTOR = 0.05, 1 / 32
 # The standby gains a point for each deadline that only it meets, and takes over at `_TAKEOVER_SCORE`. Its own misses
 # weigh more, or chance would move the devices of equally loaded edges, whose handshakes then sustain the overload.
 _TAKEOVER_SCORE, _MISS_SCORE, _MIN_SCORE = 6, -3, -12
+# An edge cannot see a queue in its host's network. A device without hedges for a comparison asks to move once it has
+# missed this fraction of a window's releases, and still does. The window is long, so that a passing overload moves
+# no device. It doubles after each request, since the device's own link may be the cause.
+_MAX_WINDOW_MISSED_FRACTION, _MIN_WINDOW_COUNT, _MAX_WINDOW_COUNT = 0.1, 450, 7200
 _MAX_OVERDUE_S = 0.12
 _MAX_SENT_COUNT = 16
 _MIN_RETRY_MARGIN_S = 0.02
@@ -60,6 +64,7 @@ class SessionPair:
         self._response_time_s, self._response_deviation_s, self.round_trip_s = 0.05, 0.01, 0.0
         self._hedge_credit: float = MAX_HEDGE_COUNT
         self._missed_fraction, self._standby_score = 0.0, 0
+        self._window_size, self._window_count, self._window_missed_count = _MIN_WINDOW_COUNT, 0, 0
         # Since the first release that the primary has not answered.
         self._silent_since_s = self._probe_at_s = self._standby_reply_s = math.inf
         self._probe_count = 0
@@ -183,6 +188,7 @@ class SessionPair:
 
     def _replace_primary(self, session: EdgeSession, now_s: float) -> None:
         self.primary, self._epoch = session, self._epoch + 1
+        self._window_count = self._window_missed_count = 0
         self._missed_fraction, self._standby_score = 0.0, 0
         self._end_silence()
         session.start_epoch(self._epoch, now_s)
@@ -221,6 +227,7 @@ class SessionPair:
             if not sent.is_scored and sent.sessions and sent.sessions[0] is self.primary:
                 sent.is_scored, is_on_time = True, sent.is_on_time.get(sent.sessions[0], False)
                 self._missed_fraction += _MISS_SMOOTHING_FACTOR * ((not is_on_time) - self._missed_fraction)
+                self._add_to_window(is_on_time=is_on_time)
                 if self._standby and self._standby in sent.sessions:
                     score = int(not is_on_time) if sent.is_on_time.get(self._standby) else _MISS_SCORE
                     self._standby_score = max(self._standby_score + score, _MIN_SCORE)
@@ -230,6 +237,18 @@ class SessionPair:
                 del self._sent[sequence]
         if self._standby_score >= _TAKEOVER_SCORE:
             self._promote_standby("it misses deadlines that the standby meets", now_s)
+
+    def _add_to_window(self, *, is_on_time: bool) -> None:
+        self._window_count += 1
+        self._window_missed_count += not is_on_time
+        if self._window_count < self._window_size:
+            return
+        if min(self._window_missed_count / self._window_count, self._missed_fraction) <= _MAX_WINDOW_MISSED_FRACTION:
+            self._window_size = _MIN_WINDOW_COUNT
+        elif self._hedge_credit < _RESERVED_HEDGE_COUNT + _TAKEOVER_SCORE:
+            self._actions.append(LeaveEdge(None))
+            self._window_size = min(2 * self._window_size, _MAX_WINDOW_COUNT)
+        self._window_count = self._window_missed_count = 0
 
     def _record_response_time(self, response_time_s: float, header: ReplyHeader) -> None:
         """Take the time from a request's only transmission to its reply."""
