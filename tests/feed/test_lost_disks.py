@@ -207,7 +207,7 @@ async def test_a_service_that_a_hung_edge_does_not_answer_never_answers_below_it
 
 
 async def test_a_service_refuses_a_query_while_a_backlog_keeps_it_behind_its_peer(tmp_path):
-    """The edge tells the first service that reports remain, and supplies none."""
+    """The edge tells the first service that reports remain, and supplies none. Later, the peer is killed."""
     has_backlog = False
 
     def wrap_handler(handler):
@@ -232,8 +232,33 @@ async def test_a_service_refuses_a_query_while_a_backlog_keeps_it_behind_its_pee
             with pytest.raises(UnavailableError, match="another service may have returned"):
                 await count_crossings_at(room, first)
             assert await room.count_crossings() == 2
+            await room.kill_server(name="second")
+            with pytest.raises(UnavailableError, match="another service may have returned"):
+                await count_crossings_at(room, first)
             has_backlog = False
             assert await count_crossings_at(room, first) == 2
+
+
+async def test_both_services_answer_while_an_edge_replies_just_within_the_timeout(tmp_path):
+    delay_s = 0
+
+    def wrap_handler(handler):
+        async def handle_call(caller, request):
+            response = await handler(caller, request)
+            await asyncio.sleep(delay_s)
+            return response
+
+        return handle_call
+
+    async with ControlRoom(tmp_path, service_names=SERVICE_NAMES).run_servers() as room:
+        await room.enroll_devices("camera")
+        async with room.run_scripted_edge(wrap_handler=wrap_handler) as worker:
+            await count_walk(room, worker)
+            delay_s = 2.4
+            for _ in range(3):
+                await asyncio.sleep(0.5)
+                queries = (count_crossings_at(room, service) for service in room.configuration.feed_services)
+                assert await asyncio.gather(*queries) == [1, 1]
 
 
 async def test_a_client_leaves_a_service_that_reaches_neither_an_edge_nor_its_peer(tmp_path):

@@ -24,7 +24,7 @@ from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, RpcClient, hedge_calls
 from dpsplit.transport.runtime import Runtime
 
-_QUERY_TIMEOUT_S = 30
+QUERY_TIMEOUT_S = 30
 _FAILOVER_DELAY_S = 0.8
 _CHANGE_FAILOVER_DELAY_S = 5  # of two services that apply one change, the second reports that nothing changed
 _START_TIMEOUT_S = 10
@@ -41,13 +41,13 @@ def list_feed_services(runtime: Runtime) -> Sequence[Endpoint]:
 
 
 async def call_feed_service(
-    runtime: Runtime, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = _QUERY_TIMEOUT_S
+    runtime: Runtime, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = QUERY_TIMEOUT_S
 ) -> ResponseT:
     return (await call_any_service(runtime, method, request, timeout_s=timeout_s))[1]
 
 
 async def call_any_service(
-    runtime: Runtime, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = _QUERY_TIMEOUT_S
+    runtime: Runtime, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = QUERY_TIMEOUT_S
 ) -> tuple[Endpoint, ResponseT]:
     """Return the first answer and its service, and stay with that. A slow service's call runs beside the next one's."""
     preferred_name = _preferred_names.get(runtime.client)

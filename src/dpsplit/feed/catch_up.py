@@ -43,6 +43,7 @@ _TARGET_COMMIT_BYTES = 2**19
 _MAX_QUERY_DELAY_S = 0.5
 _MAX_COPY_DELAY_S = 2  # a client turns to the peer before this has passed
 _MAX_START_WAIT_S = DEFAULT_TIMEOUT_S + 0.5
+_MAX_EDGE_WAIT_S = 2 * DEFAULT_TIMEOUT_S + 0.5  # a slow edge's running poll, and one that begins after the query
 # The size and timeout of a read. A large one hides an edge's delay; a short one soon shows that an edge is down.
 _POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
 _PEER_INTERVAL_S = 1
@@ -107,18 +108,18 @@ class CatchUp:
         """Return once every report that any service may have answered from is stored, so that no count decreases.
 
         A peer may hold reports that an edge no longer supplies, so the wait lasts until a poll of a hung edge has
-        failed, and until a new copy is stored. Without a reachable peer, the time of a backlog appears as missing.
+        failed, and until a new copy is stored. For a single service, the time of a backlog appears as missing.
 
         Raises:
             UnavailableError: A peer may have returned counts that are not here.
         """
         start_s, edges, peers = time.monotonic(), self._edges.values(), self._peers.values()
         await self.wait_for_start()
-        timeout_s = _MAX_START_WAIT_S if peers else _MAX_QUERY_DELAY_S
+        timeout_s = _MAX_EDGE_WAIT_S if peers else _MAX_QUERY_DELAY_S
         is_current = await wait_with_timeout(self._wait_for_servers(edges, start_s), timeout_s)
         if is_current and (any(peer.remaining_count for peer in peers) or not all(edge.is_reachable for edge in edges)):
-            is_current = await self._wait_for_copies(start_s)
-        if not is_current and any(peer.is_reachable for peer in peers):
+            is_current = await self._wait_for_copies(start_s) or not any(peer.is_reachable for peer in peers)
+        if peers and not is_current:
             raise UnavailableError("the feed service is catching up on counts that another service may have returned")
         if peers and not any(server.is_reachable for server in (*edges, *peers)):
             raise UnavailableError("the feed service reaches no edge and no other service, so its counts may be old")

@@ -1,6 +1,7 @@
 """Queries stored counts as rows, and writes them as CSV."""
 
 import asyncio
+import contextlib
 import csv
 import datetime
 import functools
@@ -12,8 +13,9 @@ from collections.abc import AsyncIterator, Iterator
 
 from msgspec import Struct, structs
 
-from dpsplit.clients.feed_client import call_feed_service
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.clients.feed_client import QUERY_TIMEOUT_S, call_any_service
+from dpsplit.common.errors import InvalidInputError, UnavailableError
+from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.control_room_messages import (
     MAX_INTERVAL_COUNT,
@@ -121,17 +123,22 @@ async def fetch_counts(runtime: Runtime, request: CountsRequest) -> AsyncIterato
     if request.device_id is not None:
         check_name(request.device_id)
 
-    def request_page(first_device_id: str) -> asyncio.Task[CountsResponse]:
+    async def fetch_later_page(service: Endpoint, first_device_id: str) -> tuple[Endpoint, CountsResponse]:
+        """A service checks that it is current only for a first page, so another one must answer that page first."""
         page_request = structs.replace(request, first_device_id=first_device_id)
-        return asyncio.create_task(call_feed_service(runtime, QUERY_COUNTS, page_request))
+        call_service = functools.partial(runtime.client.call_method, timeout_s=QUERY_TIMEOUT_S)
+        with contextlib.suppress(UnavailableError):
+            return service, await call_service(service, QUERY_COUNTS, page_request)
+        service, _ = await call_any_service(runtime, QUERY_COUNTS, request)
+        return service, await call_service(service, QUERY_COUNTS, page_request)
 
-    task: asyncio.Task[CountsResponse] | None = request_page("")
-    has_series = False
+    task: asyncio.Task[tuple[Endpoint, CountsResponse]] | None
+    task, has_series = asyncio.create_task(call_any_service(runtime, QUERY_COUNTS, request)), False
     try:
         while task:
-            response = await task
-            has_series = has_series or bool(response.series)
-            task = request_page(response.next_device_id) if response.next_device_id else None
+            service, response = await task
+            has_series, next_id = has_series or bool(response.series), response.next_device_id
+            task = asyncio.create_task(fetch_later_page(service, next_id)) if next_id else None
             yield response
     finally:
         if task:
