@@ -2,6 +2,7 @@
 
 import collections
 import heapq
+import itertools
 
 from cameras import CROSSING_INTERVAL_S, get_phase_s
 
@@ -31,6 +32,7 @@ def check_order(history):
         failed_names = {f.name for f in history.list_faults(start_s - RESTART_DURATION_S, end_s, SERVER_PREFIXES)}
         if missing and len(failed_names) > 1:
             excused_count += 1
+            print(f"F2: {service} lacked counts {history.describe_time(end_s, SERVER_PREFIXES)}")
             continue
         description = history.describe_time(end_s, SERVER_PREFIXES)
         history.check_item(
@@ -39,8 +41,16 @@ def check_order(history):
     print(f"F2: {excused_count} answers lacked counts while two servers had faults")
 
 
+def report_query_gap(history):
+    """A service refuses queries while it is behind, so both may refuse at once."""
+    times_s = [history.start_s, *(row[0] for row in history.records["counts"])]
+    gap_s, time_s = max((later - earlier, later) for earlier, later in itertools.pairwise(times_s))
+    print(f"F2: neither service answered for {gap_s:.1f} s, {history.describe_time(time_s, SERVER_PREFIXES)}")
+
+
 def check_counts(history):
     check_order(history)
+    report_query_gap(history)
     final = [flatten_answer(row[-1]) for row in history.records["counts"] if row[3] > history.final_read_s]
     history.check_item("F2 equal services", final[0] == final[1], final[0] - final[1], final[1] - final[0])
     found = collections.defaultdict(list)

@@ -102,12 +102,21 @@ def check_accounts(history, spend):
             if history.schedule != "restore":
                 maximum = sum(total for key, total in requested.items() if key[:2] == (name, kind))
                 history.check_item("B5", stored <= maximum, name, kind, stored, maximum)
-    for (name, incarnation), cost in spend.items() if history.schedule != "restore" else ():
-        unspent_s = (acknowledged[name, "feature"][incarnation] - cost) / FRAME_CAP / 10
-        age_s = history.final_read_s - min(
-            t.time_s for t in history.transmissions[name] if t.incarnation == incarnation
-        )
-        history.check_item("B6", unspent_s <= min(30 + 2 * age_s, 1200), name, incarnation, unspent_s)
+    if history.schedule != "restore":
+        check_forfeited_grants(history, acknowledged)
+
+
+def check_forfeited_grants(history, acknowledged):
+    """B6, with the age that a scripted run's own frames give it, up to its last release that left."""
+    frame_counts = collections.Counter((name, run) for _, name, run, *_ in history.records["frame"])
+    runs = {(name, event["incarnation"]): run for _, name, run, event in history.records["release_created"]}
+    for (name, incarnation), run in runs.items():
+        if frame_count := frame_counts[name, run]:
+            spends = (item.cumulative_spend for item in history.transmissions[name] if item.incarnation == incarnation)
+            unspent_count = (acknowledged[name, "feature"][incarnation] - max(spends, default=0)) / FRAME_CAP
+            fps = 1 if name.startswith("training") else 10
+            max_count = min(30 * fps + 2 * frame_count, 1200 * fps)
+            history.check_item("B6", unspent_count <= max_count, name, incarnation, unspent_count, max_count)
 
 
 def check_rounds(history):

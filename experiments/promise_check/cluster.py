@@ -39,7 +39,7 @@ class Cluster:
         }
         self.processes, self.link_faults = {}, []
         self.environment = os.environ | {
-            "PYTHONPATH": str(SCRIPT_DIRECTORY / "hooks"),
+            "PYTHONPATH": f"{SCRIPT_DIRECTORY / 'hooks'}:{SCRIPT_DIRECTORY.parents[1] / 'src'}",
             "PROMISE_CHECK_DIRECTORY": str(directory),
             "OPENBLAS_NUM_THREADS": "1",
         }
@@ -143,8 +143,8 @@ class Cluster:
             {
                 "sender": sender,
                 "receiver": receiver,
-                "loss_probability": {"lose_some": 0.3, "delay": 0}.get(action, 1),
-                "max_delay_s": 0.8 * (action == "delay"),
+                "loss_probability": {"lose_some": 0.3, "delay": 0, "long_delay": 0}.get(action, 1),
+                "delay_range_s": {"delay": (0, 0.8), "long_delay": (1.1, 1.3)}.get(action, (0, 0)),
                 "is_datagram_only": action == "drop_datagrams",
             }
             for sender, receiver in directions.get(action, [(name, peer), (peer, name)])

@@ -179,6 +179,21 @@ async def run_copy_faults(cluster, seed):
     )
 
 
+async def run_lag_faults(cluster, seed):
+    """Slow links keep both feed services behind an edge, or each behind the other, also while one is killed."""
+    first, second, third = random.Random(seed).sample(EDGES, len(EDGES))
+    for faults in (
+        [(first, "long_delay", 25, "feed")],
+        [(first, "partition", 20, "feed-0"), (second, "partition", 20, "feed-1")],
+        [(second, "long_delay", 20, "feed-0"), ("feed-1", "kill", 15)],
+        [(first, "kill", 15), (third, "kill", 15)],
+        [("feed-0", "long_delay", 20)],
+        [(third, "long_delay", 20)],
+    ):
+        await asyncio.gather(*(cluster.apply_fault(*fault) for fault in faults))
+        await asyncio.sleep(10)
+
+
 def delay_synchronizations(cluster):
     """An acknowledgement that did not wait for its `fsync` would then precede the end of that call."""
     for name in (*STORES, *EDGES, *FEEDS, "helper-0"):
@@ -188,6 +203,7 @@ def delay_synchronizations(cluster):
 
 SCHEDULES = {
     "copies": run_copy_faults,
+    "lag": run_lag_faults,
     "slow_disks": lambda cluster, seed: asyncio.sleep(50),
     "mixed": run_mixed_faults,
     "feed": run_feed_faults,

@@ -44,7 +44,7 @@ def draw_delay_s(sender, receiver, is_datagram=False):
         if is_selected and sender != receiver and (is_datagram or not fault["is_datagram_only"]):
             if random.random() < fault["loss_probability"]:
                 return None
-            delay_s += random.uniform(0, fault["max_delay_s"])
+            delay_s += random.uniform(*fault["delay_range_s"])
     return delay_s
 
 
