@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 import signal
@@ -14,10 +15,14 @@ from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.identity import Role
 from dpsplit.store.client import find_leader_name
+from dpsplit.store.etcd.backend import PROBE_KEY
 from dpsplit.store.etcd.directory import MemberDirectory
+from dpsplit.store.etcd.inspection import wait_for_position
 from dpsplit.store.etcd.member import LocalMember
 from dpsplit.store.etcd.messages import StartRequest
+from dpsplit.store.etcd.process import PEER_SOCKET_NAME, EtcdProcess
 from dpsplit.store.interface import Transaction
+from dpsplit.store.remote_backend import GET_ENTRIES
 from dpsplit.store.server import run_store
 from dpsplit.transport.rpc_client import retry_unavailable
 from tests.support.command import COMMAND
@@ -164,6 +169,32 @@ async def test_last_acknowledged_write_is_on_each_of_two_disks(members, store, l
     members[lost_index].replace_disk()
     await start_members(members)
     assert await retry_unavailable(lambda: store.get_entry("accounts/last"))
+
+
+async def test_members_agree_after_a_restart_from_a_database_that_is_ahead_of_its_log(deployment, members, tmp_path):
+    """A killed etcd may have applied a write whose commit its log lacks. The restart drops that entry from the log."""
+    await start_members(members)
+    await kill_members(members)
+    directory = MemberDirectory(members[0].directory)
+    log_path, copy_path = directory.etcd_path / "member" / "wal", tmp_path / "wal"
+    with directory.hold_lock() as lock_descriptor:
+        options = {"force-new-cluster": "true", "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}"}
+        process = EtcdProcess(directory.etcd_path, lock_descriptor, options)
+        await wait_for_position(process)
+        for _ in range(10):  # makes this disk the most recent one
+            await process.send_request(rpc.PutRequest(key=PROBE_KEY))
+        shutil.copytree(log_path, copy_path, ignore=shutil.ignore_patterns("*.tmp"))
+        await process.send_request(rpc.PutRequest(key=b"accounts/0", value=b"1"))
+        await process.send_request(rpc.HashRequest())  # commits the database
+        await process.stop()
+    shutil.rmtree(log_path)
+    copy_path.rename(log_path)
+    await start_members(members)
+    client = deployment.build_runtime(Role.ACCOUNTANT).client
+    for endpoint in deployment.configuration.store.members:
+        (entry,) = await retry_unavailable(functools.partial(client.call_method, endpoint, GET_ENTRIES, ["accounts/0"]))
+        assert entry and entry.value == b"1", endpoint.name
+    await client.close()
 
 
 async def test_store_without_two_disks_is_an_error(members):

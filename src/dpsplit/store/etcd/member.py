@@ -29,6 +29,7 @@ _PROBE_TIMEOUT_S = 1.0
 _DISK_PART_TIMEOUT_S = 60.0
 # After this time, the status of an admitted member shows that it is joining.
 _ADMISSION_PERIOD_S = 2.0
+_MIN_SNAPSHOT_COUNT = 3  # etcd ignores a snapshot file until its log names it, so the latest ones may not count
 
 _logger = logging.getLogger(__name__)
 
@@ -152,6 +153,7 @@ class LocalMember:
             options = await asyncio.to_thread(build_peer_options, self._runtime, [self._runtime.name])
             if request.position:
                 options["force-new-cluster"] = "true"
+                await self._create_snapshots(options)
             else:
                 await asyncio.to_thread(self._directory.discard_etcd_data)
                 options["initial-cluster-token"] = secrets.token_hex(8)
@@ -234,6 +236,27 @@ class LocalMember:
     def _create_process(self, options: Options) -> EtcdProcess:
         self.run_id = secrets.randbits(63)
         return EtcdProcess(self._directory.etcd_path, self._lock_descriptor, options)
+
+    async def _create_snapshots(self, options: Options) -> None:
+        """Make learners copy this database: etcd sends no log entry before the snapshot from which it has started.
+
+        A killed etcd may have applied a write whose commit its log lacks. `--force-new-cluster` drops that entry from
+        the log only, so a learner that replayed the whole log would number every later revision differently.
+        """
+        snapshot_path = self._directory.etcd_path / "member" / "snap"
+
+        def has_snapshots() -> bool:
+            return len(list(snapshot_path.glob("*.snap"))) >= _MIN_SNAPSHOT_COUNT
+
+        if has_snapshots():
+            return
+        process = EtcdProcess(self._directory.etcd_path, self._lock_descriptor, options | {"snapshot-count": 1})
+        try:
+            await wait_for_position(process)
+            while not has_snapshots():
+                await read_through_log(process, [])
+        finally:
+            await process.stop()
 
     async def _correct_peer_url(self, process: EtcdProcess) -> None:
         """The only voter has another URL if its host changed, its data is a copy, or its log lacks its admission."""
