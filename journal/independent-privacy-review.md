@@ -22,6 +22,8 @@ intel-iot-devkit/sample-videos. The runs had four cores of a machine with a load
 - **Levels.** On an RTSP stream, a separate copy of the controller's rule predicted 1,602 levels with 23 changes from the payloads and replies alone. It missed only the first, which the empty token bucket limits.
 - **Times.** A secret bit switched each frame of a 720p RTSP stream between 6.1 and 1.6 boxes. In 1,773 releases, the time had p = 0.33, `remaining_ms` 0.73 and the level 0.39. Planted shifts of 0.05, 0.1 and 0.2 ms had 0.29, 0.03 and 0.005.
 - **Replies.** 6,000 replies that overlap the clean boxes raised no error in the fusion or the results. An error would be an uncharged bit.
+- **`dpsplit audit`** without options took 123 CPU minutes, and [its page](../docs/audit.md) has the rates. With one appearance per scene, `known_secret` had 62% to 78% in 5 minutes; with the default three it has 47% to 71%.
+- **`dpsplit audit --timing`** found no leak in its six cases, at limits of 0.22 to 0.28 bit/s. One control leaked 3.0 bit/s. The weaker one, which leaks 0.5 bit/s in 120 s, was not detected in 60 s at this load.
 - By reading alone: the reserve's timer and the unsent cost depend only on ticks and levels. Downloads and takeovers depend only on replies and clocks.
 
 ### Close faces
