@@ -56,3 +56,41 @@ These were left: an old camera that was planned for one year shows five years af
 - In Chromium: a reused sign-in link, tracks without a sign-in, the editor's errors, the export of one class, a long name and stopped servers.
 
 Not tried as a user were the etcd version and quota cases, wrong server clocks, a full disk, rotation, `train`, and `audit`, which the plain installation refuses for lack of PyTorch.
+
+## A second walkthrough, after the commands were refactored
+
+Another model followed the documents from a fresh clone of 8bd3598, on five cores of a machine with a load average of 30 to 90. It read no source of the package until the counts and the upgrade were done.
+
+### Three more cameras
+
+Each clip was looped with a period of 20 or 60 s, and served over RTSP with a password, at default settings. The lines were fixed before the first run. The true crossings are model-labelled, from stacked line pixels for the vehicles and from frames for the people. There are only 73 distinct crossings. The figures are nine whole minutes at each commit. In the second run, every camera logged that its CPU was too slow for a time.
+
+| Clip, and its GitHub repository | Line | True per minute | At 8bd3598 | At 1100a42 | Flagged |
+| --- | --- | --- | --- | --- | --- |
+| A motorway from a bridge: the first 60 s of `data/4.mp4` in `dhruvhacks/Vehicle-Counting-System`, scaled to 640 x 360 | (0, 0.75) to (1, 0.75) | 35 forward, 21 backward | 301 of 315, and 185 of 189 | 297 and 190 | 38% and 14% of the time |
+| Fast cars from the roadside, hand-held: `traffic.mp4` in `Haoyi1026/Counting-Cars` | (0.5, 1) to (0.5, 0) | 3 forward, 12 backward | 27 of 27, and 113 of 108 | 27 and 116 | Never |
+| Six pairs who walk side by side, from eye level: `people.mp4` in `noorainfatima-png/Human-Detection-Tracking-Counting-System` | (0.5, 1) to (0.5, 0) | 36 forward | **174 of 324** | **176** | Never |
+
+- The pairs give about one crossing each. At the line, one person of most pairs is almost wholly hidden, so no change to the counter would find them. The tutorial now warns of this view.
+- The motorway's only motorcyclist, who is among the 35, was not counted as a `cyclist` in most loops: the first run had no `cyclist`, and the second had one and a false `pedestrian`, which are among its 297. The `weak_tracks` flag came and went, although every minute showed the same video.
+- One roadside car tows a trailer, which is not among the true crossings and may be the excess.
+- The first labels of the motorway were 31 and 20, and suggested an overcount. FFmpeg's `transpose=1` had reversed the image's time axis, so the wrong 5 s had been cut off. The times of a `detect` run's crossings showed that mistake, so the corrected labels are not blind.
+- `videos/cars.mp4` of `usamefurkan/YOLO-VehicleCounting` was dropped before any run, because it shows the same view as `Traffic2.mp4`.
+
+### The upgrade
+
+A SQLite deployment of 8aa761b had two edges, two running cameras, a mask, lines, a zone, and an unused, a revoked and a specially limited camera. An etcd deployment had a revocation and stopped offloading. Both followed the changelog without a fault. The two crossings that 0.2 had counted survived, and a camera that was left on 0.2 showed as `outdated`. A backup of 0.2 was restored on etcd.
+
+Going back by the changelog failed. Release 0.2's `restore` repeated the later entries of `changes.jsonl`, and stopped at an account of format 3, after it had moved the store's data away. With the change log from before the upgrade, and `data/feed/feed` moved away, both restores worked and the camera offloaded again.
+
+### Faults
+
+The operator's commands ran once each, most of them with `--json` too, and about 90 times with bad input. That included a rotation, a helper, a second feed service, a new operator, `reconcile`, and a restore after the loss of the store's, feed services' and edges' disks, which returned every count.
+
+| Seen | Change |
+| --- | --- |
+| Enrolment with the profile `strict` printed "a release has at most epsilon 8". The camera then released at 16, under its configured cap of 32. | It states the configured cap, and says that the other profile only sizes the budget. |
+| `feed restore` of a full backup claimed to have written a local database, although a service had merged the counts. | It names that service. |
+| `counts --csv .` and `calibrate --output .` ended in a traceback. | They refuse a directory, as does `privacy-report`. |
+
+An output in a missing directory is still reported by the name of its temporary file. `make demo` violated nothing, and missed D5 with 97.1% under that load. Not tried were MQTT, systemd, several hosts, `make test`, `simulate`, `audit`, and `train` with `--video` or `--photographs`.
