@@ -34,3 +34,7 @@ A shorter batch interval would cut a reply's latency, but half the interval cost
 ## Size
 
 The aim was 500 fewer lines in `edge/` and `tracking/`, and we missed it: they grew from 6,185 to 6,230. One generator replaced 13 loops over bit sets, at the same speed, and a mask replaced a copy of the frames. The prefetching and the gap rule's own file added more than that. What remains is either the filter or a protection with a test.
+
+## Comparison with earlier releases
+
+`docs/performance.md` has the figures. Four searches ran side by side, each limited to 440 s. In the first run of the new code the host was contended: three searches exceeded the limit, and one ended with a refused connection. In the third, both searches on uneven traffic exceeded it. We kept no log of them, and did not diagnose either. The district and stage benchmarks followed the searches, so they ran only in the second run. In a local run, 4673525's checker reported wrong replies in an overload, and none at the rate that it held.
