@@ -202,6 +202,107 @@ would make a source below about 1 frame/s renew in a loop, since those ticks use
 | 13 | The timer of a slow download survives a failover, and then leaves the new edge. | With a mock link and 10 s rounds, the new edge was left after 1.74 s of its 2 s. | In `_download_serving_model`, restart the timer when the edge changes. |
 | 14 | After a stall, a simulated camera supplies the next frame up to a period before its tick, which no live source can. `promises.md` and the report's chart say that latency counts from the capture, although it counts from the tick. | From reading. It applies to at most one frame per skipped one: 842 of 671,884 in seeds 500 to 549. | Wait until 40 ms before that tick, and remove the test's exception. Write "tick" in both texts. |
 
+## The check after the refactorings
+
+This check covers 311fa27 to c82fd3e. It was made without having written those changes, against the four promises of the mission
+and every condition in [promises.md](../docs/promises.md). P6 and L6 were not run. The fixes below have had no independent check.
+
+| | Fault | Evidence | Fix |
+| --- | --- | --- | --- |
+| 15 | **After a restart without a quorum, store members disagreed, and some dropped acknowledged charges.** | Random seed 1022 violated B1, B6 and B9. Its members ended at revisions 555, 555 and 594. | [A snapshot before learners join](#members-that-disagree) |
+| 16 | A feed service with a backlog returned a lower count once its peer was killed, although the edge was reachable. | It returned 1 after the peer had returned 2. | One of several services refuses whenever an edge's reports are unread. |
+| 17 | Only a query's first page waits until a service is current. A later page that took 0.8 s went to the other service, even if that one refused first pages. | From reading, then with mock services | Later pages stay with one service. Another must answer the first page before it continues. |
+| 18 | One edge with a round trip above about 1.8 s made both services refuse. The wait of 3.5 s did not cover the running poll and a new one. | At 2.6 s, both refused four of six queries. | The wait is 6.5 s. |
+
+Each has a regression test.
+
+### Members that disagree
+
+In seed 1022, one member's disk filled, and a second member was killed while it admitted the first. The store restarted from the third
+disk. The accountants' later reads and writes were consistent, so S1 held. But in the final read, every account lacked its second write
+after the restart, and none its first. That is what a member with shifted revisions does: the first comparison names a revision from
+before the restart, and the second one a revision that this member has numbered differently.
+
+etcd commits its database on a timer, and does not flush a record that only raises the commit index. So a killed member may have applied
+a write that `--force-new-cluster` then drops from its log. The database keeps the write. Learners replayed the log, and lacked it. That
+cause is inferred for seed 1022, whose earlier log was overwritten. The test builds such a disk, and the members then disagree.
+
+An etcd that starts from a snapshot has no earlier entries, and sends its database instead. So the fault needs a store without a
+snapshot, which means fewer than 5,000 log entries: a new or restored store, and every simulation of this length. The first voter now
+runs once with `--snapshot-count 1` if it has fewer than three snapshot files, which costs one more start of etcd. The 32 tests of etcd
+pass on 3.5.16, and the eight that were run pass on 3.4.23. `experiments/store/` was not run again.
+
+The first guess was a lost write at the restart; the accountants' records showed that the missing writes were 13 s later. **The checker
+does not compare members**, and found this only because the final read went to another member than the accountants' calls. Earlier
+schedules may have had the fault unnoticed. The fix does not repair members that already disagree.
+
+### Seeds 1001 to 1050
+
+Each ran once on 8 cores: ten at 8bd3598, 25 at 9b1e935, and the last 15 at 1100a42, with the fixes. From seed 1019 on, a run's start
+overlapped the previous run's final check. Only seed 1022 violated a safety condition, and no process crashed. For lack of time, tests,
+analyses or the recordings below shared the cores during 29 runs: 1003 to 1010, 1015, 1016, 1021 to 1025, and 1028 to 1041.
+
+| Goal | Met with own cores | Met with shared cores | Misses with own cores | Misses with shared cores |
+| --- | --- | --- | --- | --- |
+| F1 | 1 of 1 | 3 of 3 | | |
+| L1 | 21 of 21 | 24 of 29 | | 1003, 1010, 1025, 1036, 1037: up to 17.6 s |
+| L2 | 15 of 21 | 17 of 29 | 1002, 1012, 1020, 1043, 1045, 1047: up to 12.8 s | 1009, 1010, 1015, 1021 to 1023, 1029, 1033 to 1036, 1038: up to 15.1 s |
+| L3 | 3 of 21 | 1 of 29 | All but 1026, 1027 and 1049: down to 25% | All but 1007: down to 0% |
+| L5 | 21 of 21 | 24 of 29 | | 1023 to 1025, 1034, 1040: up to 23 s |
+| D5 | 8 of 16 | 11 of 23 | Down to 71% | Down to 45% |
+
+**The cores were saturated.** From seed 1007 on, they were sampled each second. They were 77 to 98% busy or stolen over a run, of which
+the hypervisor took up to 15%, and at least 93% in some second of every run's worst fault. In the three histories that were listed by
+second, district and edge (1014, 1019 and 1020), frames timed out at healthy edges of all districts in the same seconds. In the misses
+of L2, the approver, which has a low priority, took 4 to 10 s of the 10 s. The misses of L1 and L5 were not traced one by one.
+
+As a control, 311fa27 ran the same seed beside main. It differs by 166 lines from the code that met L3 in [all of seeds 500 to
+549](other-districts-rate.md#fifty-new-schedules).
+
+| Seed | L3 at 311fa27 | L3 on main | Frames offloaded at 311fa27 | On main |
+| --- | --- | --- | --- | --- |
+| 1019 | 91% | 75% | 94.2% | 95.1% |
+| 1020 | 81% | 36% | 86.7% | 77.8% |
+| 1021, with shared cores | 27% | 0% | 71.3% | 69.8% |
+| 1051, with at most 1% stolen | 99.8% | 100% | 95.5% | 95.8% |
+| 1052, with at most 1% stolen | 99.3% | 100% | 95.6% | 96.5% |
+
+The last two pairs ran at c82fd3e, after most of the machine's other work had ended, and main met every goal in them. So the machine's
+load explains most misses. Main's L3 was lower in all three loaded pairs, which are too few to exclude a regression under saturation.
+
+### Recorded runs of this check
+
+The recorder had two defects. Its processes imported the installed package, whichever checkout held the script. And its B6 dated every
+run to the end of the record, and took 10 frames/s for all cameras; it now uses each scripted run's own frames. The new schedule `lag`
+slows or cuts links between edges and feed services, and the checker reports the longest time in which neither service answered.
+
+| Commit | Schedule and seed | Faults | Result | Longest time without an answer |
+| --- | --- | --- | --- | --- |
+| Before 1100a42, with fixes 16 to 18 | `lag` 1101 | 9 | No violation. 668 crossings stored of 680 walks. | 5.3 s |
+| 1100a42 | `feed` 1102 | 15 | No violation. 822 of 842. | 2.6 s |
+| 1100a42 | `copies` 1103 | 27 | No violation. 647 of 681. One answer lacked counts while an edge was wiped and the peer was cut off. | 3.8 s |
+| c82fd3e | `mixed` 1104, with a video | 107 | 7 rounds, no violation. 662 of 684. 512 results were late, on six cores. | 3.0 s |
+| c82fd3e | `restore` 1105 | 23 | 6 rounds, no violation; 6.3 s without offloading | 5.8 s |
+| c82fd3e | `slow_disks` 1106 | 0 | 2 rounds, no violation. 523 results were late, on five cores. | 1.3 s |
+| c82fd3e | `statements` 1107 | 12 | No violation. The last release was served 0.8 to 1.8 s after a command's start. | 1.0 s |
+
+### The changed rules and checks
+
+By reading, the refactorings of the store's SQLite layers, the device's frame path and the checker keep their behaviour. Of the CLI,
+only the adapter and the commands for backups, budgets, policy, rotation, servers, the store and the feed were read. The store's calls
+changed their encoding under the same protocol version, so servers of 311fa27 and main must not be mixed; 0.2 refuses both anyway.
+
+| Change | Verdict |
+| --- | --- |
+| F1 takes only the owning edge's replies | Matches the promise, since an edge refuses a release within 1 s only while it is saturated. As before, the check believes a refusal. Only 4 of the 50 schedules had anything to measure. |
+| The observer drops replayed frames | No weaker than `FeedReader`, which drops every frame that is not newer than the last. |
+| L2 counts devices that never load a version | Stricter than before, but **weaker than the promise** in two ways. As before, any fault excuses every aborted round, so four runs met L2 without any commit. And a device's own fault also excuses its delay before that fault. |
+| M1 with a lost host | **Weaker, and disclosed.** That host's uploads are taken on trust, and M7 skips the rounds that list them. The report names the host. The minimum of 200 and all other devices are still checked. |
+| B6's renewal | Stricter. The tightened independent check holds, also for killed cameras. |
+| A feed service refuses while it is behind | Findings 16 to 18. **Both services still refuse** for as long as both read a backlog, even of one edge, or each copies from the other. A lower count remains possible if a service reaches neither that edge nor its peer, which `promises.md` allows. |
+| A hidden person's crossing | It only removes counts. A person who returns under a new track, away from the companion and before the line, can still count twice. That is a tracking error, outside F2. |
+| The takeover score | No safety condition depends on it. A standby that misses a tenth of the deadlines takes over only from a primary that misses a third. Without hedges, a device leaves an edge that answers late only after 450 releases, which is 30 s at 15 frames/s, so L5 can be missed there. That is from reading. |
+
 ## Not covered
 
 Canary pixels, the decoys' distribution, P6, M10, D3, clock steps and full disks were left to the simulator and the audit.

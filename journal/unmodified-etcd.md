@@ -22,6 +22,7 @@ acknowledgement; they skip it for revisions that are known to be durable.
 | A joining etcd takes its identifier from any voter, also a lagging one. | It starts once every voter lists its admission. |
 | A cluster forced from an empty log has an entry of term 0, on which every learner panics. | Revision 1 counts as no data. The `no_fsync` control found this. |
 | A supervisor killed between `fork` and `setpriv` left etcd alive with the directory's lock. | The child checks its parent after requesting the signal. Seed 4 found this; the race was in release 0.1 too. |
+| A killed member's database can be ahead of its log, and learners that replay the log then disagree with it. | The first voter starts from a snapshot, so they copy its database. [Random seed 1022 found this](independent-promise-check-0.3.md#members-that-disagree). |
 
 ## Evidence
 
