@@ -70,3 +70,60 @@ uploads and the simulator's recorder, and its workers ran far below capacity, wh
 `three_failures.toml` with 90% precomputed devices ran once on one 32-core machine at a9029fd. Its worst district offloaded 93.9% outside
 faults, against 51% earlier on a machine without VNNI, so the gain is not the code's alone. L3 was 93.5%, 1.2% of the results were late, and
 the dead edge's devices moved in 1.0 s. The devices took 21 of the 32 cores, with 250 full ones among them.
+
+## The full fleet on 96 edge cores
+
+All hosts were AMD EPYC virtual machines. Every figure is from one run. `docs/scale.md` has the two complete runs.
+
+| Step | Result | Finding |
+| --- | --- | --- |
+| 5,925 devices, two edges | 84% in the worst district, and F2 violated | A crossing was stored twice. Handshakes took half of each control process. |
+| 40,000 at 1 frame/s, control plane's faults | No frame without a grant; 45 s after a restart of all devices | Each device made 24 attempts at a session. |
+| The restart again, with P-256 | 24 to 29 s | The accountants are now the limit. |
+| 8,690 devices, 1,500 frames/s per process | 65%, 4.4% late | The largest edge's host had up to 50% of steal time. |
+| The same with 750 per process, on a third more hosts | 89%, 0.8% late | Three device hosts with steal time skipped 16 to 39%. |
+| The full fleet for 150 s | 67%, and 13 violations of F2 | Six crossings were stored twice by both services, and one service answered below the other. |
+| 6,900 devices on six edges of 3 cores | 89%, but 99.8% after 45 s | 354 takeovers on a host of 314 devices |
+| The same with the new takeover score | 93%, and over 99% after 24 s | 24 takeovers |
+| The same at 1100a42, on other hosts | 98.5% at once, then 99.0 to 99.8% | The machine time ended before its report. |
+
+**Handshakes.** Debian 12's Python cannot select X25519, and the code then kept the host's list, which began with P-384. A server spent 4.07 ms
+per handshake, and 1.15 ms with P-256. Every earlier benchmark had used another Python. The attempts at all 24 edges after 3 s of silence still
+multiply the load of a start, and were left alone.
+
+**Two double counts.** A person whose track ends beside another's crosses with that companion. The first fix cleared this state when the hidden
+track returned, and we took it for the whole cause. The full fleet then showed the rest: a track that returned after the companion's crossing
+crossed again. The checker sees only the cases that fall in one frame. The companion's crossing now marks the hidden path. A person who returns
+under a new track, away from the companion, can still be counted twice.
+
+**A lower count.** A saturated feed service answered once its wait for the edges had timed out. It now refuses if it has a peer. The price is that
+a service which copies a large fleet's hour refuses for a minute or two. Merging the peer's answer into each query would avoid that, and was not built.
+
+**Takeovers that sustained an overload.** A standby took over after a net three deadlines that only it met, and its count never fell below zero.
+Between two equally overloaded edges, that random walk reaches three by chance. Each takeover costs up to three handshakes, on hosts without a
+spare core. The table gives the share of 60 modelled devices that moved within 15 s, with stalls of 140 ms.
+
+| Threshold, weight of a standby's miss, floor | Both miss 10% | 30% | 50% | Median time when only the primary misses 30% |
+| --- | --- | --- | --- | --- |
+| 3, -1, 0 | 95% | 98% | 92% | 0.9 s |
+| 5, -3, 0 | 70% | 62% | 55% | 1.3 s |
+| 6, -3, 0 | 42% | 45% | 28% | 1.5 s |
+| 6, -3, -12 (chosen) | 25% | 13% | 5% | 1.5 s |
+| 8, -3, -12 | 12% | 10% | 2% | 2.1 s |
+
+Returns to the home edge came in one burst 20 s later, and are now spread over 20 s. Both changes were measured only together.
+
+**The start.** We guessed that page faults in the tracker's state caused the loss of the first seconds, and touch a session's pages when it opens.
+The step after that change lost as much, so the gain is not shown. The last step lost nothing at its start, which points to the hosts.
+
+**The largest district.** Its host's tunnel ran at 0.93 of a core, and its edge reported spare capacity and a p99 queue time near 30 ms, while
+the district lost 20 to 50% of its frames for nine minutes. The hedges had been spent in the first 20 s, and refill at one per 13 s. A device
+without hedges now asks to move after 450 releases with over 10% missed. A window of 150 was rejected: the fleet's start would have moved
+every device at once. Counting repeated releases as the edge's misses was rejected too, because lossy camera links would mark every edge as slow.
+
+On the 24 edge hosts together, 62 to 66 cores were busy, of which the tunnel's own process took 11, and the hypervisor withheld 4 to 6 more. On 64 of
+125 device hosts, and on 39 of 100, fewer than 1 in 10,000 results of full devices were late. Downloads are spread over a tenth of a round, so
+7,000 to 8,600 devices had not loaded the version when the runs ended, about 50 s after its approval.
+
+A complete run takes 17 minutes from the start of the machines, or 320 core-hours. An interruption left the hosts idle for 7 minutes after the
+first run, which is why the second had fewer device hosts. The remaining machine time allowed no run on the later code.
