@@ -127,3 +127,8 @@ On the 24 edge hosts together, 62 to 66 cores were busy, of which the tunnel's o
 
 A complete run takes 17 minutes from the start of the machines, or 320 core-hours. An interruption left the hosts idle for 7 minutes after the
 first run, which is why the second had fewer device hosts. The remaining machine time allowed no run on the later code.
+
+## One machine again
+
+`three_failures.toml` with 90% precomputed devices offloaded 62% of its eligible frames, and 59% in the worst district outside faults. 311fa27 then
+offloaded 57% and 73% on the same machine, so the fall from the 93.9% above is mostly the machine's. Both runs saturated its 32 cores.
