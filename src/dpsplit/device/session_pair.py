@@ -113,7 +113,7 @@ class SessionPair:
             is_missing = self._missed_fraction > _MIN_MISSED_FRACTION and self._hedge_credit > _RESERVED_HEDGE_COUNT
             silence_s = now_s - self._silent_since_s  # above the limit, a retry has failed too
             if is_missing or (
-                silence_s and silence_s > min(self.retry_timeout_s + self._response_time_s, _MAX_OVERDUE_S)
+                silence_s > 0 and silence_s > min(self.retry_timeout_s + self._response_time_s, _MAX_OVERDUE_S)
             ):
                 self._hedge_release(sent, now_s)
 

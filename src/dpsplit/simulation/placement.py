@@ -11,6 +11,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.parallel import count_cores
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.local_configuration import build_local_table, generate_free_ports
+from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import SIMULATED_ROLES, Action, Scenario
 
@@ -73,8 +74,7 @@ class Placement:
 
     def find_device_only_hosts(self) -> set[int]:
         indexes = set(range(1, len(self.addresses)))
-        server_roles = (Role(role) for role in SIMULATED_ROLES if role != Role.DEVICE)
-        return indexes.difference(*(self.hosts_by_role.get(role, indexes) for role in server_roles))
+        return indexes.difference(*(self.hosts_by_role.get(role, indexes) for role in SERVER_ROLES))
 
     def describe_run(self, scenario: Scenario) -> bytes:
         """Return what all hosts must agree on."""
