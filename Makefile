@@ -10,7 +10,7 @@ EXTRAS_runtime :=
 EXTRAS_test := [train,dev]
 EXTRAS_all := [train,dev,benchmark]
 
-.PHONY: install demo test lint examples test-package
+.PHONY: install demo test test-slow lint examples test-package
 
 install: .venv/installed-all
 
@@ -18,7 +18,10 @@ demo: .venv/installed-runtime
 	$(BIN)/dpsplit demo
 
 test: .venv/installed-test
-	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -m "not cluster"
+	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -m "not cluster and not slow"
+
+test-slow: .venv/installed-test
+	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -m "slow and not cluster"
 	$(BIN)/pytest --numprocesses $(CLUSTER_WORKER_COUNT) --dist worksteal -m cluster
 
 lint: .venv/installed-test
