@@ -10,6 +10,7 @@ import contextlib
 import gc
 import logging
 import math
+import threading
 import time
 from dataclasses import dataclass
 
@@ -72,13 +73,15 @@ class _ParentWriter(logging.Handler):
         super().__init__()
         self._socket = parent.socket
         self._backlog = bytearray()
+        self._backlog_lock = threading.RLock()  # the threads that write files log too
         self._release_times_s: collections.deque[float] = collections.deque()
 
     def emit(self, record: logging.LogRecord) -> None:
         self.send_message(logging.LogRecord(record.name, record.levelno, "", 0, self.format(record), None, None))
 
     def send_message(self, message: object) -> None:
-        self._backlog += pack_message(message)
+        with self._backlog_lock:
+            self._backlog += pack_message(message)
         self.send_backlog()
 
     def pause_before_release(self, release_at_s: float) -> None:
@@ -96,7 +99,7 @@ class _ParentWriter(logging.Handler):
             self.flush_backlog()
 
     def flush_backlog(self) -> None:
-        with contextlib.suppress(BlockingIOError, ConnectionError):
+        with self._backlog_lock, contextlib.suppress(BlockingIOError, ConnectionError):
             while self._backlog:
                 del self._backlog[: self._socket.send(self._backlog)]
 
