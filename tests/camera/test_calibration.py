@@ -6,7 +6,14 @@ import tomli_w
 from hypothesis import given
 from hypothesis import strategies as st
 
-from dpsplit.camera.calibration import Mask, build_calibration, load_calibration, parse_mask, save_calibration
+from dpsplit.camera.calibration import (
+    Mask,
+    build_calibration,
+    find_calibration,
+    load_calibration,
+    parse_mask,
+    save_calibration,
+)
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.detector.frames import INPUT_SCALE, Letterbox, encode_png
 
@@ -93,3 +100,19 @@ def test_invalid_calibration_names_the_file_and_key(tmp_path, line, message):
     path.write_text(f"source_width = 64\nsource_height = 48\nface_size_pixels = 9\n{line}\n")
     with pytest.raises(InvalidInputError, match=f"calibration.toml: .*{message}"):
         load_calibration(path)
+
+
+@pytest.mark.parametrize("argument", ["etc", "etc/dpsplit.toml"])
+@pytest.mark.parametrize(("first_name", "second_name"), [("fleet", "etc"), ("etc", "fleet")])
+def test_masks_apply_beside_a_linked_configuration_or_its_target(tmp_path, argument, first_name, second_name):
+    for name in ("fleet", "etc"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "fleet/dpsplit.toml").touch()
+    (tmp_path / "etc/dpsplit.toml").symlink_to("../fleet/dpsplit.toml")
+    calibration = build_calibration(Letterbox(64, 64), (parse_mask("0,0,9,9"),))
+    for name in (first_name, second_name):
+        save_calibration(tmp_path / name / "calibration.toml", calibration)
+        assert (path := find_calibration(tmp_path / argument)) and load_calibration(path) == calibration
+    save_calibration(tmp_path / second_name / "calibration.toml", build_calibration(Letterbox(64, 64)))
+    with pytest.raises(InvalidInputError, match="differ"):
+        find_calibration(tmp_path / argument)

@@ -13,7 +13,7 @@ from pydantic import Field
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
-from dpsplit.configuration.deployment import get_deployment_directory
+from dpsplit.configuration.deployment import get_configuration_file, get_deployment_directory
 from dpsplit.configuration.settings import Settings, describe_validation_error, load_settings
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.view import CameraView, Rectangle
@@ -103,9 +103,17 @@ def parse_mask(text: str) -> Mask:
 
 
 def find_calibration(configuration_path: Path | None) -> Path | None:
-    """Return the file beside a deployment's configuration, whose masks apply unless the caller names another."""
-    path = configuration_path and get_deployment_directory(configuration_path) / "calibration.toml"
-    return path if path and os.path.lexists(path) else None
+    """Return the file beside a deployment's configuration, whose masks apply unless the caller names another.
+
+    If the configuration is a symbolic link, the file may be beside the link or beside its target.
+    """
+    if configuration_path is None:
+        return None
+    directories = get_configuration_file(configuration_path).parent, get_deployment_directory(configuration_path)
+    paths = [path for directory in set(directories) if os.path.lexists(path := directory / "calibration.toml")]
+    if len(paths) > 1 and load_calibration(paths[0]) != load_calibration(paths[1]):
+        raise InvalidInputError(f"{min(paths)} and {max(paths)} differ; delete one, or name one with --calibration")
+    return min(paths, default=None)
 
 
 def load_calibration(path: str | os.PathLike[str]) -> Calibration:

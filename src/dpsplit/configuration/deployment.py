@@ -1,5 +1,6 @@
 """The deployment's one configuration file. Each machine holds a copy, and a device obeys only its own."""
 
+import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
@@ -123,7 +124,9 @@ def get_configuration_file(path: Path) -> Path:
 
 
 def get_deployment_directory(path: Path) -> Path:
-    return get_configuration_file(path).parent
+    """Return the directory from which the configuration's relative paths start, also if `path` is a symbolic link."""
+    path = get_configuration_file(path)
+    return (Path(os.path.realpath(path)) if path.is_symlink() else path).parent
 
 
 def load_configuration(path: Path) -> Configuration:
