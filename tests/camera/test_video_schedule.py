@@ -70,3 +70,18 @@ def test_indexes_and_source_times_rise_for_any_timestamps(steps):
             assert frame_index > previous[0] and schedule.source_time_s > previous[1]
             assert abs(frame_index + 0.5 - schedule.source_time_s * 15) < 0.501
             previous = frame_index, schedule.source_time_s
+
+
+@pytest.mark.parametrize("delivered_fps", [24.9, 21, 5])
+def test_growing_delay_is_a_backlog_only_if_the_decoder_does_not_wait_for_the_source(delivered_fps):
+    def count_frames(idle_s):
+        (schedule := LiveSchedule(25)).start_connection(START_S)
+        frame_count = 0
+        for index in range(15_000):
+            schedule.add_idle_time(idle_s)
+            frame_count += schedule.admit_frame(index / 25, START_S + index / delivered_fps) is not None
+        return frame_count
+
+    assert count_frames(idle_s=1 / delivered_fps - 0.01) >= 15_000 - 25
+    with pytest.raises(UnavailableError, match="late"):
+        count_frames(idle_s=0.00001)

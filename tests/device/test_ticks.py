@@ -94,3 +94,22 @@ def test_only_a_recording_slows_down_and_once_for_a_run_of_reported_misses(plan,
     assert measure_period_s() == pytest.approx(expected_period_s)
     ticker.start_ticks(StartTicks(200, 0.02, 0.04))
     assert measure_period_s() == pytest.approx(expected_period_s)
+
+
+def test_live_period_follows_a_slow_clock_and_shows_no_arrival_time():
+    def list_periods_s(arrivals_s):
+        pacing = Pacing(period_s=1 / 15, lead_s=0.04)
+        changes = [
+            pacing.observe_live_frame(index / 15, now_s, follows_empty_tick=True)
+            for index, now_s in enumerate(arrivals_s)
+        ]
+        return [change.period_s for change in changes if change]
+
+    arrivals_s = np.arange(900) / 12.7
+    (period_s,) = list_periods_s(arrivals_s)
+    assert 0.98 / 12.7 < period_s <= 1 / 12.7
+    assert list_periods_s(arrivals_s + np.random.default_rng(0).uniform(0, 0.02, 900)) == [period_s]
+    for stall_index in range(40, 100):
+        arrivals_s = np.arange(300) / 15
+        arrivals_s[stall_index : stall_index + 27] = arrivals_s[stall_index + 27]
+        assert list_periods_s(arrivals_s) == []

@@ -100,7 +100,15 @@ class LiveSchedule:
         self._advanced_at_s = now_s
         self._latest_time_s = -math.inf
         self._min_delay_s = math.inf
+        self._idle_s = 0.0
         self._index_offset: float | None = None
+
+    def add_idle_time(self, duration_s: float) -> None:
+        """Count time in which the decoder waited for data.
+
+        A delay that grows in that time comes from a source whose clock is slow, and is no backlog.
+        """
+        self._idle_s += duration_s
 
     def admit_frame(self, time_s: float | None, now_s: float) -> int | None:
         """Return the index of a frame decoded at `now_s`, or None to skip it. UnavailableError ends the connection."""
@@ -113,10 +121,11 @@ class LiveSchedule:
         is_first_frame = self._latest_time_s == -math.inf
         self._latest_time_s, self._advanced_at_s = time_s, now_s
         delay_s = now_s - time_s
-        self._min_delay_s = min(self._min_delay_s, delay_s)
+        is_late = delay_s > self._min_delay_s + _MAX_BACKLOG_S
+        self._min_delay_s, self._idle_s = min(self._min_delay_s + self._idle_s, delay_s), 0.0
         if is_first_frame or now_s < self._ready_at_s:
             return None
-        if delay_s > self._min_delay_s + _MAX_BACKLOG_S:
+        if is_late:
             raise UnavailableError(f"the source's frames arrive more than {_MAX_BACKLOG_S:g} s late")
         if self._index_offset is None:
             first_index = max(math.floor(now_s * self._fps), self._frame_index + 1)

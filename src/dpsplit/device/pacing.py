@@ -20,6 +20,8 @@ _PHASE_STEP_S = 0.02
 _MIN_WINDOW_S, _MIN_WINDOW_FRAME_COUNT = 3.0, 8
 _MIN_GAP_COUNT = 3
 _RATE_TOLERANCE = 1.05
+# A slow clock lengthens the period in steps of this factor, so that the period shows no single frame's arrival time.
+_CLOCK_FACTOR_STEP = 1.02
 _RATE_RETRY_INTERVAL_S = 600.0
 
 
@@ -30,6 +32,8 @@ class Pacing:
         self.request_lead_s = max(lead_s, min_request_lead_s)
         self._source_times_s: list[float] = []
         self._gap_count = 0
+        self._window_start_s = 0.0
+        self._clock_ratios = collections.deque([1.0], maxlen=2)  # of the latest windows; a stall affects only one
         self._late_call_times_s: collections.deque[float] = collections.deque(maxlen=_MIN_GAP_COUNT)
         self._follows_calls_until_s: float | None = None
 
@@ -42,18 +46,27 @@ class Pacing:
     def observe_live_frame(self, source_time_s: float, now_s: float, *, follows_empty_tick: bool) -> StartTicks | None:
         """Return a new schedule if the source's rate has changed, as that of a camera does at night."""
         times_s = self._source_times_s
+        if not times_s:
+            self._window_start_s = now_s
         times_s.append(source_time_s)
         self._gap_count += follows_empty_tick
         if len(times_s) < _MIN_WINDOW_FRAME_COUNT or source_time_s < times_s[0] + _MIN_WINDOW_S:
             return None
         intervals_s = sorted(later - earlier for earlier, later in itertools.pairwise(times_s))
-        period_s = max(statistics.fmean(intervals_s[1:-1]), self._min_period_s)
+        self._clock_ratios.append((now_s - self._window_start_s) / (source_time_s - times_s[0]))
+        period_s = max(statistics.fmean(intervals_s[1:-1]), self._min_period_s) * self._compute_clock_factor()
         is_slower = self._gap_count >= _MIN_GAP_COUNT and period_s > self.period_s * _RATE_TOLERANCE
-        self._source_times_s, self._gap_count = [source_time_s], 0
+        self._source_times_s, self._gap_count, self._window_start_s = [source_time_s], 0, now_s
         if not is_slower and period_s * _RATE_TOLERANCE > self.period_s:
             return None
         self.period_s = period_s
         return self.restart_ticks(now_s + period_s)
+
+    def _compute_clock_factor(self) -> float:
+        """Return the real seconds per second of a source whose clock is slow, rounded down, and otherwise 1."""
+        if (ratio := min(self._clock_ratios)) < _RATE_TOLERANCE:
+            return 1
+        return _CLOCK_FACTOR_STEP ** math.floor(math.log(ratio, _CLOCK_FACTOR_STEP))
 
     def observe_call(self, now_s: float, *, previous_capture_s: float, is_late: bool) -> StartTicks | None:
         """Return a tick for this call if the API's caller keeps leaving ticks empty, which shows its times anyway.
