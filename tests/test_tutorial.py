@@ -7,7 +7,7 @@ import time
 
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from tests.support.command import run_command, run_init_command, start_command, wait_for_text
-from tests.support.video import RtspServer, write_video
+from tests.support.video import RtspServer, run_ffmpeg, write_video
 
 LINES = [{"name": f"line {x}", "points": [[x, 1], [x, 0]]} for x in (0.3, 0.5, 0.7)]
 
@@ -16,7 +16,8 @@ LINES = [{"name": f"line {x}", "points": [[x, 1], [x, 0]]} for x in (0.3, 0.5, 0
 def run_tutorial(directory, *enrollment_options):
     """Yield the fleet's directory while its servers and one camera run."""
     frames = render_clip(SceneSettings(seed=11, frame_count=225)).frames
-    video_path = write_video(directory / "street.mp4", frames, options=("-pix_fmt", "yuv420p", "-g", 15, "-bf", 0))
+    clip_path = write_video(directory / "clip.mp4", frames, options=("-pix_fmt", "yuv420p", "-g", 15, "-bf", 0))
+    run_ffmpeg("-stream_loop", 19, "-i", clip_path, "-c", "copy", video_path := directory / "street.mp4")
     (directory / "lines.json").write_text(json.dumps({"cameras": {"gate-1": {"lines": LINES}}}))
     run_init_command(fleet := directory / "fleet")
     with RtspServer(video_path) as camera, start_command("up", fleet, log_path=directory / "up.log"):

@@ -100,7 +100,7 @@ async def test_largest_request_fits_into_one_datagram(deployment, device_run):
     stored_grant, stored_version = (Signed(encode_message(statement), bytes(64)) for statement in statements)
     response = await DeviceRun(deployment.build_runtime(Role.DEVICE, name)).open_incarnation(
         digest,
-        **dict.fromkeys(["file_id", "board_id", "hardware_id"], digest),
+        **dict.fromkeys(["file_id", "rgb_source_id", "board_id", "hardware_id"], digest),
         settings=CameraSettings("accurate", count, count, 29.97, "v" * 64),
         certificate_expires_at_s=2**35,
         stored_grant=stored_grant,

@@ -206,7 +206,7 @@ def test_rtsp_source_resumes_after_a_stall_and_a_restart(tmp_path, caplog):
         frame_indexes = [frame.frame_index for frame in itertools.islice(frames, 3)]
 
         def read_past_warning(warning_count):
-            while len(caplog.records) < warning_count:
+            while caplog.text.count("reconnecting") < warning_count:
                 frame_indexes.append(next(frames).frame_index)
 
         def restart_server(record):

@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import itertools
+import shutil
 import signal
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -11,17 +14,18 @@ import psutil
 import pytest
 
 from dpsplit.camera.calibration import Calibration
-from dpsplit.camera.video import parse_source, probe_source
+from dpsplit.camera.video import RecordingIdentity, parse_source, probe_source
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, Frame, Reason
-from dpsplit.device.video_pipeline import VideoJob, VideoPipeline
+from dpsplit.device.video_pipeline import StaleJobError, VideoJob, VideoPipeline
 from dpsplit.protocol.identity import Role
 from tests.support.approval import serve_model
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
+from tests.support.releases import extract_release
 from tests.support.video import OFFLOADED_DURATION_S, run_ffmpeg, write_test_pattern
 
 CALIBRATION = Calibration(source_width=320, source_height=180)
@@ -80,6 +84,39 @@ async def test_remuxed_or_extended_recording_is_not_released_again(cluster, tmp_
         assert reasons == [Reason.REPEATED_FRAME] * frame_count
     other_path = write_test_pattern(tmp_path / "other.mp4", duration_s=1, options=("-vf", "hflip"))
     assert any(result.sequence for result in await detect_file(cluster, other_path))
+
+
+async def test_copy_without_the_edit_list_releases_no_frame_again(cluster, tmp_path):
+    source_path = write_test_pattern(tmp_path / "source.mp4", fps=1, duration_s=45, options=("-g", 99))
+    run_ffmpeg("-ss", 40, "-i", source_path, "-c", "copy", cut_path := tmp_path / "cut.mp4")
+    run_ffmpeg("-i", cut_path, "-c", "copy", remuxed_path := tmp_path / "remuxed.mkv")
+    results = await detect_file(cluster, cut_path)
+    assert len(results) == 5 and any(result.sequence for result in results)
+    assert [result.reason for result in await detect_file(cluster, remuxed_path)] == [Reason.REPEATED_FRAME] * 45
+
+
+async def test_recording_that_release_0_3_has_charged_is_not_released_again(cluster, tmp_path, monkeypatch):
+    path = write_test_pattern(tmp_path / "street.mp4")
+    code = "import sys, dpsplit.camera.video as v; print(v.compute_recording_digest(v.parse_source(sys.argv[1])).hex())"
+    options = extract_release("bbe796b", tmp_path)
+    output = await asyncio.to_thread(subprocess.check_output, [sys.executable, "-c", code, path], text=True, **options)
+    with monkeypatch.context() as patch:
+        patch.setattr("dpsplit.camera.video.identify_recording", lambda _: RecordingIdentity(bytes.fromhex(output), 0))
+        assert any(result.sequence for result in await detect_file(cluster, path))
+    shutil.rmtree(cluster.configuration.get_data_directory(Role.DEVICE, "camera"))
+    assert {result.reason for result in await detect_file(cluster, path)} == {Reason.REPEATED_FRAME}
+
+
+async def test_file_that_is_replaced_during_the_start_is_not_released_as_the_old_one(cluster, tmp_path, monkeypatch):
+    async def replace_file(device):
+        await wait_until_online(device)
+        write_test_pattern(tmp_path / "next.mp4", options=("-vf", "hflip")).replace(path)
+
+    path, wait_until_online, results = write_test_pattern(tmp_path / "latest.mp4"), CameraDevice.wait_until_online, []
+    monkeypatch.setattr(CameraDevice, "wait_until_online", replace_file)
+    with pytest.raises(StaleJobError, match="replaced by another recording"):
+        await detect_file(cluster, path, results.append)
+    assert results == []
 
 
 async def test_every_frame_of_a_recording_has_a_result_although_its_pixel_work_stalls(cluster, tmp_path):

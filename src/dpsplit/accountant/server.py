@@ -113,11 +113,12 @@ class _Accountant:
             ),
             stored_grant=request.stored_grant,
         )
+        source_ids = request.source_id, request.file_id, request.rgb_source_id
         return budget_messages.OpenIncarnationResponse(
             is_opened=account.nonce == request.nonce,
             incarnation=account.incarnation,
             latest_version=serving_version,
-            frame_limit=max(account.frame_limits.get(key or b"", 0) for key in (request.source_id, request.file_id)),
+            frame_limit=max(account.frame_limits.get(key or b"", 0) for key in source_ids),
             is_leased=ledger.is_leased(account, request) and not is_lease_expired,
         )
 

@@ -5,19 +5,21 @@ import hashlib
 import itertools
 import logging
 import math
+import os
 import re
 import ssl
 import threading
 import time
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Any, BinaryIO, Literal, NamedTuple
 
 import av
 import numpy as np
 from av.video.reformatter import VideoReformatter
 
+from dpsplit.camera.frame_history import FrameHistory
 from dpsplit.camera.video_schedule import (
     STALL_TIMEOUT_S,
     LiveSchedule,
@@ -32,6 +34,9 @@ MAX_PIXEL_COUNT = 8192 * 4352  # the largest frame of H.264 and H.265
 KEYFRAME_TIMEOUT_S = 600
 _KEYFRAME_MESSAGE_DELAY_S = 3
 _MAX_DIGEST_FRAME_COUNT = 300
+_LIVE_DIGEST_ROW_COUNT = 64
+_FILE_PREFIX_BYTES = 2**16
+_DURATION_TOLERANCE_S = 2
 _OPEN_TIMEOUT_S = 10
 _RECONNECT_DELAY_S = 1
 _DEFAULT_FPS = 25
@@ -50,11 +55,22 @@ _DECODER_OPTIONS = {"max_pixels": str(2 * MAX_PIXEL_COUNT)}  # FFmpeg counts the
 _logger = logging.getLogger(__name__)
 
 
+class FileReplacedError(DpsplitError):
+    """A path holds another recording than the one that was identified."""
+
+
+class RecordingIdentity(NamedTuple):
+    digest: bytes  # of the first two distinct pictures that the file stores. Remuxing or appending keeps it.
+    hidden_frame_count: int  # the stored frames that an edit list hides
+
+
 @dataclass(frozen=True, repr=False)
 class VideoSource:
     kind: Literal["file", "rtsp", "v4l2"]
     address: str
     capture_size: tuple[int, int] | None = None  # the width and height requested from a V4L2 driver
+    identity: RecordingIdentity | None = None  # that a file must have while it is read
+    history_path: Path | None = None  # stores the `FrameHistory` of an RTSP source across runs
 
     @property
     def is_live(self) -> bool:
@@ -72,6 +88,7 @@ class SourceFrame(NamedTuple):
     source_time_s: float  # on the source's own time axis, which no network delay changes
     image: Pixels
     letterbox: Letterbox
+    is_repeated: bool = False  # an earlier connection has delivered it; this derives from pixels
 
 
 class VideoProperties(NamedTuple):
@@ -113,23 +130,31 @@ def probe_source(source: VideoSource) -> VideoProperties:
         if source.is_live:
             return VideoProperties(letterbox, _get_fps(stream), None, _get_fps(stream))
     with _open_stream(source) as stream:
-        duration = stream.container.duration  # type: ignore[attr-defined]
+        duration_s = _get_duration_s(stream)
         frame_times_s, nominal_fps = sort_packet_times(list(_read_packet_times_s(stream))), _get_fps(stream)
     fps = compute_peak_fps(frame_times_s, nominal_fps)
-    return VideoProperties(letterbox, fps, duration and duration / 1e6, nominal_fps, frame_times_s)
+    return VideoProperties(letterbox, fps, duration_s, nominal_fps, frame_times_s)
 
 
-def compute_recording_digest(source: VideoSource) -> bytes:
-    """Return the digest of a file's first two distinct images. Remuxing it, or appending to it, keeps them."""
-    image_digests: dict[bytes, None] = {}
+def identify_recording(source: VideoSource) -> RecordingIdentity:
+    """The digest reads the decoder's output, which neither a container's color space nor its edit list changes."""
+    with _open_stream(source) as stream:
+        packets = (av.Packet(bytes(packet)) if packet.is_discard else packet for packet in _demux_packets(stream))
+        digest = _combine_first_digests(map(_compute_picture_digest, _decode_frames(source, stream, packets)))
+    with _open_stream(source) as stream:
+        hidden_frame_count = 0
+        with contextlib.suppress(av.FFmpegError, OSError):  # `read_frames` raises it after the preceding frames
+            for packet in _demux_packets(stream):
+                hidden_frame_count += packet.is_discard
+    return RecordingIdentity(digest, hidden_frame_count)
+
+
+def compute_rgb_digest(source: VideoSource) -> bytes:
+    """Return the digest under which releases 0.2 and 0.3 stored the frame limit of a file."""
     with _open_stream(source) as stream:
         reformatter = VideoReformatter()
-        for frame in itertools.islice(_decode_frames(source, stream), _MAX_DIGEST_FRAME_COUNT):
-            image = _convert_to_rgb(frame, reformatter, "rgb24").to_ndarray()
-            image_digests[hashlib.sha256(image.tobytes()).digest()] = None
-            if len(image_digests) == 2:
-                break
-    return hashlib.sha256(b"".join(image_digests)).digest()
+        images = (_convert_to_rgb(frame, reformatter, "rgb24").to_ndarray() for frame in _decode_frames(source, stream))
+        return _combine_first_digests(hashlib.sha256(image.tobytes()).digest() for image in images)
 
 
 def compute_file_digest(source: VideoSource) -> bytes:
@@ -147,49 +172,108 @@ def read_frames(source: VideoSource, fps: float | None, stop: threading.Event) -
         return
     assert fps is not None
     schedule, last_message = LiveSchedule(fps), None
-    while not stop.is_set():
-        try:
-            for frame in _read_connection(source, schedule, stop):
-                last_message = None
-                yield frame
-        except DpsplitError as error:
-            if str(error) != last_message:
-                last_message = str(error)
-                _logger.warning("%s; reconnecting", last_message)
-        stop.wait(_RECONNECT_DELAY_S)
+    with contextlib.closing(FrameHistory(source.history_path)) as history:
+        while not stop.is_set():
+            try:
+                for frame in _read_connection(source, schedule, history, stop):
+                    last_message = None
+                    yield frame
+                return
+            except DpsplitError as error:
+                if str(error) != last_message:
+                    last_message = str(error)
+                    _logger.warning("%s; reconnecting", last_message)
+            stop.wait(_RECONNECT_DELAY_S)
+
+
+def _combine_first_digests(image_digests: Iterable[bytes]) -> bytes:
+    distinct_digests: dict[bytes, None] = {}
+    for digest in itertools.islice(image_digests, _MAX_DIGEST_FRAME_COUNT):
+        distinct_digests[digest] = None
+        if len(distinct_digests) == 2:
+            break
+    return hashlib.sha256(b"".join(distinct_digests)).digest()
+
+
+def _compute_picture_digest(frame: av.VideoFrame, row_step: int = 1) -> bytes:
+    """Read the first plane, without the padding of its rows."""
+    plane, pixel_format = frame.planes[0], frame.format
+    bit_count = pixel_format.padded_bits_per_pixel
+    if pixel_format.is_planar:
+        bit_count = 8 * math.ceil(pixel_format.components[0].bits / 8)
+    if plane.line_size < 0:  # a bottom-up bitmap
+        return hashlib.sha256(frame.to_ndarray(format="gray16le").tobytes()).digest()
+    rows = np.frombuffer(plane, np.uint8).reshape(-1, plane.line_size)  # type: ignore[call-overload]
+    return hashlib.sha256(rows[::row_step, : frame.width * bit_count // 8].tobytes()).digest()
 
 
 def _read_recorded_frames(
     source: VideoSource, schedule: RecordedSchedule, stop: threading.Event
 ) -> Iterator[SourceFrame]:
-    with _open_stream(source) as stream:
-        period_s, reformatter = 1 / _get_fps(stream), VideoReformatter()
+    with _open_file(source) as file, _open_stream(source, file) as stream:
+        period_s, reformatter, checked_prefix = 1 / _get_fps(stream), VideoReformatter(), None
         for frame_index, frame in enumerate(_decode_frames(source, stream)):
             if stop.is_set():
                 return
+            # A rename leaves the open file as it is, but `cp` overwrites its content.
+            if source.identity and (prefix := os.pread(file.fileno(), _FILE_PREFIX_BYTES, 0)) != checked_prefix:
+                _check_identity(source, file)
+                checked_prefix = prefix
             if (timestamp_s := schedule.admit_frame(_get_recorded_time_s(frame), period_s)) is not None:
                 yield SourceFrame(frame_index, timestamp_s, timestamp_s, *_convert_frame(stream, frame, reformatter))
 
 
-def _read_connection(source: VideoSource, schedule: LiveSchedule, stop: threading.Event) -> Iterator[SourceFrame]:
+def _check_identity(source: VideoSource, file: BinaryIO) -> None:
+    with contextlib.suppress(InvalidInputError):
+        if identify_recording(VideoSource("file", f"/proc/self/fd/{file.fileno()}")) == source.identity:
+            return
+    raise FileReplacedError(f"{source} was replaced by another recording while it was read")
+
+
+def _read_connection(
+    source: VideoSource, schedule: LiveSchedule, history: FrameHistory, stop: threading.Event
+) -> Iterator[SourceFrame]:
+    """Return if `stop` is set, or at the end of a recording whose duration the server has stated."""
+
+    def read_packets() -> Iterator["av.Packet[av.VideoStream]"]:
+        start_s = time.monotonic()
+        for packet in _demux_packets(stream):
+            schedule.add_idle_time(time.monotonic() - start_s)
+            yield packet
+            start_s = time.monotonic()
+
     with _open_stream(source) as stream:
+        duration_s, reformatter, time_s, is_repeated = _get_duration_s(stream), VideoReformatter(), None, False
         schedule.start_connection(time.monotonic())
-        reformatter = VideoReformatter()
-        for frame in _decode_frames(source, stream):
+        history.start_connection(is_recording=bool(duration_s))
+        for frame in _decode_frames(source, stream, read_packets()):
             if stop.is_set():
                 return
-            if (frame_index := schedule.admit_frame(frame.time, time.monotonic())) is not None:
-                yield SourceFrame(
-                    frame_index, time.time(), schedule.source_time_s, *_convert_frame(stream, frame, reformatter)
-                )
-    raise UnavailableError(f"{source} has ended or stalled")
+            if source.kind == "rtsp":
+                digest = _compute_picture_digest(frame, math.ceil(frame.height / _LIVE_DIGEST_ROW_COUNT))
+                was_repeated, is_repeated = is_repeated, history.record_frame(digest, is_keyframe=frame.key_frame)
+                if is_repeated and not was_repeated:
+                    _logger.warning("%s repeats frames of an earlier connection, which are not released again", source)
+            if (frame_index := schedule.admit_frame(time_s := frame.time, time.monotonic())) is not None:
+                image, letterbox = _convert_frame(stream, frame, reformatter)
+                yield SourceFrame(frame_index, time.time(), schedule.source_time_s, image, letterbox, is_repeated)
+    if not (duration_s and time_s and abs(time_s - duration_s) < _DURATION_TOLERANCE_S):
+        raise UnavailableError(f"{source} has ended or stalled")
+    _logger.info("%s has played its recording of %g s to the end", source, duration_s)
+
+
+def _open_file(source: VideoSource) -> BinaryIO:
+    try:
+        return Path(source.address).open("rb")
+    except OSError as error:
+        raise InvalidInputError(f"{source}: {error.strerror}") from None
 
 
 @contextlib.contextmanager
-def _open_stream(source: VideoSource) -> Iterator[av.VideoStream]:
+def _open_stream(source: VideoSource, file: BinaryIO | None = None) -> Iterator[av.VideoStream]:
     try:
         with contextlib.ExitStack() as stack:
-            url_or_file = source.address if source.is_live else stack.enter_context(Path(source.address).open("rb"))
+            url_or_file = source.address if source.is_live else file or stack.enter_context(_open_file(source))
             with _check_ffmpeg_log(source):
                 container = av.open(
                     url_or_file,
@@ -247,13 +331,19 @@ def _build_options(source: VideoSource) -> dict[str, str]:
     return _OPTIONS[source.kind] | ({"ca_file": authority_path} if authority_path else {})
 
 
-def _decode_frames(source: VideoSource, stream: av.VideoStream) -> Iterator[av.VideoFrame]:
+def _demux_packets(stream: av.VideoStream) -> Iterator["av.Packet[av.VideoStream]"]:
+    return stream.container.demux(stream)  # type: ignore[attr-defined]
+
+
+def _decode_frames(
+    source: VideoSource, stream: av.VideoStream, packets: Iterable["av.Packet[Any]"] | None = None
+) -> Iterator[av.VideoFrame]:
     """End at the end of the stream, or when a live source's packets have given no further frame for a timeout."""
     is_damaged, opened_at_s, decoded_at_s = False, time.monotonic(), math.inf
     message_delay_s = _KEYFRAME_MESSAGE_DELAY_S
-    for packet in stream.container.demux(stream):  # type: ignore[attr-defined]
+    for packet in packets or _demux_packets(stream):
         try:
-            for frame in packet.decode():
+            for frame in stream.decode(packet):
                 _check_frame_size(source, frame.width, frame.height)
                 yield frame
                 decoded_at_s = time.monotonic()
@@ -279,6 +369,11 @@ def _decode_first_image(source: VideoSource, stream: av.VideoStream) -> tuple[Pi
     return _convert_frame(stream, frame, VideoReformatter())
 
 
+def _get_duration_s(stream: av.VideoStream) -> float | None:
+    duration = stream.container.duration  # type: ignore[attr-defined]
+    return duration and duration / av.time_base
+
+
 def _get_fps(stream: av.VideoStream) -> float:
     return float(stream.guessed_rate or stream.average_rate or _DEFAULT_FPS)
 
@@ -286,7 +381,7 @@ def _get_fps(stream: av.VideoStream) -> float:
 def _read_packet_times_s(stream: av.VideoStream) -> Iterator[float | None]:
     presentation_times, decoding_times = [], []
     with contextlib.suppress(av.FFmpegError, OSError):  # `read_frames` raises it after the preceding frames
-        for packet in stream.container.demux(stream):  # type: ignore[attr-defined]
+        for packet in _demux_packets(stream):
             if packet.size:
                 presentation_times.append(packet.pts)
                 decoding_times.append(packet.dts)

@@ -2,10 +2,11 @@
 
 import collections
 import dataclasses
+import functools
 import gc
 import logging
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, ParamSpec, TypeVar
 
 import typer
 
@@ -28,6 +29,9 @@ if TYPE_CHECKING:
     from dpsplit.device.frames import DetectionResult
     from dpsplit.device.video_pipeline import VideoJob
     from dpsplit.launcher.device_runtime import DeviceRuntime
+
+ParametersT = ParamSpec("ParametersT")
+ResultT = TypeVar("ResultT")
 
 ProfileOption = Annotated[str | None, typer.Option(help="strict, balanced or accurate. [default: balanced]")]
 ModelOption = Annotated[
@@ -86,6 +90,25 @@ class _CameraOptions:
 CameraGroup = Annotated[_CameraOptions, OptionGroup(_CameraOptions)]
 
 
+def _retry_stale_job(command: "Callable[ParametersT, ResultT]") -> "Callable[ParametersT, ResultT]":
+    """Run `command` once more if a recorder has replaced its file while the device started."""
+
+    @functools.wraps(command)
+    def run_command(*arguments: ParametersT.args, **options: ParametersT.kwargs) -> ResultT:
+        try:
+            return command(*arguments, **options)
+        except DpsplitError as error:
+            from dpsplit.device.video_pipeline import StaleJobError
+
+            if not isinstance(error, StaleJobError):
+                raise
+            print_note(f"note: {error}; starting again with the new one")
+        return command(*arguments, **options)
+
+    return run_command
+
+
+@_retry_stale_job
 def detect_objects(
     camera: CameraGroup,
     output_path: Annotated[Path, typer.Option("--output", help="Gets one line of JSON per frame.")],
@@ -129,6 +152,7 @@ def detect_objects(
     return Result(content, f"{output_path}: {counts.total()} frames, {counts[None]} offloaded{reasons}")
 
 
+@_retry_stale_job
 def serve_device(
     camera: CameraGroup,
     configuration_path: ConfigurationOption = Path(),

@@ -71,9 +71,10 @@ class AccountLink:
         self._handle_input = handle_input
         self._accountant_index = random.randrange(2**16)
         self._problems = ProblemLog(_logger)
-        self._source_id, self._file_id = (
+        self._hidden_frame_count = camera.hidden_frame_count
+        self._source_id, self._file_id, self._rgb_source_id = (
             digest and runtime.credentials.compute_keyed_digest(digest)
-            for digest in (camera.source_digest, camera.file_digest)
+            for digest in (camera.source_digest, camera.file_digest, camera.rgb_digest)
         )
         self._grant_path = runtime.data_directory / GRANT_FILE_NAME
         self._stored_grant: Signed | None = None  # shows an accountant that its store was rolled back
@@ -83,10 +84,14 @@ class AccountLink:
             self._stored_incarnation = decode_message(signed.body, budget_messages.Grant).incarnation
             self._stored_grant = signed
         # With this record, an accountant's false frame limit cannot make a file's frames leave twice.
-        self._frame_limit_path = runtime.data_directory / _FRAME_LIMIT_FILE_NAME.format((self._source_id or b"").hex())
+        self._frame_limit_path, rgb_limit_path = (
+            runtime.data_directory / _FRAME_LIMIT_FILE_NAME.format((source_id or b"").hex())
+            for source_id in (self._source_id, self._rgb_source_id)
+        )
         self._frame_limit = 0
-        with contextlib.suppress(OSError, ValueError):
-            self._frame_limit = int(read_small_file(self._frame_limit_path))
+        for path in (self._frame_limit_path, rgb_limit_path):
+            with contextlib.suppress(OSError, ValueError):
+                self._frame_limit = max(self._frame_limit, int(read_small_file(path)))
         self._is_low = asyncio.Event()
         self._incarnation = 0
         self.has_grant = asyncio.Event()
@@ -113,6 +118,7 @@ class AccountLink:
             hardware_id=self._hardware_lock.hardware_id,
             stored_grant=self._stored_grant,
             stored_version=stored_version,
+            rgb_source_id=self._rgb_source_id,
         )
         while True:
             response, _ = await self._call_accountants(budget_messages.OPEN_INCARNATION, request)
@@ -173,10 +179,14 @@ class AccountLink:
             if (grant.device_id, grant.incarnation) != (self._runtime.name, request.incarnation):
                 raise PermissionDeniedError(f"the accountant returned another run's grant: {grant}")
 
-        response, sent_at_s = await self._call_accountants(budget_messages.RESERVE_BUDGET, request, verify_grant)
+        # The stored limit also covers a remuxed copy, in which the hidden frames raise every index.
+        frame_limit = request.frame_limit + self._hidden_frame_count
+        response, sent_at_s = await self._call_accountants(
+            budget_messages.RESERVE_BUDGET, replace(request, frame_limit=frame_limit), verify_grant
+        )
         grant = decode_message(response.grant.body, budget_messages.Grant)
-        if request.frame_limit > self._frame_limit:
-            await self._save_frame_limit(request.frame_limit)
+        if frame_limit > self._frame_limit:
+            await self._save_frame_limit(frame_limit)
         lease_ends_at_s = sent_at_s + request.lease_s
         self._runtime.fleet.report_approval_serial(response.min_approval_serial)
         self._handle_input(transitions.GrantReceived(request, response, grant.cumulative_total, lease_ends_at_s))

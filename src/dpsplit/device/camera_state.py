@@ -11,6 +11,8 @@ import math
 import time
 from collections.abc import Callable
 
+import numpy as np
+
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.model import Model
@@ -24,8 +26,9 @@ from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, encode_objects
 from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import Profile
-from dpsplit.privacy.release import CleanCells
+from dpsplit.privacy.release import NO_CELL, CleanCells
 from dpsplit.privacy.spending import TokenBucket
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
@@ -217,6 +220,8 @@ class CameraStateMachine:
         if not (is_reserved and 0 < request.release_cost <= self._bucket.add_frame(self._timestamp_s)):
             return None
         self._bucket.spend_tokens(request.release_cost)
+        if frame.is_repeated:
+            return np.full(MAX_CELL_COUNT, NO_CELL, np.int32)
         objects, layout = self.detector.draw_objects(pending.observation), pending.model.spec.layout
         return encode_objects(objects, layout=layout, sequence=request.sequence)
 
@@ -248,6 +253,8 @@ class CameraStateMachine:
         while self._pending and (outcome := self._pending[0].outcome) is not None:
             pending = self._pending.popleft()
             frame, reason, reply = pending.frame, outcome.reason, outcome.reply
+            if frame.is_repeated:
+                reason, reply = Reason.REPEATED_FRAME, None
             if pending.tick_number:
                 self._model_version = outcome.model_version
             boxes = self.detector.decode_result(pending.observation, reply)

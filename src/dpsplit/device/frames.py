@@ -27,6 +27,8 @@ class Camera:
     view: CameraView
     source_digest: bytes | None = None  # of a recording's first images; None for a live source
     file_digest: bytes | None = None  # of the whole file, by which ledgers of format version 1 identify a recording
+    rgb_digest: bytes | None = None  # of the first images in RGB, by which releases 0.2 and 0.3 identify a recording
+    hidden_frame_count: int = 0  # frames that the file's edit list hides, and that a remuxed copy can show
     is_recording: bool = False  # a file that is not paced like a camera
     plan: FramePlan | None = None  # None for a live source
     awaits_results: bool = False  # the source gives a frame only after the previous frame's result
@@ -57,6 +59,7 @@ class Frame(NamedTuple):
     pixels: NDArray[np.uint8]
     labels: NDArray[np.float32] | None = None
     has_source_time: bool = True  # if False, the time of the frame's tick replaces `timestamp_s`
+    is_repeated: bool = False  # an earlier connection has delivered it, so its release holds decoys only
 
 
 class Reason(enum.StrEnum):

@@ -28,12 +28,17 @@ from dpsplit.device.results import ResultFormat
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.transport.runtime import Runtime
 
+_HISTORY_FILE_NAME = "frame-history-1.bin"  # the number is the format's version
 _PREFETCH_FRAME_COUNT = 8
 _MAX_OUTPUT_BACKLOG = 4096
 _LAST_RESULT_TIMEOUT_S = 120
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 _logger = logging.getLogger(__name__)
+
+
+class StaleJobError(DpsplitError):
+    """A job's file was replaced before any frame was used, so a new job can take its place."""
 
 
 def _retain_freed_memory() -> None:
@@ -46,6 +51,9 @@ def open_source(
     source: video.VideoSource, calibration_path: Path | None
 ) -> tuple[video.VideoSource, video.VideoProperties, Calibration]:
     """Check a source against its calibration file, if it has one. No server starts, and no output is opened."""
+    if not source.is_live:
+        # This precedes every other read, so the decoder's check of it covers them all.
+        source = dataclasses.replace(source, identity=video.identify_recording(source))
     if calibration_path is None:
         properties = video.probe_source(source)
         return source, properties, build_calibration(properties.letterbox)
@@ -101,9 +109,14 @@ class VideoPipeline:
                 f"--fps {job.max_fps:g} exceeds fleet.fps = {fleet_fps:g}, on which the budgets are based"
             )
         self._fps = min(job.properties.fps, job.max_fps or (fleet_fps if source.is_live else job.properties.fps))
+        identity = None if source.is_live else source.identity or video.identify_recording(source)
+        history_path = runtime.data_directory / _HISTORY_FILE_NAME if source.kind == "rtsp" else None
+        job = dataclasses.replace(job, source=dataclasses.replace(source, identity=identity, history_path=history_path))
         camera = Camera(
             view=job.calibration.build_view(fps=self._fps, warp_secret=warp_secret),
-            source_digest=None if source.is_live else video.compute_recording_digest(source),
+            source_digest=identity.digest if identity else None,
+            hidden_frame_count=identity.hidden_frame_count if identity else 0,
+            rgb_digest=None if source.is_live else video.compute_rgb_digest(source),
             file_digest=None if source.is_live else video.compute_file_digest(source),
             is_recording=not (source.is_live or job.is_service),
             plan=job.plan,
@@ -163,12 +176,22 @@ class VideoPipeline:
                     while len(writes) >= _MAX_OUTPUT_BACKLOG and not job.source.is_live:
                         await asyncio.shield(asyncio.wrap_future(writes.popleft()))
                     last_result = await self._device.submit_frame(
-                        Frame(frame.frame_index, frame.source_time_s, time.monotonic(), pixels)
+                        Frame(
+                            frame.frame_index,
+                            frame.source_time_s,
+                            time.monotonic(),
+                            pixels,
+                            is_repeated=frame.is_repeated,
+                        )
                     )
                     last_result.add_done_callback(functools.partial(self._queue_result, frame))
                     frame_count += 1
                     if frame_count == job.max_frame_count:
                         break
+        except video.FileReplacedError as error:
+            if frame_count:
+                raise
+            raise StaleJobError(str(error)) from None
         finally:
             if last_result is not None:
                 await asyncio.wait([last_result], timeout=_LAST_RESULT_TIMEOUT_S)

@@ -57,6 +57,7 @@ class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
     # The latest signed statements that the device has. One that the store lacks proves that it was rolled back.
     stored_grant: Signed | None = None
     stored_version: Signed | None = None
+    rgb_source_id: Digest | None = None  # the identifier under which releases 0.2 and 0.3 recorded the same source
 
 
 class OpenIncarnationResponse(Struct, frozen=True):

@@ -1,0 +1,84 @@
+"""Recognises the frames that an RTSP server sends again in a later connection, from its cache or from a recording.
+
+The verdict derives from pixels, so it may change only the clean value of a release, and never its time or size.
+"""
+
+import contextlib
+import hashlib
+import logging
+import os
+import threading
+from pathlib import Path
+from queue import SimpleQueue
+
+import numpy as np
+
+MAX_FRAME_COUNT = 2**19  # 5.8 hours at 25 frames/s
+_ENTRY_SIZE_BYTES = 8
+_MAX_UNMATCHED_FRAME_COUNT = 1500  # after which a connection counts as live, and is searched no further
+_CLOSE_TIMEOUT_S = 1
+
+_logger = logging.getLogger(__name__)
+
+
+class FrameHistory:
+    """A ring buffer of the latest frames' digests, with a copy at `path`. A zero entry follows the newest one."""
+
+    def __init__(self, path: Path | None) -> None:
+        self._entries = np.zeros(MAX_FRAME_COUNT, "<u8")
+        self._writes = SimpleQueue[tuple[int, int] | None]()
+        self._writer = path and threading.Thread(target=self._write_entries, args=[path], daemon=True)
+        if path and self._writer:
+            with contextlib.suppress(OSError):
+                stored_entries = np.fromfile(path, "<u8", MAX_FRAME_COUNT)
+                self._entries[: len(stored_entries)] = stored_entries
+            self._writer.start()
+        self._next_index = int(self._entries.argmin())
+        self.start_connection(is_recording=False)
+
+    def start_connection(self, *, is_recording: bool) -> None:
+        self._is_recording, self._is_searching = is_recording, True
+        self._new_frame_count = self._unmatched_frame_count = self._still_frame_count = 0
+        self._picture_digest = b""
+
+    def record_frame(self, picture_digest: bytes, *, is_keyframe: bool) -> bool:
+        """Return whether an earlier connection has delivered this frame."""
+        # An encoder repeats a still picture exactly until its next keyframe. Those are distinct frames.
+        is_still = picture_digest == self._picture_digest and not is_keyframe
+        self._picture_digest, self._still_frame_count = picture_digest, self._still_frame_count + 1 if is_still else 0
+        digest = hashlib.sha256(picture_digest + b"%d" % self._still_frame_count).digest()
+        entry = int.from_bytes(digest[:_ENTRY_SIZE_BYTES]) | 1
+        if (self._is_searching or self._is_recording) and (is_keyframe or not self._unmatched_frame_count):
+            ages = (self._next_index - 1 - np.flatnonzero(self._entries == np.uint64(entry))) % MAX_FRAME_COUNT
+            if (ages >= self._new_frame_count).any():
+                # A cache ends at the newest frame, so a picture that stays identical is not taken for one for ever.
+                self._is_searching, self._unmatched_frame_count = self._new_frame_count not in ages, 0
+                return True
+        self._new_frame_count += 1
+        self._unmatched_frame_count += 1
+        self._is_searching &= self._unmatched_frame_count < _MAX_UNMATCHED_FRAME_COUNT
+        index, self._next_index = self._next_index, (self._next_index + 1) % MAX_FRAME_COUNT
+        self._entries[index], self._entries[self._next_index] = entry, 0
+        if self._writer and self._writes.qsize() < _MAX_UNMATCHED_FRAME_COUNT:
+            self._writes.put((index, entry))
+        return False
+
+    def close(self) -> None:
+        if self._writer:
+            self._writes.put(None)
+            self._writer.join(_CLOSE_TIMEOUT_S)
+
+    def _write_entries(self, path: Path) -> None:
+        """Run in a thread, so that a stalled disk delays no frame."""
+        has_failed = False
+        while write := self._writes.get():
+            index, entry = write
+            try:
+                with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                    for file_index, value in ((index + 1) % MAX_FRAME_COUNT, 0), (index, entry):
+                        content = value.to_bytes(_ENTRY_SIZE_BYTES, "little")
+                        os.pwrite(file.fileno(), content, file_index * _ENTRY_SIZE_BYTES)
+            except OSError as error:
+                if not has_failed:
+                    _logger.warning("the frames' digests are not saved, and offloading continues: %s", error)
+                has_failed = True

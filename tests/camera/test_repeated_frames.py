@@ -1,0 +1,91 @@
+"""A frame is recognised whatever its container, path or connection is."""
+
+import contextlib
+import dataclasses
+import itertools
+import threading
+
+import pytest
+
+from dpsplit.camera.frame_history import FrameHistory
+from dpsplit.camera.video import FileReplacedError, identify_recording, parse_source, read_frames
+from dpsplit.device.video_pipeline import open_source
+from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
+
+
+def identify_file(path):
+    return identify_recording(parse_source(str(path)))
+
+
+def list_repeated_numbers(history, numbers, *, is_recording=False, get_picture=lambda number: b"%d" % number):
+    history.start_connection(is_recording=is_recording)
+    return [number for number in numbers if history.record_frame(get_picture(number), is_keyframe=number % 10 == 0)]
+
+
+@pytest.mark.parametrize("suffix", ["mkv", "ts", "h264"])
+@pytest.mark.parametrize(
+    ("input_options", "output_options"),
+    [(("-ss", 1.4), ()), ((), ("-colorspace", "bt709", "-color_primaries", "bt709", "-color_trc", "bt709"))],
+)
+def test_digest_ignores_the_edit_list_and_the_color_space(tmp_path, suffix, input_options, output_options):
+    source_path = write_test_pattern(tmp_path / "source.mp4", size="330x180", duration_s=3, options=("-bf", 2))
+    run_ffmpeg(*input_options, "-i", source_path, "-c", "copy", *output_options, path := tmp_path / "original.mp4")
+    run_ffmpeg("-i", path, "-c", "copy", remuxed_path := tmp_path / f"remuxed.{suffix}")
+    assert identify_file(remuxed_path).digest == identify_file(path).digest
+
+
+@pytest.mark.parametrize("pixel_format", ["bgr24", "yuyv422", "nv12", "yuv420p10le", "pal8", "monow", "gray"])
+@pytest.mark.parametrize("suffix", ["nut", "avi"])
+def test_digest_covers_the_right_end_of_a_picture_in_any_pixel_format(tmp_path, pixel_format, suffix):
+    digests = []
+    for index, color in enumerate(["black", "black", "white"]):
+        options = ("-vf", f"drawbox=40:0:8:32:{color}:fill", "-c:v", "rawvideo", "-pix_fmt", pixel_format)
+        digests.append(identify_file(write_test_pattern(tmp_path / f"{index}.{suffix}", size="48x32", options=options)))
+    assert digests[0] == digests[1] != digests[2]
+
+
+def test_file_may_grow_and_be_renamed_while_it_is_read_but_not_overwritten(tmp_path):
+    options = ("-c:v", "libx264", "-vf", "noise=alls=40:allf=t")
+    path = write_test_pattern(tmp_path / "latest.ts", duration_s=20, options=options)
+    other_path = write_test_pattern(tmp_path / "other.ts", duration_s=20, options=(*options, "-qp", 20))
+    frames = read_frames(open_source(parse_source(str(path)), None)[0], None, threading.Event())
+    next(frames)
+    path = path.rename(tmp_path / "renamed.ts")
+    with path.open("ab") as file:
+        file.write(other_path.read_bytes())
+    next(frames)
+    path.write_bytes(other_path.read_bytes())
+    with pytest.raises(FileReplacedError):
+        next(frames)
+
+
+def test_cached_frames_are_recognised_after_a_reconnection_and_a_restart(tmp_path, monkeypatch):
+    monkeypatch.setattr("dpsplit.camera.frame_history.MAX_FRAME_COUNT", 64)
+    with contextlib.closing(FrameHistory(tmp_path / "history")) as history:
+        assert list_repeated_numbers(history, range(125)) == []
+        assert list_repeated_numbers(history, range(110, 137)) == list(range(110, 125))
+    with contextlib.closing(FrameHistory(tmp_path / "history")) as history:
+        assert list_repeated_numbers(history, range(120, 300)) == list(range(120, 137))
+
+
+def test_overlapping_parts_of_a_recording_are_recognised_without_a_writable_disk(tmp_path, caplog):
+    with contextlib.closing(FrameHistory(tmp_path / "absent/history")) as history:
+        for numbers in (range(50, 70), range(10, 25)):
+            assert list_repeated_numbers(history, numbers, is_recording=True) == []
+        assert list_repeated_numbers(history, range(99), is_recording=True) == [*range(10, 25), *range(50, 70)]
+    assert caplog.text.count("not saved") == 1
+
+
+def test_still_street_loses_at_most_one_keyframe_interval_at_a_reconnection():
+    history = FrameHistory(None)
+    assert list_repeated_numbers(history, range(95), get_picture=lambda _: b"still") == []
+    assert list_repeated_numbers(history, range(200, 400), get_picture=lambda _: b"still") == list(range(200, 205))
+
+
+def test_recording_behind_an_rtsp_url_ends_and_is_recognised_in_the_next_run(tmp_path):
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=4)) as server:
+        source = dataclasses.replace(parse_source(server.url), history_path=tmp_path / "history")
+        runs = [list(itertools.islice(read_frames(source, 15, threading.Event()), 200)) for _ in range(2)]
+    new_images = [frame.image.tobytes() for frame in runs[0] + runs[1] if not frame.is_repeated]
+    assert 0 < len(new_images) == len(set(new_images))
+    assert 0 < len(runs[1]) < 200
