@@ -21,6 +21,8 @@ MAX_MISSED_HEARTBEAT_COUNT = 4
 _MIN_MISSED_RELEASE_COUNT = 10
 # A host limits its rate of "port unreachable" errors, so most devices detect a killed edge by heartbeats alone.
 HEARTBEAT_RETRY_S = 0.25
+# Only a heartbeat's reply names the fleet statement, which can withdraw the weights or revoke the edge.
+MAX_HEARTBEAT_GAP_S = 2.0
 MAX_UNSERVED_S = 2.0
 _MIN_UNSERVED_COUNT = 3
 _SERVED_STATUSES = (Status.OK, Status.STOPPED)
@@ -77,7 +79,8 @@ class EdgeSession:
         has_missed_releases = self._unserved_count >= _MIN_MISSED_RELEASE_COUNT and not has_standby
         if self._silent_interval_count + 2 * has_missed_releases > MAX_MISSED_HEARTBEAT_COUNT:
             return False
-        if self._silent_interval_count or self._covered_total < self._budget.granted_total:
+        is_due = self.epoch and now_s >= self.heartbeat_sent_at_s + MAX_HEARTBEAT_GAP_S
+        if is_due or self._silent_interval_count or self._covered_total < self._budget.granted_total:
             self.send_heartbeat(now_s)
         interval_s = HEARTBEAT_INTERVAL_S if self.epoch else STANDBY_HEARTBEAT_INTERVAL_S
         self.timer_s = now_s + (HEARTBEAT_RETRY_S if self._silent_interval_count else interval_s)
