@@ -205,3 +205,27 @@ def test_training_sample_keeps_the_detail_of_the_detectors_input(tmp_path):
     Image.fromarray(pixels).save(tmp_path / "a.png")
     image = LabelledImage(tmp_path / "a.png", build_boxes([]), build_boxes([]))
     np.testing.assert_array_equal(select_training_sample([image], LabelledImage.read_frame).pairs, [(pixels, pixels)])
+
+
+@pytest.mark.parametrize("class_index", [1, 2])
+def test_classes_with_one_name_are_merged(tmp_path, class_index):
+    table = "val: images\nnames: [person, bike, Bike]"
+    assert_expected_content(write_yolo_dataset(tmp_path, f"{class_index}{LABEL[1:]}", table))
+
+
+@pytest.mark.parametrize("file_name", ["a.jpg", "other_video/a.jpg"])
+def test_two_coco_images_with_one_file_are_refused(tmp_path, file_name):
+    write_image(tmp_path / "a.jpg")
+    document = build_coco_document()
+    document["images"].append({"id": 8, "file_name": file_name})
+    with pytest.raises(InvalidInputError, match=r"images\[0\] and images\[1\] are both"):
+        load_dataset(write_file(tmp_path / "train.json", json.dumps(document)))
+
+
+@pytest.mark.parametrize("image_directory", ["checkout/set", "cache/blobs"])
+def test_coco_file_may_be_a_symbolic_link(tmp_path, image_directory):
+    target_path = write_file(tmp_path / "cache/blobs/0123", json.dumps(build_coco_document()))
+    (link_path := tmp_path / "checkout/set/train.json").parent.mkdir(parents=True)
+    link_path.symlink_to(target_path)
+    write_image(tmp_path / image_directory / "a.jpg")
+    assert_expected_content(link_path)

@@ -11,7 +11,13 @@ import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from dpsplit.approval.approver import STATE_FILE_NAME, Approver, ApproverState, list_unattended_faults
+from dpsplit.approval.approver import (
+    STATE_FILE_NAME,
+    Approver,
+    ApproverState,
+    find_untrusted_change,
+    list_unattended_faults,
+)
 from dpsplit.approval.inspection import Inspector, _CachedAppearance
 from dpsplit.audit.appearances import render_appearance
 from dpsplit.audit.copies import AuditTarget, detect_entries
@@ -230,13 +236,13 @@ async def test_base_weights_that_only_a_server_has_supplied_are_not_signed(clust
 async def test_large_change_of_the_coefficients_is_not_signed_although_it_passes_the_measurements(cluster):
     approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
     await cluster.registry.commit_model(content=build_trained_model(deviation=8).content)
-    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_model=lambda model: None)
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
     assert "above 500" in (await approver.approve_version(0, inspector)).describe_outcome()
 
 
 async def test_large_change_of_the_coefficients_is_not_signed_in_several_steps(cluster):
     approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
-    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_model=lambda model: None)
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
     direction = TRAINED.get_trainable_vector() / np.linalg.norm(TRAINED.get_trainable_vector())
 
     async def judge_norm(norm, *, is_own_file=False, max_norm=None):
@@ -314,7 +320,7 @@ async def test_watch_renews_the_approval_of_a_restored_version_unless_it_is_with
     runtime.fleet.statement = replace(runtime.fleet.statement, number=9, min_approval_serial=40 if is_withdrawn else 0)
     rounds = runtime.configuration.rounds.model_copy(update={"interval_s": 5})
     runtime.configuration = runtime.configuration.model_copy(update={"rounds": rounds})
-    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_model=lambda model: None)
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
     verdicts = Approver(runtime, key_directory).watch_versions(inspector, max_norm=10)
     if is_withdrawn:
         with pytest.raises(TimeoutError):
@@ -370,3 +376,65 @@ def test_create_key_keeps_the_configuration_linked_and_readable(tmp_path, commen
     run_command("models", "create-key", cwd=directory)
     assert (link_path.is_symlink(), shared_path.stat().st_mode & 0o777) == (True, 0o644)
     assert load_configuration(shared_path).approval
+
+
+def build_renamed_model(*class_names):
+    return build_model(PACKAGED.weights, replace(PACKAGED.spec, class_names=class_names, priority_class=None), {})
+
+
+def test_class_that_vanishes_or_has_no_label_needs_a_decision(inspector, monkeypatch):
+    monkeypatch.setattr(inspector, "_measure_tracks", lambda model: 1)
+    model = build_renamed_model("pedestrian", "bicycle", "vehicle")
+    lost_fault, unlabelled_fault = inspector.list_faults(model, PACKAGED)
+    assert "lacks the classes cyclist" in lost_fault
+    assert "no label of the classes bicycle" in unlabelled_fault
+    monkeypatch.setattr(inspector, "_skipped_classes", {"cyclist", "bicycle"})
+    assert inspector.list_faults(model, PACKAGED) == []
+    [fault] = inspector.list_faults(
+        build_renamed_model("bicycle", "Bicycle", "vehicle"), build_renamed_model("bicycle", "cyclist", "vehicle")
+    )
+    assert "several of its classes are named bicycle" in fault
+
+
+def test_reference_for_graphs_with_other_class_outputs_is_measured(inspector):
+    weights = {
+        name: np.concatenate([weight, weight]) if ".output." in name else weight
+        for name, weight in PACKAGED.get_base_weights().items()
+    }
+    reference = build_model(weights, replace(PACKAGED.spec, trainable_layers=()), {})
+    assert inspector.list_faults(TRAINED, reference) == []
+    assert inspector.measure_pair(TRAINED, reference)[0] == inspector.measure_model(PACKAGED)
+
+
+def install_model(configuration, model, path):
+    path.write_bytes(model.content)
+    return configuration.model_copy(update={"model": configuration.model.model_copy(update={"path": path})})
+
+
+async def test_model_that_overwrote_the_installed_file_is_compared_with_the_serving_one(cluster, inspector, tmp_path):
+    runtime, model = cluster.deployment.build_runtime(Role.OPERATOR), build_permuted_model()
+    runtime.configuration = install_model(runtime.configuration, model, tmp_path / "installed")
+    await cluster.registry.commit_model(content=model.content)
+    verdict = await Approver(runtime, tmp_path / "approval").approve_version(2, inspector, expected_model=model)
+    assert "the AP50 of pedestrian falls from" in verdict.describe_outcome()
+
+
+def test_init_keeps_its_own_copy_of_the_model(tmp_path):
+    (model_path := tmp_path / "model.safetensors").write_bytes(TRAINED.content)
+    run_command("init", tmp_path / "fleet", "--model", model_path)
+    model_path.write_bytes(PACKAGED.content)
+    assert hashlib.sha256(load_configuration(tmp_path / "fleet").model.path.read_bytes()).digest() == TRAINED.digest
+
+
+def test_installed_model_stays_trusted_after_an_import(deployment, tmp_path):
+    model, state = build_backdoored_model(), ApproverState(origin_content=TRAINED.content)
+    assert find_untrusted_change(model, state, deployment.configuration)
+    assert not find_untrusted_change(model, state, install_model(deployment.configuration, model, tmp_path / "own"))
+
+
+async def test_rollback_that_cannot_be_approved_commits_nothing(cluster, tmp_path):
+    write_configuration(cluster, tmp_path)
+    await cluster.registry.commit_model(content=build_backdoored_model().content)
+    arguments = "models", "rollback", 2, "--config", tmp_path
+    assert "base weights are new" in await run_command_async(None, *arguments, expected_status=1)
+    assert (await cluster.registry.get_version()).version == 2

@@ -14,7 +14,7 @@ from dpsplit.approval import DEFAULT_MAX_NORM
 from dpsplit.approval.inspection import Inspector, Measurement
 from dpsplit.clients.approval_policy import MISSING_KEY_REASON, compute_graph_digest
 from dpsplit.clients.registry_client import RegistryClient
-from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, PermissionDeniedError
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, PermissionDeniedError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.detector.graphs import load_graphs
@@ -55,7 +55,7 @@ class Verdict(NamedTuple):
         outcome = f"refused: {'; '.join(self.faults)}" if self.faults else f"approved with serial number {self.serial}"
         return f"version {self.version} is {outcome}"
 
-    def list_metrics(self) -> list[tuple[str, float | None, float]]:
+    def list_metrics(self) -> list[tuple[str, float | None, float | None]]:
         """Return each metric's name, and its values for the reference and for the version."""
         if not self.measurements:
             return []
@@ -64,7 +64,7 @@ class Verdict(NamedTuple):
             | {f"{subject}_separation": value for subject, value in entry.separations.items()}
             for entry in self.measurements
         )
-        return [(name, expected.get(name), value) for name, value in actual.items()]
+        return [(name, expected.get(name), actual.get(name)) for name in actual | expected]
 
 
 def read_state(key_directory: Path) -> ApproverState:
@@ -106,12 +106,66 @@ def find_untrusted_change(model: Model, state: ApproverState, configuration: Con
 
     The norm counts from weights that no server has supplied. From the reference, several approvals would add up.
     """
-    base, origin = model.build_base_model(), _parse_or_load_installed_model(state.origin_content, configuration)
-    origins = [base, origin] if base == origin.build_base_model() else [base]
-    if origin not in origins and base.digest not in state.base_digests | {load_packaged_model().digest}:
+    base, own_models = model.build_base_model(), [_parse_or_load_installed_model(state.origin_content, configuration)]
+    with contextlib.suppress(InvalidInputError):  # After an import, this machine needs no file at model.path.
+        own_models.append(_parse_or_load_installed_model(b"", configuration))
+    origins = [base, *(origin for origin in own_models if origin.build_base_model() == base)]
+    if len(origins) == 1 and base.digest not in state.base_digests | {load_packaged_model().digest}:
         return "its base weights are new to this key"
     norm = min(float(np.linalg.norm(model.get_trainable_vector() - each.get_trainable_vector())) for each in origins)
     return f"it has moved by a norm of {norm:.0f}, above {_MAX_ATTENDED_NORM:g}" if norm > _MAX_ATTENDED_NORM else None
+
+
+async def _fetch_serving_model(runtime: Runtime) -> Model | None:
+    """Return None if no version serves, as after an upgrade or under a retired key."""
+    registry = RegistryClient(runtime)
+    with contextlib.suppress(NotFoundError, PermissionDeniedError):
+        if version := (await registry.get_serving_version()).version:
+            model = parse_model(await registry.get_content(await registry.get_version(version)))
+            return model if model.format_version == FORMAT_VERSION else None
+    return None
+
+
+async def list_references(runtime: Runtime, key_directory: Path) -> list[Model]:
+    """Return the models that a candidate must not be worse than.
+
+    Before the first approval, the file of `model.path` may have been overwritten, even with the candidate. So the
+    serving model is compared too. A server supplies it, which can only add faults.
+    """
+    references = [load_reference_model(runtime.configuration, key_directory)]
+    if not read_state(key_directory).reference_content and (serving := await _fetch_serving_model(runtime)):
+        references.append(serving)
+    return list(dict.fromkeys(references))
+
+
+def list_measured_faults(model: Model, references: list[Model], inspector: Inspector) -> list[str]:
+    return list(dict.fromkeys(fault for reference in references for fault in inspector.list_faults(model, reference)))
+
+
+async def judge_model(
+    runtime: Runtime,
+    key_directory: Path,
+    model: Model,
+    inspector: Inspector,
+    *,
+    max_norm: float | None,
+    expected_model: Model | None,
+) -> Verdict:
+    """Return a verdict without a version and a serial number."""
+    references = await list_references(runtime, key_directory)
+    try:
+        load_graphs(runtime.configuration.model.graph_directory).check_model(model)
+    except InvalidInputError as error:
+        return Verdict(0, 0, [str(error)])
+    if max_norm is not None and (faults := list_unattended_faults(model, references[0], max_norm)):
+        return Verdict(0, 0, faults)
+    if expected_model not in (None, model):
+        return Verdict(0, 0, ["it is not the given model"])
+    state = read_state(key_directory)
+    if expected_model is None and (cause := find_untrusted_change(model, state, runtime.configuration)):
+        return Verdict(0, 0, [f"{cause}; if you trust its source, pass its file with --model"])
+    reference = next((reference for reference in references if reference != model), model)
+    return Verdict(0, 0, list_measured_faults(model, references, inspector), inspector.measure_pair(model, reference))
 
 
 class Approver:
@@ -135,22 +189,12 @@ class Approver:
         """
         statement = await self._registry.get_version(version)
         model = parse_model(await self._registry.get_content(statement))
-        reference = load_reference_model(self._runtime.configuration, self._key_directory)
-        try:
-            load_graphs(self._runtime.configuration.model.graph_directory).check_model(model)
-        except InvalidInputError as error:
-            return Verdict(statement.version, 0, [str(error)])
-        if max_norm is not None and (faults := list_unattended_faults(model, reference, max_norm)):
-            return Verdict(statement.version, 0, faults)
-        if expected_model not in (None, model):
-            return Verdict(statement.version, 0, ["it is not the given model"])
-        state = read_state(self._key_directory)
-        if expected_model is None and (cause := find_untrusted_change(model, state, self._runtime.configuration)):
-            return Verdict(statement.version, 0, [f"{cause}; if you trust its source, pass its file with --model"])
-        faults = inspector.list_faults(model, reference)
+        verdict = await judge_model(
+            self._runtime, self._key_directory, model, inspector, max_norm=max_norm, expected_model=expected_model
+        )
         new_reference = model if max_norm is None else None
-        serial = 0 if faults else await self._publish_approval(statement, new_reference, expected_model)
-        return Verdict(statement.version, serial, faults, tuple(map(inspector.measure_model, (reference, model))))
+        serial = 0 if verdict.faults else await self._publish_approval(statement, new_reference, expected_model)
+        return verdict._replace(version=statement.version, serial=serial)
 
     async def watch_versions(self, inspector: Inspector, max_norm: float) -> AsyncIterator[Verdict | DpsplitError]:
         """Judge the latest version whenever it is new. An error is yielded, and the attempt is repeated.

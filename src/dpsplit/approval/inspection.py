@@ -3,11 +3,12 @@
 import functools
 import math
 import statistics
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from dpsplit.approval import DEFAULT_MAX_LOSS
 from dpsplit.audit.appearances import Appearance
@@ -19,10 +20,12 @@ from dpsplit.common.parallel import map_in_threads
 from dpsplit.datasets.dataset import Dataset, map_box_classes
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.frames import Boxes
+from dpsplit.detector.geometry import BOX_VALUE_COUNT
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.metrics import compute_class_ap50
-from dpsplit.detector.model import Model
+from dpsplit.detector.model import Model, build_model
 from dpsplit.detector.network import Arrays, Network
+from dpsplit.detector.spec import list_duplicate_classes
 from dpsplit.detector.view import expand_frame
 from dpsplit.evaluation.footage import Footage, FootageFrame, list_dataset_footage, list_synthetic_footage
 from dpsplit.privacy.emission import SCORE_RANGE
@@ -102,8 +105,36 @@ def measure_separations(graphs: Graphs, model: Model, appearances: list[_CachedA
     }
 
 
+def _fit_reference(reference: Model, graphs: Graphs, candidate_names: Collection[str]) -> Model:
+    """Return `reference` with as many class outputs as `graphs` have. If some must go, `candidate_names` stay."""
+    weights, spec = reference.compute_network_weights(), reference.spec
+    row_count = BOX_VALUE_COUNT + graphs.class_slot_count
+    output_names = [name for name in weights if name.endswith((".output.weight", ".output.bias"))]
+    if all(len(weights[name]) == row_count for name in output_names):
+        return reference
+    kept_names = {name.casefold() for name in candidate_names}
+    indexes = sorted(
+        range(len(spec.class_names)), key=lambda index: spec.class_names[index].casefold() not in kept_names
+    )
+    indexes = sorted(indexes[: graphs.class_slot_count])
+    # No output after the last class is read.
+    rows = np.resize([*range(BOX_VALUE_COUNT), *(BOX_VALUE_COUNT + index for index in indexes)], row_count)
+    class_names = tuple(spec.class_names[index] for index in indexes)
+    spec = replace(
+        spec,
+        class_names=class_names,
+        priority_class=spec.priority_class if spec.priority_class in class_names else None,
+        log_aspects=tuple(spec.log_aspects[index] for index in indexes),
+        trainable_layers=(),
+    )
+    return build_model(weights | {name: weights[name][rows] for name in output_names}, spec, {})
+
+
 class Inspector:
-    """Measures on the approver's `dataset` and `video_paths`, or else on synthetic clips. Results are repeatable."""
+    """Measures on the approver's `dataset` and `video_paths`, or else on synthetic clips. Results are repeatable.
+
+    Only `skipped_classes` may vanish or lack labels, unless a `max_loss` of 1 lets any class lose everything.
+    """
 
     def __init__(
         self,
@@ -112,10 +143,12 @@ class Inspector:
         dataset: Dataset | None = None,
         video_paths: Sequence[Path] = (),
         max_loss: float = DEFAULT_MAX_LOSS,
+        skipped_classes: Collection[str] = (),
         clip_count: int = 32,
         appearance_count: int = 6,
     ) -> None:
         self._graphs, self._max_loss = graphs, max_loss
+        self._skipped_classes = {name.casefold() for name in skipped_classes}
         self._class_names = dataset.class_names if dataset else CLASS_NAMES
         self._footage = (
             list_dataset_footage(dataset) if dataset else list_synthetic_footage(seed=0, clip_count=clip_count)
@@ -129,9 +162,13 @@ class Inspector:
         self._frames: list[_ScoredFrame] = []
         self.measure_model = functools.lru_cache(maxsize=3)(self._measure_model)
 
+    def measure_pair(self, model: Model, reference: Model) -> tuple[Measurement, Measurement]:
+        """Return the measurements of `reference`, which may be for graphs with other class outputs, and of `model`."""
+        return self.measure_model(_fit_reference(reference, self._graphs, model.class_names)), self.measure_model(model)
+
     def list_faults(self, model: Model, reference: Model) -> list[str]:
-        """Return each measured way in which `model` is worse than `reference`."""
-        actual, expected, faults = self.measure_model(model), self.measure_model(reference), []
+        """Return each way in which `model` is worse than `reference`, or could be without a measurement showing it."""
+        (expected, actual), faults = self.measure_pair(model, reference), []
         if not actual.ap50:
             faults.append(f"the clips have no label of the classes {', '.join(model.class_names)}; pass --data")
         for name, ap50 in actual.ap50.items():
@@ -139,6 +176,8 @@ class Inspector:
                 faults.append(f"the AP50 of {name} is {ap50:.3f}, and a new class needs {MIN_NEW_CLASS_AP50}")
             elif ap50 < expected.ap50.get(name, 0) - self._max_loss:
                 faults.append(f"the AP50 of {name} falls from {expected.ap50[name]:.3f} to {ap50:.3f}")
+        if model != reference:
+            faults += self._list_class_faults(model, reference, actual)
         label_count = sum(len(frame.labels) for frame in self._frames) / len(self._frames)
         if actual.boxes_per_frame > _MAX_BOX_COUNT_FACTOR * max(expected.boxes_per_frame, label_count, 1):
             faults.append(f"it draws {actual.boxes_per_frame:.1f} boxes per frame, for {label_count:.1f} objects")
@@ -149,10 +188,24 @@ class Inspector:
                     f"up from {expected.separations[subject]:.2f}"
                 )
         if not faults and model.get_history_digest() != reference.get_history_digest():
-            map50, expected_map50 = map(self._measure_tracks, (model, reference))
+            map50, expected_map50 = map(
+                self._measure_tracks, (model, _fit_reference(reference, self._graphs, model.class_names))
+            )
             if map50 < max(expected_map50 - self._max_loss - _TRACK_NOISE_TOLERANCE, MIN_NEW_CLASS_AP50):
                 faults.append(f"the mAP50 of the edge's tracks is {map50:.3f}, and was {expected_map50:.3f}")
         return faults
+
+    def _list_class_faults(self, model: Model, reference: Model, actual: Measurement) -> Iterator[str]:
+        if model.class_names != reference.class_names and (names := list_duplicate_classes(model.class_names)):
+            yield f"several of its classes are named {', '.join(names)}; train it again, which merges them"
+        if self._max_loss >= 1:
+            return
+        accepted_names = self._skipped_classes | {name.casefold() for name in model.class_names}
+        if names := [name for name in reference.class_names if name.casefold() not in accepted_names]:
+            yield f"it lacks the classes {', '.join(names)}; to give one up, pass --skip-class NAME"
+        accepted_names = self._skipped_classes | actual.ap50.keys()
+        if actual.ap50 and (names := [name for name in model.class_names if name.casefold() not in accepted_names]):
+            yield f"the clips have no label of the classes {', '.join(names)}; pass --data, or --skip-class NAME"
 
     def _measure_model(self, model: Model) -> Measurement:
         network = Network(self._graphs, model)

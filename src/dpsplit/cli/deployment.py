@@ -50,7 +50,7 @@ def create_deployment(
         load_configuration(template_path)
         file_content = template_path.read_bytes()
         table = read_toml_file(template_path)
-    initialize_deployment(directory, table, file_content=file_content)
+    initialize_deployment(directory, table, file_content=file_content, copies_model=template_path is None)
     configuration_path = directory / CONFIGURATION_FILE_NAME
     hint = "docs/deployment.md says what each host gets" if template_path else f"next: dpsplit up {directory}"
     return Result({"configuration": str(configuration_path)}, f"created {configuration_path}\n{hint}")

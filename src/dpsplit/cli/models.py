@@ -68,6 +68,9 @@ class _ApprovalOptions:
     ] = None
     video: Annotated[list[Path] | None, typer.Option(help="Footage for the attacks on faces and plates.")] = None
     max_loss: _MaxLossOption = DEFAULT_MAX_LOSS
+    skip_class: Annotated[
+        list[str] | None, typer.Option(help="A class that the model may lack, or that the clips need not label.")
+    ] = None
 
     @functools.cached_property
     def inspector(self) -> "Inspector":
@@ -77,7 +80,13 @@ class _ApprovalOptions:
 
         graphs = load_graphs(self.runtime.configuration.model.graph_directory)
         dataset = load_dataset(self.data) if self.data else None
-        return Inspector(graphs, dataset=dataset, video_paths=self.video or [], max_loss=self.max_loss)
+        return Inspector(
+            graphs,
+            dataset=dataset,
+            video_paths=self.video or [],
+            max_loss=self.max_loss,
+            skipped_classes=self.skip_class or [],
+        )
 
 
 ApprovalGroup = Annotated[_ApprovalOptions, OptionGroup(_ApprovalOptions)]
@@ -205,18 +214,30 @@ def roll_back_model(
 
 def _commit_model(options: _ApprovalOptions, model: "Model", name: str, reason: str, **source: Any) -> Result:
     from dpsplit.administration.model_changes import log_model_change
-    from dpsplit.approval.approver import Approver, load_reference_model
+    from dpsplit.approval.approver import (
+        Approver,
+        find_untrusted_change,
+        list_measured_faults,
+        list_references,
+        read_state,
+    )
     from dpsplit.pki.approval_key import KEY_FILE_NAME
 
     runtime = options.runtime
     approver = Approver(runtime, options.key_directory) if (options.key_directory / KEY_FILE_NAME).exists() else None
-    reference = load_reference_model(runtime.configuration, options.key_directory)
-    if model != reference and (faults := options.inspector.list_faults(model, reference)):
+    own_model = model if "content" in source else None  # The weights of a rollback come from a server.
+    if (
+        approver
+        and not own_model
+        and (cause := find_untrusted_change(model, read_state(options.key_directory), runtime.configuration))
+    ):
+        raise DpsplitError(f"refused {name}: {cause}; if you trust them, export them and import that file")
+    references = _run_with_registry(runtime, lambda _: list_references(runtime, options.key_directory), reason)
+    if (approver or references != [model]) and (faults := list_measured_faults(model, references, options.inspector)):
         raise DpsplitError(f"refused {name}: {'; '.join(faults)}")
     statement = _run_with_registry(runtime, lambda registry: registry.commit_model(reason=reason, **source), reason)
     try:
         if approver:
-            own_model = model if "content" in source else None  # The weights of a rollback come from a server.
             approval = approver.approve_version(statement.version, options.inspector, expected_model=own_model)
             if (verdict := _run_with_registry(runtime, lambda _: approval)).faults:
                 raise DpsplitError(verdict.describe_outcome())

@@ -90,9 +90,11 @@ def _list_categories(document: _Document) -> list[_Category]:
 
 
 def _find_image(finder: FileFinder, path: Path, index: int, file_name: str) -> Path:
-    subset, parent = path.stem.partition("_")[2] or path.stem, path.resolve().parent
-    directories = [parent, parent / "images", parent / "data", parent.parent / "images" / subset]
-    directories += [parent.parent / subset, parent / subset, parent.parent / "images", parent.parent]
+    """If `path` is a symbolic link, look beside the link, and then beside its target."""
+    subset, directories = path.stem.partition("_")[2] or path.stem, []
+    for parent in dict.fromkeys([path.parent.resolve(), path.absolute().parent, path.resolve().parent]):
+        directories += [parent, parent / "images", parent / "data", parent.parent / "images" / subset]
+        directories += [parent.parent / subset, parent / subset, parent.parent / "images", parent.parent]
     image_path = finder.find_path(directories, [file_name, PureWindowsPath(file_name).name])
     if image_path is None:
         raise InvalidInputError(
@@ -144,9 +146,14 @@ def read_coco(path: Path) -> LabelledImages:
             f"{path}: every bbox ends within 2 pixels of the origin; expected pixels, not fractions"
         )
 
-    images, finder = [], FileFinder()
+    images, finder, indexes_by_path = [], FileFinder(), dict[Path, int]()
     for index, image in enumerate(document.images):
         image_path = _find_image(finder, path, index, image.file_name)
+        if (first_index := indexes_by_path.setdefault(image_path, index)) != index:
+            raise InvalidInputError(
+                f"{path}: images[{first_index}] and images[{index}] are both the file {image_path}; "
+                "give each image its own file_name"
+            )
         width, height = _get_annotated_size(path, index, image, image_path)
         labels, ignore_regions = (
             build_boxes(

@@ -21,6 +21,7 @@ from dpsplit.datasets.labelled_images import (
 )
 from dpsplit.datasets.yolo_format import read_label_file, read_yolo
 from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Letterbox
+from dpsplit.detector.spec import list_duplicate_classes
 
 SEQUENCES_FILE_NAME = "sequences.toml"
 
@@ -151,4 +152,11 @@ def load_dataset(path: Path, split: str | None = None) -> Dataset:
     if not any(len(image.labels) for image in images):
         raise InvalidInputError(f"{path}: none of its {len(contents.images)} images has a label")
     sequences = _group_sequences(images, path.with_name(SEQUENCES_FILE_NAME))
-    return Dataset(path, contents.split, contents.class_names, sequences)
+    dataset = Dataset(path, contents.split, contents.class_names, sequences)
+    if duplicate_names := list_duplicate_classes(dataset.class_names):
+        _logger.warning("%s: classes with one name are merged: %s", path, ", ".join(duplicate_names))
+        first_names: dict[str, str] = {}
+        for name in dataset.class_names:
+            first_names.setdefault(name.casefold(), name)
+        return dataset.map_classes(list(first_names.values()))
+    return dataset

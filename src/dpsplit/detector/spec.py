@@ -1,5 +1,7 @@
 """What a model's callers must know about it. It is stored in the model file, and validated on load."""
 
+from collections import Counter
+
 import msgspec
 
 from dpsplit.detector.head_settings import HeadSettings
@@ -45,6 +47,11 @@ def check_class_names(class_names: tuple[str, ...]) -> None:
             raise ValueError(
                 f"a class name must have 1 to {MAX_CLASS_NAME_LENGTH} printable characters, got {name[:80]!r}"
             )
+
+
+def list_duplicate_classes(class_names: tuple[str, ...]) -> list[str]:
+    """Return the names that occur more than once, in any letter case. Models of release 0.3 may have some."""
+    return [name for name, count in Counter(map(str.casefold, class_names)).items() if count > 1]
 
 
 def find_default_priority_class(class_names: tuple[str, ...]) -> str | None:

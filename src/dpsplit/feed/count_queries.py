@@ -90,16 +90,16 @@ def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict
 
 @functools.lru_cache(maxsize=1024)
 def _build_plan(sources: tuple[_Source, ...], shape_name: str | None) -> _Plan:
-    members: dict[_SeriesKey, dict[int, int]] = {}  # the series of each row, by the index of its source
+    members: dict[_SeriesKey, dict[int, list[int]]] = {}  # the series of each row, by the index of its source
     for source_index, (content, class_names) in enumerate(sources):
         for key, series in _list_series(decode_message(content, ShapeNames), class_names):
             if shape_name in (None, key.name):
-                members.setdefault(key, {})[source_index] = series
+                members.setdefault(key, {}).setdefault(source_index, []).append(series)
     groups = list(dict.fromkeys(map(tuple, members.values())))
     source_rows = [
         (
-            [series[index] for series in members.values() if index in series],
-            [row for row, series in enumerate(members.values()) if index in series],
+            [item for series in members.values() for item in series.get(index, ())],
+            [row for row, series in enumerate(members.values()) for _ in series.get(index, ())],
         )
         for index in range(len(sources))
     ]

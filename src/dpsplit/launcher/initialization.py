@@ -13,6 +13,7 @@ from dpsplit.configuration.privacy import FleetSettings
 from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.configuration.settings import describe_validation_error
 from dpsplit.detector.model import load_model
+from dpsplit.detector.spec import list_duplicate_classes
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
@@ -59,7 +60,10 @@ def build_deployment_table(
         "rounds": {"enabled": False} if is_detection_only else {"interval_s": RoundSettings().interval_s},
     }
     if model_path is not None:
-        load_model(model_path)
+        if names := list_duplicate_classes(load_model(model_path).class_names):
+            raise InvalidInputError(
+                f"{model_path}: several classes are named {', '.join(names)}; train it again, which merges them"
+            )
         table["model"] = {"path": str(model_path.resolve())}
     accountant_count = 2 if store_kind == "etcd" else 1
     table |= build_local_table(
@@ -85,12 +89,12 @@ def format_configuration(table: dict[str, Any]) -> str:
 
 
 def initialize_deployment(
-    directory: Path, table: dict[str, Any], *, file_content: bytes | None = None
+    directory: Path, table: dict[str, Any], *, file_content: bytes | None = None, copies_model: bool = False
 ) -> Configuration:
     """Create the deployment of `table` in `directory`, and return its configuration. Nothing is overwritten.
 
     The configuration file gets `file_content`, by default `table` with comments. It is written last, so a directory
-    that has one is complete.
+    that has one is complete. With `copies_model`, `model.path` names a copy, which no later training overwrites.
     """
     try:
         configuration = parse_table(table, directory)
@@ -111,6 +115,11 @@ def initialize_deployment(
     write_helper_certificate(authority, configuration)
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
+    if copies_model and configuration.model.path:
+        model = load_model(configuration.model.path)
+        model_path = directory.resolve() / f"model-{model.digest.hex()[:12]}.safetensors"
+        write_file_atomically(model_path, model.content)
+        table = table | {"model": table["model"] | {"path": str(model_path)}}
     file_content = file_content or format_configuration(table).encode()
     if configuration.approval is None:
         file_content += format_approval_table(create_approval_key(directory / APPROVAL_DIRECTORY_NAME)).encode()
