@@ -1,4 +1,4 @@
-"""Mosquitto with the settings of deploy/mosquitto."""
+"""A user's own Mosquitto, which terminates TLS itself."""
 
 import asyncio
 import contextlib
@@ -10,13 +10,14 @@ from pathlib import Path
 import pytest
 
 from dpsplit.clients.mqtt import connect_broker
+from dpsplit.launcher.broker import find_mosquitto
 from dpsplit.protocol.identity import Role
 from tests.support.deployment import wait_until
 
-MOSQUITTO_PATH = shutil.which("mosquitto") or shutil.which("mosquitto", path="/usr/sbin")
+MOSQUITTO_PATH = find_mosquitto()
 requires_mosquitto = pytest.mark.skipif(not MOSQUITTO_PATH, reason="mosquitto is not installed")
 
-_ACCESS_RULES_PATH = Path(__file__).parents[2] / "deploy/mosquitto/dpsplit.acl"
+_ACCESS_RULES_PATH = Path(__file__).with_name("broker.acl")
 
 
 @contextlib.asynccontextmanager

@@ -1,6 +1,7 @@
 """`dpsplit serve`."""
 
 import logging
+from typing import Annotated
 
 import typer
 
@@ -31,6 +32,29 @@ def serve_role(context: typer.Context, configuration: ConfigurationGroup, name: 
     logger.info("%s has stopped", role)
 
 
+def serve_broker(
+    configuration: ConfigurationGroup,
+    listen_host: Annotated[str | None, typer.Option(help="The address to bind. [default: feed.host]")] = None,
+) -> None:
+    """Run Mosquitto as the MQTT broker, and refuse revoked keys."""
+    from dpsplit.launcher.broker import run_broker
+    from dpsplit.launcher.roles import configure_logging, run_until_terminated
+    from dpsplit.pki.certificate_requests import BROKER_NAME
+    from dpsplit.protocol.identity import Role
+    from dpsplit.transport.runtime import Runtime
+
+    runtime = Runtime(configuration, Role.MONITOR, BROKER_NAME)
+
+    async def serve_clients() -> None:
+        try:
+            await run_broker(runtime, listen_host)
+        finally:
+            await runtime.client.close()
+
+    configure_logging(BROKER_NAME)
+    run_until_terminated(serve_clients())
+
+
 for _role_name, _description in {
     "store": "Hold budgets and model versions: the SQLite store, or one supervised etcd member.",
     "accountant": "Charge budgets, and sign grants and receipts.",
@@ -42,4 +66,5 @@ for _role_name, _description in {
     app.command(_role_name, help=_description)(serve_role)
 app.command("aggregation_helper", hidden=True)(serve_role)
 app.command("device")(camera.serve_device)
+app.command("broker")(serve_broker)
 app.command("page")(control_room.serve_page)

@@ -1,0 +1,79 @@
+"""`dpsplit serve broker` gives each role its topics, and a revoked key none."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from dpsplit.clients.mqtt import connect_broker
+from dpsplit.configuration.endpoints import FeedSettings
+from dpsplit.launcher.broker import run_broker
+from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.protocol.identity import Role
+from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
+from tests.support.broker import requires_mosquitto
+from tests.support.deployment import wait_until
+
+pytestmark = requires_mosquitto
+DETECTIONS_TOPIC, CROSSINGS_TOPIC = "city/detections/north", "city/crossings/north"
+
+
+@pytest.fixture
+def settings(fleet, caplog):
+    caplog.set_level("INFO")
+    return FeedSettings(port=next(generate_free_ports()), topic_prefix="city")
+
+
+@contextlib.asynccontextmanager
+async def start_broker(fleet, settings):
+    """The broker starts with an empty disk."""
+    runtime = fleet.deployment.build_runtime(Role.MONITOR, "feed-broker")
+    runtime.configuration = runtime.configuration.model_copy(update={"feed": settings})
+    (runtime.data_directory / STATEMENT_FILE_NAME).unlink(missing_ok=True)
+    async with asyncio.TaskGroup() as task_group:
+        task = task_group.create_task(run_broker(runtime))
+        yield
+        task.cancel()
+
+
+@contextlib.asynccontextmanager
+async def connect_client(fleet, settings, *identity):
+    """Yield a client that has subscribed to every topic, and the payloads that it receives."""
+    payloads, is_subscribed = [], asyncio.Event()
+    with connect_broker(settings, fleet.deployment.build_runtime(*identity).credentials) as client:
+        client.on_message = lambda _client, _data, message: payloads.append(message.payload.decode())
+        client.on_subscribe = lambda *_: is_subscribed.set()
+        await wait_until(client.is_connected)
+        client.subscribe("#")
+        await wait_until(is_subscribed.is_set)
+        yield client, payloads
+
+
+async def test_each_role_uses_only_its_own_topics(fleet, settings, caplog):
+    async with start_broker(fleet, settings), contextlib.AsyncExitStack() as stack:
+        clients, payloads = {}, {}
+        for role in Role.MONITOR, Role.EDGE, Role.FEED:
+            clients[role], payloads[role] = await stack.enter_async_context(connect_client(fleet, settings, role))
+        for role, client in clients.items():
+            for topic in DETECTIONS_TOPIC, CROSSINGS_TOPIC:
+                await wait_until(client.publish(topic, f"{role} {topic}", 1).is_published)
+        await wait_until(lambda: f"feed {CROSSINGS_TOPIC}" in payloads[Role.MONITOR])
+        assert payloads.pop(Role.MONITOR) == [f"edge {DETECTIONS_TOPIC}", f"feed {CROSSINGS_TOPIC}"]
+        assert not any(payloads.values())
+        with connect_broker(settings, fleet.deployment.build_runtime(Role.DEVICE, "bus-1").credentials):
+            await wait_until(lambda: "device bus-1 is refused: its role has no access" in caplog.text)
+
+
+@pytest.mark.parametrize(("role", "name"), [(Role.MONITOR, "laptop"), (Role.EDGE, "edge-1")])
+async def test_revocation_ends_an_open_connection_and_outlasts_a_restart(fleet, settings, caplog, role, name):
+    refusal = f"{role} {name} is refused: its key is revoked"
+    async with start_broker(fleet, settings), connect_client(fleet, settings, role, name) as (client, _):
+        await fleet.run_command("revoke", name, "--role", role)
+        await wait_until(lambda: refusal in caplog.text)
+        assert not client.is_connected()
+    caplog.clear()
+    async with start_broker(fleet, settings):
+        with connect_broker(settings, fleet.deployment.build_runtime(role, name).credentials) as client:
+            await wait_until(lambda: refusal in caplog.text)
+            async with connect_client(fleet, settings, Role.MONITOR):
+                assert not client.is_connected()
