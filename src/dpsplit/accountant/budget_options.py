@@ -21,6 +21,7 @@ FEATURE_RHO_MESSAGE = (
     "or in the column feature_epsilon (a release costs 8 to 64), and run `dpsplit budget open` for a camera that an "
     "earlier release enrolled"
 )
+MIN_PLANNED_FPS, MIN_HOURS_PER_DAY = 1e-6, 1e-6  # a forecast divides by their product
 _MAX_RHO, _MAX_EPSILON = 1e12, 1e15
 # A run forfeits its unspent grant when it ends. A bus is switched off for its break, and at the end of its day.
 _PLANNED_RESTARTS_PER_DAY = 2
@@ -30,8 +31,8 @@ class BudgetOptions(Settings):
     """The options of a command, or the columns of a CSV row. A missing value is the configuration's."""
 
     profile: ProfileName | None = None
-    fps: float | None = Field(default=None, gt=0, le=MAX_FPS)
-    hours_per_day: float | None = Field(default=None, gt=0, le=24)
+    fps: float | None = Field(default=None, ge=MIN_PLANNED_FPS, le=MAX_FPS)
+    hours_per_day: float | None = Field(default=None, ge=MIN_HOURS_PER_DAY, le=24)
     lifetime_years: float | None = Field(default=None, gt=0, le=50)
     feature_epsilon: float | None = Field(default=None, ge=0, le=_MAX_EPSILON)
     training_rho: float | None = Field(default=None, ge=0, le=_MAX_RHO)

@@ -269,10 +269,13 @@ def raise_budget(account: Account, plan: BudgetPlan) -> Account:
     is_raised = plan.feature_budget > account.feature_budget or plan.planned_frame_count > account.planned_frame_count
     if account.is_closed or not is_raised:
         return account
+    frame_count = account.planned_frame_count
+    if plan.usage and account.usage and plan.usage.frames_per_day < account.usage.frames_per_day:
+        frame_count = round(frame_count * plan.usage.frames_per_day / account.usage.frames_per_day)  # the same lifetime
     return replace(
         account,
         feature_budget=max(account.feature_budget, plan.feature_budget),
-        planned_frame_count=max(account.planned_frame_count, plan.planned_frame_count),
+        planned_frame_count=max(frame_count, plan.planned_frame_count),
         usage=plan.usage or account.usage,
     )
 

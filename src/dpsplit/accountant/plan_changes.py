@@ -117,10 +117,8 @@ def infer_usage(configuration: Configuration, account: Account) -> Usage:
 def _find_skip_reason(account: Account, options: BudgetOptions, *, raises_features: bool) -> str | None:
     if options.training_rho is not None and account.training_budget < DEFAULT_TRAINING_BUDGET:
         return "an operator limited its training budget"
-    if not raises_features:
-        return None
     if account.is_closed:
-        return "its budget is closed until `dpsplit budget open`"
+        return "its budget is closed until `dpsplit budget open`" if raises_features else None
     if account.usage and account.usage.is_custom:
         return "an operator chose its feature budget"
     return None if account.unreserved_budget else "its feature budget is exhausted"

@@ -7,7 +7,7 @@ import time
 from collections.abc import Collection, Iterable
 from typing import Any, Literal
 
-from dpsplit.accountant.budget_options import get_cached_profile
+from dpsplit.accountant.budget_options import MIN_HOURS_PER_DAY, MIN_PLANNED_FPS, get_cached_profile
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.plan_changes import infer_usage
 from dpsplit.configuration.deployment import Configuration
@@ -113,9 +113,10 @@ def estimate_frame_cost(account: Account, *, fps: float, max_mean_cost: float) -
 def build_device_record(account: Account, configuration: Configuration) -> DeviceRecord:
     """Return an account with a forecast in days, from the device's own plan, frame rate and spend."""
     usage, settings, state = infer_usage(configuration, account), account.settings, get_account_state(account)
-    fps = settings.fps if settings else usage.fps or configuration.fleet.fps
+    fps = max(settings.fps if settings else usage.fps or configuration.fleet.fps, MIN_PLANNED_FPS)
     cap = settings.max_frame_cost if settings else get_cached_profile(configuration.privacy, usage.profile).cap
     cap, frames_per_day = max(cap, 1), usage.frames_per_day * fps / (usage.fps or fps)
+    frames_per_day = max(frames_per_day, fps * 3600 * MIN_HOURS_PER_DAY)
     frame_count = account.captured_frame_count
     remaining_budget = account.unreserved_budget + account.unspent_grant if state == "active" else 0
     hourly_spend = compute_hourly_spend(cap=cap, fps=fps)

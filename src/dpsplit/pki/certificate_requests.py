@@ -91,11 +91,22 @@ def write_bundles(
     authority.record_identities(item.identity for item in applicants if item.identity.role is not Role.DEVICE)
     contents = map_in_batches(lambda item: _encode_bundle(configuration, authority, item), applicants, _BATCH_SIZE)
     for applicant, content in zip(applicants, contents, strict=True):
-        _get_bundle_path(directory, applicant).write_bytes(content)
+        _choose_bundle_path(directory, applicant.identity, {}).write_bytes(content)
 
 
-def _get_bundle_path(directory: Path, applicant: Applicant) -> Path:
-    return directory / f"{applicant.identity.name}{BUNDLE_SUFFIX}"
+def _choose_bundle_path(directory: Path, identity: Identity, roles_by_path: dict[Path, Role]) -> Path:
+    """Return NAME.bundle, or NAME@ROLE.bundle if another role has that name. `roles_by_path` records each choice."""
+    path = directory / f"{identity.name}{BUNDLE_SUFFIX}"
+    qualified_path = directory / f"{identity.name}@{identity.role}{BUNDLE_SUFFIX}"
+    if path not in roles_by_path:
+        with contextlib.suppress(*_PARSE_ERRORS):
+            roles_by_path[path] = read_identity(_read_bundle(path)[1]).role
+    if not qualified_path.exists() and roles_by_path.setdefault(path, identity.role) is identity.role:
+        return path
+    _logger.warning(
+        "two roles have the name %s, so the %s's bundle is %s", identity.name, identity.role, qualified_path
+    )
+    return qualified_path
 
 
 def _encode_bundle(configuration: Configuration, authority: Authority, applicant: Applicant) -> bytes:
@@ -155,13 +166,19 @@ def renew_bundles(
     That authorises no new key, so it needs no store and works after an expiry.
     """
 
-    def build_files(path: Path) -> dict[Path, bytes]:
+    def renew_bundle(path: Path) -> tuple[Path, Identity, bytes] | None:
         if not (applicant := _accept_renewal(authority, _read_bundle(path)[1], path)):
-            return {}
-        output_path = _get_bundle_path(output_directory, applicant) if output_directory else path
-        return {output_path: _encode_bundle(configuration, authority, applicant)}
+            return None
+        return path, applicant.identity, _encode_bundle(configuration, authority, applicant)
 
-    return _write_renewals(build_files, list_files(paths, BUNDLE_SUFFIX))
+    renewals = [item for item in map_in_batches(renew_bundle, list_files(paths, BUNDLE_SUFFIX), _BATCH_SIZE) if item]
+    roles_by_path = {path: identity.role for path, identity, _ in renewals}
+    contents = {
+        _choose_bundle_path(output_directory, identity, roles_by_path) if output_directory else path: content
+        for path, identity, content in renewals
+    }
+    write_files_atomically(contents)
+    return len(contents)
 
 
 def renew_local_credentials(configuration: Configuration, authority: Authority) -> int:

@@ -21,6 +21,10 @@ _MAX_COLUMN_COUNT = 1000
 _MAX_PLAN_COUNT = 50_000  # each distinct frame rate costs a search for its limits
 _ID_COLUMN = "device_id"
 _COLUMNS = (_ID_COLUMN, *BudgetOptions.model_fields)
+_SYNONYM_PREFIXES = {
+    "fps": ("framerate", "framess", "framespers"),
+    "hours_per_day": ("hday", "hrday", "hourday", "hoursday", "hrs"),
+}
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_ROW_COUNT = 20
 # The labels of a spreadsheet's summary rows, and of a repeated header.
@@ -110,12 +114,18 @@ def _check_header(header: list[str]) -> None:
             continue
         if column == "feature_rho":
             raise InvalidInputError(f"column {column}: {FEATURE_RHO_MESSAGE}")
-        words = set(column.split("_"))
         matches = difflib.get_close_matches(column, missing_columns, cutoff=0.75) or [
-            name for name in missing_columns if words & set(name.split("_")) - {"per", "day"}
+            name for name in missing_columns if _resembles_column(column, name)
         ]
         if matches:
             raise InvalidInputError(f"unknown column {column!r}; rename it to {matches[0]}, or remove it")
+
+
+def _resembles_column(column: str, name: str) -> bool:
+    """Return whether `column` shares a word with `name`, has its letters in another order, or is a synonym of it."""
+    words = re.findall(r"[a-z]+", column)
+    shares_word = not (set(name.split("_")) - {"per", "day"}).isdisjoint(words)
+    return shares_word or sorted(column) == sorted(name) or "".join(words).startswith(_SYNONYM_PREFIXES.get(name, ()))
 
 
 def _normalize_value(name: str, text: str, delimiter: str) -> str:
