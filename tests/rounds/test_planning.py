@@ -3,6 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from dpsplit.configuration.rounds import RoundSettings
+from dpsplit.coordinator.absences import update_absences
 from dpsplit.coordinator.planning import MIN_UPDATE_COST, compute_closing_time, count_replacements, plan_round
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, PROFILE_EPSILONS, get_profile
@@ -79,11 +80,46 @@ def test_round_closes_at_the_next_multiple_and_never_opens_too_late(wall_time_s,
 
 @pytest.mark.parametrize(
     ("planned_count", "invited_count", "expected_count", "replacement_count"),
-    [(1000, 1000, 1000, 0), (1000, 1000, 700, 300), (1000, 1900, 100, 100), (200, 200, 200, 100)],
+    [
+        (1000, 1000, 1000, 0),
+        (1000, 1000, 700, 300),
+        (700, 1300, 100, 100),
+        (1000, 1400, 100, 100),
+        (200, 200, 200, 100),
+    ],
 )
-def test_replacements_refill_a_round_within_twice_its_size(
+def test_replacements_refill_a_round_within_twice_its_size_and_the_limit(
     planned_count, invited_count, expected_count, replacement_count
 ):
     assert replacement_count == count_replacements(
         planned_count=planned_count, invited_count=invited_count, expected_count=expected_count, max_invited_count=1500
     )
+
+
+def test_tenth_of_a_fleet_that_never_uploads_stops_no_round_and_rejoins_after_its_repair():
+    budgets, absences = dict.fromkeys(list_device_ids(4000), DEFAULT_TRAINING_BUDGET), {}
+    broken_ids, settings = set(list(budgets)[::10]), RoundSettings(max_invited_count=400)
+    for index in range(250):
+        plan = plan_round(
+            budgets, settings=settings, finished_round_count=index, max_update_cost=MAX_UPDATE_COST, absences=absences
+        )
+        uploaded_ids = set(plan.invited_ids).difference(broken_ids if index < 100 else ())
+        assert len(uploaded_ids) >= 300
+        cost = compute_update_cost(noise_multiplier=plan.noise_multiplier)
+        budgets |= {device_id: budgets[device_id] - cost for device_id in uploaded_ids}
+        absences = update_absences(
+            absences, invited_ids=plan.invited_ids, uploaded_ids=uploaded_ids, finished_round_count=index + 1
+        )
+    assert absences == {}
+
+
+@pytest.mark.parametrize(("device_count", "invited_count"), [(500, 400), (250, 250)])
+def test_strict_devices_are_left_out_unless_the_round_needs_them(device_count, invited_count):
+    budgets = dict.fromkeys(list_device_ids(device_count), DEFAULT_TRAINING_BUDGET)
+    limits = dict.fromkeys(list_device_ids(100), get_profile("strict").max_update_cost)
+    plan = plan_round(
+        budgets, settings=RoundSettings(), finished_round_count=0, max_update_cost=MAX_UPDATE_COST, update_limits=limits
+    )
+    cost = compute_update_cost(noise_multiplier=plan.noise_multiplier)
+    assert len(plan.invited_ids) == invited_count
+    assert all(cost <= limits.get(device_id, MAX_UPDATE_COST) for device_id in plan.invited_ids)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.aggregation.round_state import CLOSE_EVENTS, FixedSum
-from dpsplit.common.errors import UnavailableError
+from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.coordinator import collector, election, leader
 from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
@@ -278,3 +278,37 @@ async def test_sum_written_into_the_store_enters_no_version(cluster):
     await cluster.start_role(Role.COORDINATOR)
     assert "was not written by a coordinator" in (await cluster.wait_for_outcome(1)).reason
     assert (await cluster.registry.get_version()).version == 1
+
+
+async def test_open_round_under_a_retired_key_is_aborted(cluster):
+    await cluster.connect_devices(200)
+    await cluster.wait_for_round(1)
+    current = await RoundLog(cluster.store).read_round()
+    parameters = replace(current.record.parameters, signature=bytes(64))
+    await RoundLog(cluster.store).commit_transition(current, replace(current.record, parameters=parameters))
+    assert "cannot be verified" in (await cluster.wait_for_outcome(1)).reason
+    await cluster.wait_for_round(2)
+
+
+async def test_round_whose_version_cannot_be_built_is_aborted(cluster, monkeypatch):
+    def fail_to_read_image(*arguments, **options):
+        raise InvalidInputError("a.jpg: cannot be read as an image")
+
+    monkeypatch.setattr(leader, "compute_max_helper_outage", lambda interval_s: 0.3)
+    monkeypatch.setattr(leader.ModelBuilder, "apply_sum", fail_to_read_image)
+    await cluster.fill_round(1, await cluster.connect_devices(200))
+    assert "cannot be built: a.jpg" in (await cluster.close_round(1)).reason
+
+
+@pytest.mark.parametrize("role", [Role.EDGE, Role.AGGREGATION_HELPER])
+async def test_standby_takes_over_from_a_leader_that_is_cut_off(cluster, role):
+    async def cut_links(endpoint, method_name, request, send):
+        if endpoint.role is role:
+            raise UnavailableError("the link is cut")
+        return await send()
+
+    await replace_coordinator(cluster, cut_links)
+    await wait_until(lambda: cluster.events["leadership_acquired"])
+    await cluster.start_role(Role.COORDINATOR, 1)
+    await cluster.connect_devices(200)
+    assert (await cluster.wait_for_event("round_opened", 1))["server_name"] == "coordinator-1"

@@ -136,18 +136,58 @@ async def test_helper_that_cannot_write_is_unhealthy_and_no_device_pays(cluster,
     assert "the disk is full" in (await monitor.client.call_method(helper, GET_HEALTH, Empty())).problem
 
 
-async def test_spare_devices_replace_invited_ones_that_go_offline(tmp_path, monkeypatch):
-    async with run_round_cluster(tmp_path, monkeypatch, max_invited_count=200) as cluster:
+async def test_spare_devices_replace_invited_ones_that_go_offline_within_the_limit(tmp_path, monkeypatch):
+    async with run_round_cluster(tmp_path, monkeypatch, max_invited_count=260) as cluster:
         device_ids = await cluster.connect_devices(300)
+        cluster.online_ids = device_ids[:200]
         await cluster.wait_for_round(1)
         edge = cluster.edges[0]
-        invited_ids = await wait_until(lambda: set(filter(edge.get_invited_round, device_ids)))
-        assert len(invited_ids) == 200
-        offline_ids = set(sorted(invited_ids)[:60])
-        cluster.online_ids = [device_id for device_id in device_ids if device_id not in offline_ids]
+        assert len(await wait_until(lambda: set(filter(edge.get_invited_round, device_ids)))) == 200
+        cluster.online_ids = device_ids[60:]
         await wait_until(lambda: sum(map(edge.get_invited_round, cluster.online_ids)) >= 200)
         await cluster.fill_round(1, list(filter(edge.get_invited_round, cluster.online_ids)))
-        assert (await cluster.close_round(1)).state == "committed"
+        assert sum(map(edge.get_invited_round, device_ids)) == 260
+        outcome = await cluster.close_round(1)
+        assert (outcome.state, outcome.invited_count) == ("committed", 260)
+
+
+async def test_devices_that_did_not_upload_lose_their_invitations_even_under_a_new_leader(tmp_path, monkeypatch):
+    async with run_round_cluster(tmp_path, monkeypatch, max_invited_count=200) as cluster:
+        cluster.wall_time_s = -5.0
+        device_ids = await cluster.connect_devices(230, training_budget=10**9)
+        silent_ids = await cluster.connect_devices(30, training_budget=2 * 10**9)
+        cluster.online_ids, cluster.wall_time_s = device_ids, 0.0
+        await cluster.wait_for_round(1)
+        invited_ids = await wait_until(lambda: set(filter(cluster.edges[0].get_invited_round, device_ids)))
+        await cluster.fill_round(1, invited_ids.difference(silent_ids))
+        cluster.wall_time_s = 4.9
+        assert (await cluster.close_round(1)).reason.startswith("170 valid uploads")
+        await cluster.stop_role(Role.COORDINATOR)
+        cluster.wall_time_s = 5.0
+        await cluster.start_role(Role.COORDINATOR)
+        await wait_until(lambda: 2 in map(cluster.edges[0].get_invited_round, device_ids))
+        assert list(filter(cluster.edges[0].get_invited_round, device_ids)) == device_ids[30:]
+
+
+async def test_no_round_opens_if_too_few_online_devices_can_upload(cluster):
+    cluster.update_limits = {"device-00000": 0}
+    await cluster.connect_devices(200)
+    await wait_for_idle_reason(cluster, "199 of 200 online devices have video")
+
+
+async def test_leader_is_unhealthy_while_rounds_keep_aborting(cluster):
+    client, coordinator = (
+        cluster.deployment.build_runtime(Role.MONITOR).client,
+        cluster.deployment.configuration.coordinators[0],
+    )
+    device_ids = await cluster.connect_devices(200)
+    await cluster.close_round(3)
+    assert "the last 3 rounds aborted" in (
+        (await client.call_method(coordinator, GET_HEALTH, Empty(), timeout_s=60)).problem or ""
+    )
+    await cluster.fill_round(4, device_ids)
+    await cluster.close_round(4)
+    assert "aborted" not in ((await client.call_method(coordinator, GET_HEALTH, Empty(), timeout_s=60)).problem or "")
 
 
 async def read_trainable_vectors(cluster):

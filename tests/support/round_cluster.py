@@ -45,6 +45,7 @@ class RoundCluster:
         self.edges = {}
         self.loaded_versions = collections.defaultdict(list)
         self.online_ids = []
+        self.update_limits = {}
         self.closed_round = 0
         self.wall_time_s = 0.0
         self._stacks = {}
@@ -138,6 +139,7 @@ class RoundCluster:
         federation = EdgeFederation(
             runtime,
             get_online_devices=lambda: self.online_ids[index::edge_count],
+            get_update_limits=lambda: self.update_limits,
             on_model=record_model,
             on_invitations=lambda: None,
         )

@@ -43,6 +43,7 @@ class RoundRecord(Struct, frozen=True):
     ordinal: int = 1  # counts rounds, whereas a restore from a backup skips round numbers
     contributor_count: int = 0
     format_version: Literal[1, 2, 3] = 3
+    absence_blob: tuple[int, bytes] | None = None  # the round that last wrote the absences, and their digest
 
     @property
     def has_ended(self) -> bool:
@@ -65,7 +66,7 @@ def open_round(previous: RoundRecord | None, record: RoundRecord) -> RoundRecord
     _require_state(previous, "committed", "aborted")
     if record.round_number <= previous.round_number:
         raise ConflictError(f"round_number must exceed {previous.round_number}, got {record.round_number}")
-    return replace(record, ordinal=previous.ordinal + 1)
+    return replace(record, ordinal=previous.ordinal + 1, absence_blob=previous.absence_blob)
 
 
 def fix_manifest(record: RoundRecord, fixed_sum: FixedSum, blob_digest: bytes) -> RoundRecord:

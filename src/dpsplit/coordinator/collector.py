@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 import numpy as np
 
@@ -43,7 +43,10 @@ class Collector:
         districts: Districts,
         open_round: OpenRound,
         read_budgets: Callable[[], Awaitable[dict[str, int]]],
+        absent_ids: Collection[str] | None,
     ) -> None:
+        """`absent_ids` is None after a takeover. The earlier replacements are then unknown, so none is added."""
+        self._absent_ids = absent_ids
         self.open_round = open_round
         self._runtime = runtime
         self._districts = districts
@@ -132,18 +135,22 @@ class Collector:
         self._masked_sum = (self._masked_sum + district_sum) % PRIME
 
     async def _invite_replacements(self) -> None:
-        if self.open_round.remaining_s < _MIN_REPLACEMENT_TIME_FRACTION * self._interval_s:
+        if self._absent_ids is None or self.open_round.remaining_s < _MIN_REPLACEMENT_TIME_FRACTION * self._interval_s:
             return
-        invited_ids, online_ids = set(self.open_round.invited_ids), self._districts.get_online_ids()
+        cost = compute_update_cost(noise_multiplier=self._round.parameters.noise_multiplier)
+        online_ids = {device_id for device_id, limit in self._districts.get_update_limits().items() if limit >= cost}
+        invited_ids = set(self.open_round.invited_ids)
         replacement_count = count_replacements(
             planned_count=self._round.parameters.planned_count,
             invited_count=len(invited_ids),
-            expected_count=len((invited_ids & online_ids).union(self._table.valid_headers)),
+            expected_count=len(
+                (invited_ids & online_ids).difference(self._absent_ids).union(self._table.valid_headers)
+            ),
             max_invited_count=self._runtime.configuration.rounds.max_invited_count,
         )
         spare_ids = online_ids - invited_ids
         if replacement_count and spare_ids:
             self._budgets = self._budgets or await self._read_budgets()
             budgets = {device_id: self._budgets.get(device_id, 0) for device_id in spare_ids}
-            cost = compute_update_cost(noise_multiplier=self._round.parameters.noise_multiplier)
-            self.open_round.invited_ids += rank_devices(budgets, cost)[:replacement_count]
+            ranked_ids = sorted(rank_devices(budgets, cost), key=self._absent_ids.__contains__)
+            self.open_round.invited_ids += ranked_ids[:replacement_count]

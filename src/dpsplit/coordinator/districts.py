@@ -73,6 +73,8 @@ class Districts:
         self._locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._change_events: dict[str, asyncio.Event] = collections.defaultdict(asyncio.Event)
         self._online_ids: dict[str, list[str]] = {}  # has the edges that answered their last call
+        self._update_limits: dict[str, dict[str, int]] = {}
+        self.max_update_cost = runtime.configuration.privacy.build_profile().max_update_cost
         self._latest_version = 0
         self._round_number = 0
         self._open_round: OpenRound | None = None
@@ -82,6 +84,14 @@ class Districts:
 
     def get_online_ids(self) -> set[str]:
         return set().union(*self._online_ids.values())
+
+    def get_update_limits(self) -> dict[str, int]:
+        """Return the most that each online device would pay for an upload, up to `max_update_cost`."""
+        return {
+            device_id: self._update_limits[edge_name].get(device_id, self.max_update_cost)
+            for edge_name, device_ids in self._online_ids.items()
+            for device_id in device_ids
+        }
 
     def announce_state(self, latest_version: int, round_number: int, open_round: OpenRound | None) -> None:
         """Tell the edges at once. Without `open_round`, they discard the uploads of `round_number`."""
@@ -148,6 +158,7 @@ class Districts:
             cursor.epoch,
             open_round.invited_ids[cursor.invited_count :] if open_round else [],
             cursor.header_count,
+            self.max_update_cost,
         )
         try:
             response = await self._runtime.client.call_method(edge, SYNC_EDGE, request)
@@ -159,7 +170,7 @@ class Districts:
                 open_round.remove_edge(edge.name)
             return 0
         self._failed_names.discard(edge.name)
-        self._online_ids[edge.name] = response.online_ids
+        self._online_ids[edge.name], self._update_limits[edge.name] = response.online_ids, response.update_limits
         if open_round is None or open_round.cursors.get(edge.name) is not cursor:
             return 0
         if cursor.epoch and cursor.epoch != response.edge_epoch:

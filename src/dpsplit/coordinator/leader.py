@@ -10,6 +10,8 @@ import logging
 import time
 from typing import Any
 
+from msgspec.structs import replace
+
 from dpsplit.accountant.records import read_training_budgets
 from dpsplit.aggregation import events, round_state
 from dpsplit.aggregation.field import decode_elements
@@ -19,10 +21,12 @@ from dpsplit.common.errors import (
     ConflictError,
     DpsplitError,
     InvalidInputError,
+    NotFoundError,
     PermissionDeniedError,
     UnavailableError,
 )
 from dpsplit.common.tasks import run_concurrently
+from dpsplit.coordinator.absences import update_absences
 from dpsplit.coordinator.collector import Collector
 from dpsplit.coordinator.districts import Districts, OpenRound
 from dpsplit.coordinator.model_builder import ModelBuilder
@@ -52,6 +56,7 @@ from dpsplit.store.interface import Store
 from dpsplit.store.records import read_restore_marker
 from dpsplit.transport.runtime import Runtime
 
+OPERATOR_ABORT_PREFIX = "an operator committed"
 _RETRY_DELAY_S = 0.2
 _MAX_STEP_DURATION_S = 300
 _ANSWER_TIMEOUT_S = 5
@@ -75,6 +80,7 @@ class Leader:
         self._districts = Districts(runtime)
         self._collector: Collector | None = None
         self._cleaned_round = 0
+        self._planned_parameters: Signed | None = None
         self._opened_rounds: asyncio.Queue[StoredRound] = asyncio.Queue()
         self._models = models
         self._step_started_at_s = time.monotonic()
@@ -137,13 +143,16 @@ class Leader:
             if self.idle_reason:
                 await asyncio.sleep(compute_poll_interval(self._settings.interval_s))
         elif latest_version != current.parameters.parent_version:
-            await self._abort_round(current, f"an operator committed version {latest_version} during the round")
+            await self._abort_round(current, f"{OPERATOR_ABORT_PREFIX} version {latest_version} during the round")
         elif current.record.format_version < round_state.FORMAT_VERSION:
             await self._abort_round(current, "it was opened before an upgrade")
         elif current.record.state == "open":
             await self._advance_open_round(current)
         else:
-            await self._commit_round(current)
+            try:
+                await self._commit_round(current)
+            except InvalidInputError as error:  # such as an unreadable image of rounds.validation_data
+                await self._handle_helper_failure(current, error, "its version cannot be built")
 
     async def _open_round(self, previous: StoredRound | None, latest_version: int, min_round_number: int) -> str:
         """Open a round and return "", or return the reason why it could not commit or must not run."""
@@ -153,6 +162,11 @@ class Leader:
             self._cleaned_round = previous.record.round_number
         if len(online_ids) < MIN_CONTRIBUTOR_COUNT:
             return f"{len(online_ids)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
+        if (capable_count := sum(map(bool, self._districts.get_update_limits().values()))) < MIN_CONTRIBUTOR_COUNT:
+            return (
+                f"{capable_count} of {len(online_ids)} online devices have video and a configuration that allows "
+                f"rounds, and a round needs {MIN_CONTRIBUTOR_COUNT}"
+            )
         parent = await self._prepare_model(latest_version)
         wall_time_s = self._runtime.get_wall_time_s()
         closes_at_s = compute_closing_time(wall_time_s, interval_s)
@@ -166,11 +180,15 @@ class Leader:
         finished_round_count = previous.record.ordinal if previous else 0
         round_number = max(min_round_number, answered_round + 1, previous.record.round_number + 1 if previous else 1)
         budgets = await self._read_budgets()
+        absences = await self._log.read_absences(previous.record) if previous else {}
+        update_limits = self._districts.get_update_limits()
         plan = plan_round(
-            {device_id: budgets.get(device_id, 0) for device_id in self._districts.get_online_ids()},
+            {device_id: budgets.get(device_id, 0) for device_id in update_limits},
             settings=self._settings,
             finished_round_count=finished_round_count,
-            max_update_cost=self._runtime.configuration.privacy.build_profile().max_update_cost,
+            max_update_cost=self._districts.max_update_cost,
+            update_limits=update_limits,
+            absences=absences,
         )
         if plan is None:
             await asyncio.sleep(interval_s / 10)  # limits the scans of every account
@@ -194,6 +212,9 @@ class Leader:
             blob_digest=await self._log.write_blob(parameters.round_number, encode_message(plan.invited_ids)),
             invited_count=len(plan.invited_ids),
         )
+        if self._runtime.fleet.statement.is_training_paused:  # the scan of the accounts can take seconds
+            return "an operator has paused the rounds"
+        self._planned_parameters = record.parameters
         record = round_state.open_round(previous.record if previous else None, record)
         await self._log.commit_transition(previous, record)
         self._runtime.emit_event(
@@ -204,12 +225,18 @@ class Leader:
     async def _advance_open_round(self, current: StoredRound) -> None:
         record = current.record
         if self._collector is None or self._collector.open_round.round.signed_parameters != record.parameters:
-            invited_ids = decode_message(await self._log.read_blob(record), list[str])
+            try:
+                invited_ids = decode_message(await self._log.read_blob(record), list[str])
+                verified_round = VerifiedRound(record.parameters, self._runtime.credentials.trust)
+            except (InvalidInputError, NotFoundError, PermissionDeniedError) as error:
+                await self._abort_round(current, f"it cannot be verified, as after a rotation of the keys: {error}")
+                return
+            is_own_round = record.parameters == self._planned_parameters
+            absences = await self._log.read_absences(record) if is_own_round else None
             # From here on the monotonic clock times the round, so a step of the wall clock cannot prolong it.
             remaining_s = min(record.closes_at_s - self._runtime.get_wall_time_s(), self._settings.interval_s)
-            verified_round = VerifiedRound(record.parameters, self._runtime.credentials.trust)
             open_round = OpenRound(verified_round, time.monotonic() + remaining_s, invited_ids)
-            self._collector = Collector(self._runtime, self._districts, open_round, self._read_budgets)
+            self._collector = Collector(self._runtime, self._districts, open_round, self._read_budgets, absences)
             self._opened_rounds.put_nowait(current)
         collector, self.idle_reason = self._collector, ""
         self._districts.announce_state(current.parameters.parent_version, record.round_number, collector.open_round)
@@ -221,6 +248,7 @@ class Leader:
         except DpsplitError as error:
             await self._handle_helper_failure(current, error)
             return
+        current = await self._record_participation(current, collector.open_round)
         if fixed_sum is None:
             upload_count = len(collector.open_round.table.summed_ids)
             reason = f"{upload_count} valid uploads arrived, and a round needs {MIN_CONTRIBUTOR_COUNT}"
@@ -230,16 +258,31 @@ class Leader:
         blob_digest = await self._log.write_blob(
             record.round_number, encode_message(self._signer.sign_statement(fixed_sum))
         )
-        await self._log.commit_transition(current, round_state.fix_manifest(record, fixed_sum, blob_digest))
+        await self._log.commit_transition(current, round_state.fix_manifest(current.record, fixed_sum, blob_digest))
         device_ids = [header.device_id for header in fixed_sum.headers]
         self._runtime.emit_event(events.ManifestFixed(record.round_number, device_ids=device_ids))
+
+    async def _record_participation(self, current: StoredRound, open_round: OpenRound) -> StoredRound:
+        """Return `current` with the fields that its next transition stores."""
+        absences = update_absences(
+            await self._log.read_absences(current.record),
+            invited_ids=open_round.invited_ids,
+            uploaded_ids=open_round.table.valid_headers,
+            finished_round_count=current.record.ordinal,
+        )
+        record = replace(
+            current.record,
+            invited_count=len(open_round.table.valid_headers.keys() | open_round.invited_ids),
+            absence_blob=await self._log.write_absences(current.record.round_number, absences),
+        )
+        return StoredRound(record, current.revision)
 
     async def _commit_round(self, current: StoredRound) -> None:
         record, parameters = current.record, current.parameters
         try:
             signed_sum = decode_message(await self._log.read_blob(record), Signed)
             fixed_sum = verify_statement(signed_sum, FixedSum, self._runtime.credentials.trust)
-        except (InvalidInputError, PermissionDeniedError) as error:
+        except (InvalidInputError, NotFoundError, PermissionDeniedError) as error:
             await self._abort_round(current, f"its sum in the store was not written by a coordinator: {error}")
             return
         device_ids = [header.device_id for header in fixed_sum.headers]
@@ -296,12 +339,14 @@ class Leader:
         await asyncio.to_thread(self._builder.prepare_round, model)
         return model
 
-    async def _handle_helper_failure(self, current: StoredRound, error: DpsplitError) -> None:
+    async def _handle_helper_failure(
+        self, current: StoredRound, error: DpsplitError, cause: str = "the aggregation helper is unavailable"
+    ) -> None:
         """The devices have paid for their uploads, so the round waits for a while before it gives them up."""
         self._helper_failed_at_s = self._helper_failed_at_s or time.monotonic()
         if time.monotonic() - self._helper_failed_at_s < compute_max_helper_outage(self._settings.interval_s):
             raise error
-        await self._abort_round(current, f"the aggregation helper is unavailable: {error}")
+        await self._abort_round(current, f"{cause}: {error}")
 
     async def _abort_round(self, current: StoredRound, reason: str, rejected_ids: tuple[str, ...] = ()) -> None:
         outcome = self._build_outcome(current, rejected_ids, state="aborted", reason=reason[:400])

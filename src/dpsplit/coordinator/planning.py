@@ -5,12 +5,14 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from dpsplit.configuration.rounds import RoundSettings
+from dpsplit.coordinator.absences import Absence
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 
 MAX_NOISE_MULTIPLIER = 64.0
 MIN_UPDATE_COST = compute_update_cost(noise_multiplier=MAX_NOISE_MULTIPLIER)
 _SAFE_INVITED_COUNT = 3 * MIN_CONTRIBUTOR_COUNT // 2  # commits at 33% dropout
+_RETRY_FRACTION = 0.25  # of the invitations beyond MIN_CONTRIBUTOR_COUNT, for devices that missed their last round
 _FIRST_HORIZON_UPLOAD_COUNT = 128
 _MIN_DURATION_FRACTION = 0.4
 _SUFFICIENT_DURATION_S = 60
@@ -68,30 +70,63 @@ def convert_cost_to_noise_multiplier(cost: int) -> float:
     return math.sqrt(COST_PER_RHO / (2 * cost)) * (1 + 1e-9)
 
 
+def select_candidates(
+    ranked_ids: list[str], absences: Mapping[str, Absence], *, max_count: int, finished_round_count: int
+) -> list[str]:
+    """Return up to `max_count` of `ranked_ids`, in their order. Absent devices displace few of the others."""
+    absent_ids = sorted((device_id for device_id in ranked_ids if device_id in absences), key=absences.__getitem__)
+    retry_count = sum(absences[device_id].retry_round_count <= finished_round_count for device_id in absent_ids)
+    deferred_ids = dict.fromkeys(
+        absent_ids[min(retry_count, int(_RETRY_FRACTION * (max_count - MIN_CONTRIBUTOR_COUNT))) :]
+    )
+    ordered_ids = [*(device_id for device_id in ranked_ids if device_id not in deferred_ids), *deferred_ids]
+    selected_ids = set(ordered_ids[:max_count])
+    return [device_id for device_id in ranked_ids if device_id in selected_ids]
+
+
 def plan_round(
-    budgets: Mapping[str, int], *, settings: RoundSettings, finished_round_count: int, max_update_cost: int
+    budgets: Mapping[str, int],
+    *,
+    settings: RoundSettings,
+    finished_round_count: int,
+    max_update_cost: int,
+    update_limits: Mapping[str, int] | None = None,
+    absences: Mapping[str, Absence] | None = None,
 ) -> RoundPlan | None:
     """Plan a round from the online devices' remaining training `budgets`. Return None if too few can pay any charge.
 
     For a fixed total charge, the noise in the mean update falls with the square root of the device count. So a round
-    invites as many devices as the settings allow, and the median budget among them sets the charge.
+    invites as many devices as the settings allow, and the median budget among them sets the charge. No device is
+    invited to a charge above its entry in `update_limits`.
     """
-    ranked_ids = rank_devices(budgets, MIN_UPDATE_COST)
+    update_limits, absences = update_limits or {}, absences or {}
+    max_costs = {name: min(budget, update_limits.get(name, budget)) for name, budget in budgets.items()}
+    ranked_ids = [name for name in rank_devices(budgets, MIN_UPDATE_COST) if max_costs[name] >= MIN_UPDATE_COST]
     if len(ranked_ids) < MIN_CONTRIBUTOR_COUNT:
         return None
-    candidate_ids = ranked_ids[: settings.max_invited_count]
-    upload_count = estimate_remaining_uploads(settings, finished_round_count, len(candidate_ids) / len(ranked_ids))
-    target_cost = int(budgets[candidate_ids[len(candidate_ids) // 2]] / upload_count)
-    affordable_cost = budgets[candidate_ids[min(len(candidate_ids), _SAFE_INVITED_COUNT) - 1]]
-    cost = min(max(target_cost, MIN_UPDATE_COST), affordable_cost, max_update_cost)
-    invited_ids = [device_id for device_id in candidate_ids if budgets[device_id] >= cost]
+    present_ids = [device_id for device_id in ranked_ids if device_id not in absences]
+    payer_ids = present_ids if len(present_ids) >= MIN_CONTRIBUTOR_COUNT else ranked_ids
+    payer_costs = sorted((max_costs[device_id] for device_id in payer_ids), reverse=True)
+    affordable_cost = payer_costs[min(len(payer_ids), settings.max_invited_count, _SAFE_INVITED_COUNT) - 1]
+    affordable_cost = min(affordable_cost, max_update_cost)
+    payer_ids = [name for name in payer_ids if update_limits.get(name, affordable_cost) >= affordable_cost]
+    invited_count = min(len(payer_ids), settings.max_invited_count)
+    upload_count = estimate_remaining_uploads(settings, finished_round_count, invited_count / len(payer_ids))
+    target_cost = int(budgets[payer_ids[invited_count // 2]] / upload_count)
+    cost = min(max(target_cost, MIN_UPDATE_COST), affordable_cost)
+    invited_ids = select_candidates(
+        [device_id for device_id in ranked_ids if max_costs[device_id] >= cost],
+        absences,
+        max_count=settings.max_invited_count,
+        finished_round_count=finished_round_count,
+    )
     return RoundPlan(convert_cost_to_noise_multiplier(cost), invited_ids)
 
 
 def count_replacements(*, planned_count: int, invited_count: int, expected_count: int, max_invited_count: int) -> int:
-    """Return how many more devices to invite, if `expected_count` of the invited have uploaded or are still online.
+    """Return how many more devices to invite, if `expected_count` of the invited have uploaded or still may.
 
-    Replacements at most double a round, which bounds the memory of the edges and the size of the sum.
+    A device that went offline may return and pay, so it still counts towards `max_invited_count`.
     """
     target_count = max(planned_count, min(_SAFE_INVITED_COUNT, max_invited_count))
-    return max(0, min(target_count - expected_count, 2 * target_count - invited_count))
+    return max(0, min(target_count - expected_count, min(2 * target_count, max_invited_count) - invited_count))

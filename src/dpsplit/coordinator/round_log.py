@@ -2,11 +2,13 @@
 
 import asyncio
 import collections
+import contextlib
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from dpsplit.aggregation.round_state import RoundRecord
-from dpsplit.common.errors import ConflictError
+from dpsplit.common.errors import ConflictError, NotFoundError
+from dpsplit.coordinator.absences import Absence
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import MAX_LISTED_REJECTION_COUNT, MAX_PAGE_SIZE, RoundOutcome
@@ -17,6 +19,7 @@ from dpsplit.store.records import build_key, delete_earlier_blobs, read_record
 RETAINED_OUTCOME_COUNT = 1024
 _OUTCOME_PREFIX = "rounds/outcomes/"
 _BLOB_PREFIX = "rounds/blobs/"
+_ABSENCE_PREFIX = "rounds/absences/"
 
 
 @dataclass(frozen=True)
@@ -79,5 +82,20 @@ class RoundLog:
     async def read_blob(self, record: RoundRecord) -> bytes:
         return await get_blob(self._store, build_key(_BLOB_PREFIX, record.round_number), record.blob_digest)
 
+    async def write_absences(self, round_number: int, absences: dict[str, Absence]) -> tuple[int, bytes]:
+        prefix = build_key(_ABSENCE_PREFIX, round_number)
+        return round_number, await put_blob(self._store, prefix, encode_message(absences))
+
+    async def read_absences(self, record: RoundRecord) -> dict[str, Absence]:
+        """They only order the invitations, so rounds continue without them."""
+        if record.absence_blob:
+            round_number, digest = record.absence_blob
+            with contextlib.suppress(NotFoundError):
+                content = await get_blob(self._store, build_key(_ABSENCE_PREFIX, round_number), digest)
+                return decode_message(content, dict[str, Absence])
+        return {}
+
     async def delete_blobs(self, ended_record: RoundRecord) -> None:
         await delete_earlier_blobs(self._store, _BLOB_PREFIX, ended_record.round_number + 1)
+        if ended_record.absence_blob:
+            await delete_earlier_blobs(self._store, _ABSENCE_PREFIX, ended_record.absence_blob[0])

@@ -14,9 +14,10 @@ from dpsplit.common.errors import ConflictError, DpsplitError, FencedError, NotF
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.coordinator.election import Election
-from dpsplit.coordinator.leader import Leader
+from dpsplit.coordinator.leader import OPERATOR_ABORT_PREFIX, Leader
 from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.model_cache import ModelCache
+from dpsplit.coordinator.reachability import Reachability
 from dpsplit.coordinator.registry import RECENT_VERSION_COUNT, Candidate, Registry
 from dpsplit.coordinator.round_log import RoundLog, describe_outcome_faults
 from dpsplit.coordinator.serving import Serving
@@ -44,6 +45,7 @@ from dpsplit.transport.runtime import Runtime
 
 _RESTORE_POLL_INTERVAL_S = 2
 _RECENT_OUTCOME_COUNT = 20
+_UNHEALTHY_ABORT_COUNT = 3
 
 _logger = logging.getLogger(__name__)
 
@@ -90,6 +92,17 @@ class _Coordinator:
         await self._serving.check_health()
         if self._leader:
             self._leader.check_progress()
+            await self._check_outcomes()
+
+    async def _check_outcomes(self) -> None:
+        """Raise UnavailableError while rounds keep aborting, since each one is charged."""
+        current = await self._log.read_round()
+        last_round = current.record.round_number - (not current.record.has_ended) if current else 0
+        outcomes = await self._log.list_outcomes(last_round - _UNHEALTHY_ABORT_COUNT + 1, last_round)
+        failures = [item for item in outcomes if item.state == "aborted" and OPERATOR_ABORT_PREFIX not in item.reason]
+        oldest_s = self._runtime.get_wall_time_s() - 2 * self._runtime.configuration.rounds.interval_s
+        if len(failures) == _UNHEALTHY_ABORT_COUNT and failures[-1].ended_at_s > oldest_s:
+            raise UnavailableError(f"the last {len(failures)} rounds aborted, the latest since {failures[-1].reason}")
 
     async def _initialize_registry(self) -> None:
         delays_s = generate_backoff_delays()
@@ -126,10 +139,14 @@ class _Coordinator:
                 await self._repair_registry()
 
     async def _run_elections(self) -> None:
-        election = Election(self._store, self._runtime.name)
         if reason := self._runtime.configuration.rounds_disabled_reason:
             _logger.warning("%s", reason)
             return
+        reachability = Reachability(self._runtime)
+        election = Election(self._store, self._runtime.name, reachability)
+        await run_concurrently(reachability.probe_servers(), self._lead_when_elected(election))
+
+    async def _lead_when_elected(self, election: Election) -> None:
         while True:
             await election.acquire_leadership()
             self._leader = Leader(self._runtime, self._store, self._builder, self._models)

@@ -321,6 +321,7 @@ class EdgeLink:
             is_optional=is_optional,
             protocol_version=datagrams.PROTOCOL_VERSION,
             is_standby=is_standby,
+            joins_rounds=not self._runtime.configuration.rounds_disabled_reason,
         )
         identity, ticket = await self._runtime.client.call_identified_method(
             edge, messages.OPEN_SESSION, request, timeout_s=_CONNECT_TIMEOUT_S

@@ -21,6 +21,7 @@ from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.spending import SpendingLimits, TokenBucket
 from dpsplit.protocol.datagrams import (
+    NO_VIDEO_REASON,
     REPLY_STRUCT,
     TIMESTAMP_MODULUS,
     Kind,
@@ -30,7 +31,6 @@ from dpsplit.protocol.datagrams import (
     get_digest_prefix,
 )
 
-NO_VIDEO_REASON = "no_video"
 _MIN_IDLE_DURATION_S = 2.0  # and at least three frames
 _IDLE_REPORT_INTERVAL_S = 2.0
 _RESERVE_CHECK_INTERVAL_S = 0.5

@@ -1,6 +1,6 @@
 """An edge's part in training: it serves models, passes on invitations, and sums its district's uploads."""
 
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Mapping
 
 from dpsplit.aggregation.field import encode_elements
 from dpsplit.aggregation.masking import VerifiedRound
@@ -32,9 +32,11 @@ class EdgeFederation:
         get_online_devices: Callable[[], Collection[str]],
         on_model: Callable[[int, Model], Awaitable[None]],
         on_invitations: Callable[[], None],
+        get_update_limits: Callable[[], Mapping[str, int]] = dict,
     ) -> None:
         self._runtime = runtime
         self._get_online_devices = get_online_devices
+        self._get_update_limits = get_update_limits
         self._on_invitations = on_invitations
         self.models = ModelCache(runtime, on_model)
         self._round_number = 0
@@ -62,12 +64,13 @@ class EdgeFederation:
             self._district_sum = None
         self._round_number = max(self._round_number, request.round_number)
         district_sum = self._district_sum if request.round_number == self._round_number else None
-        response = SyncEdgeResponse(b"", list(self._get_online_devices()), [], [])
+        limits = {name: limit for name, limit in self._get_update_limits().items() if limit < request.max_update_cost}
+        response = SyncEdgeResponse(b"", list(self._get_online_devices()), [], [], limits)
         if district_sum and announcement:
             district_sum.apply_announcement(announcement, request.invited_ids)
             uploads = district_sum.list_uploads(request.header_count if request.edge_epoch == district_sum.epoch else 0)
             response = SyncEdgeResponse(
-                district_sum.epoch, response.online_ids, uploads, list(district_sum.rejected_ids)
+                district_sum.epoch, response.online_ids, uploads, list(district_sum.rejected_ids), limits
             )
         if self._district_sum is not previous_sum or (district_sum and request.invited_ids):
             self._on_invitations()

@@ -46,6 +46,7 @@ class _Edge:
         self._federation: EdgeFederation = EdgeFederation(
             runtime,
             get_online_devices=pool.get_online_devices,
+            get_update_limits=pool.get_update_limits,
             on_model=pool.load_model,
             on_invitations=lambda: pool.set_invitations(self._federation.get_invited_round),
         )

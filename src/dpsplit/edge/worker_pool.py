@@ -20,8 +20,9 @@ from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.worker_client import WorkerClient, spawn_worker
 from dpsplit.edge.worker_messages import LoadModel
 from dpsplit.edge.worker_state import MAX_STALL_S, WorkerState
+from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
 from dpsplit.protocol.budget_messages import Grant
-from dpsplit.protocol.datagrams import get_digest_prefix
+from dpsplit.protocol.datagrams import NO_VIDEO_REASON, get_digest_prefix
 from dpsplit.protocol.edge_messages import COMPILATION_NOTICE
 from dpsplit.protocol.fleet_statement import FleetStatement
 from dpsplit.protocol.identity import Identity
@@ -34,6 +35,7 @@ _START_TIMEOUT_S = 600.0  # the first start compiles the head
 _REPORT_INTERVAL_S = 0.5
 _RESTART_DELAY_S = 0.5
 _FEED_TIMEOUT_S = 0.2
+_MAX_UPDATE_COSTS = {name: get_profile(name).max_update_cost for name in PROFILE_EPSILONS}
 
 _logger = logging.getLogger(__name__)
 
@@ -43,6 +45,7 @@ class _Assignment(NamedTuple):
     session_id: int
     incarnation: int
     key_digest: bytes
+    max_update_cost: int
 
 
 class WorkerPool:
@@ -77,6 +80,13 @@ class WorkerPool:
         assignments = self._assignments.items()
         return {name for name, item in assignments if item.session_id not in item.worker.standby_session_ids}
 
+    def get_update_limits(self) -> dict[str, int]:
+        """Return the most that each device would pay for an upload, which is 0 if it cannot make one."""
+        return {
+            name: 0 if item.worker.report.idle_reasons.get(name) == NO_VIDEO_REASON else item.max_update_cost
+            for name, item in self._assignments.items()
+        }
+
     def list_problems(self) -> list[str]:
         problems = []
         for index in range(self.worker_count):
@@ -110,7 +120,10 @@ class WorkerPool:
         key = secrets.token_bytes(32)
         if previous:
             self._close_session(device.name)
-        self._assignments[device.name] = _Assignment(worker, session_id, grant.incarnation, device.key_digest)
+        max_update_cost = _MAX_UPDATE_COSTS.get(request.camera.profile, 0) if request.joins_rounds else 0
+        self._assignments[device.name] = _Assignment(
+            worker, session_id, grant.incarnation, device.key_digest, max_update_cost
+        )
         command = worker_messages.AddSession(
             session_id=session_id,
             key=key,

@@ -28,6 +28,7 @@ HEARTBEAT_INTERVAL_S = 0.5
 STANDBY_HEARTBEAT_INTERVAL_S = 10.0
 EDGE_STOPPING = 2  # the value of `should_move` in the replies of an edge that stops within seconds
 IDLE_REASON_PATTERN = rb"[a-z_]{1,32}"
+NO_VIDEO_REASON = "no_video"
 
 
 class Kind(enum.IntEnum):

@@ -79,6 +79,7 @@ class OpenSessionRequest(Struct, frozen=True):
     is_optional: bool = False  # the device has a working session with another edge
     protocol_version: Count = 1  # the highest that the device supports; a request of version 1 lacks the field
     is_standby: bool = False  # the session reserves no capacity until the device sends an epoch in it
+    joins_rounds: bool = True  # the device's own configuration allows rounds
 
 
 class SessionTicket(Struct, frozen=True):

@@ -101,18 +101,21 @@ class SyncEdgeRequest(Struct, frozen=True):
     edge_epoch: bytes
     invited_ids: list[str]
     header_count: Count
+    max_update_cost: Count = 0  # the most that the coordinator would charge
 
 
 class SyncEdgeResponse(Struct, frozen=True):
     """`edge_epoch` is new whenever the edge starts to collect a round.
 
     `uploads` are at most `MAX_VERIFIER_SHARE_COUNT` after the first `header_count`. `rejected_ids` sent an invalid one.
+    `update_limits` has the most that an online device would pay for an upload, if that is below `max_update_cost`.
     """
 
     edge_epoch: bytes
     online_ids: list[str]
     uploads: list[StoredUpload]
     rejected_ids: list[Name]
+    update_limits: dict[str, Count] = {}
 
 
 class SumUploadsRequest(Struct, frozen=True):
@@ -214,7 +217,7 @@ SYNC_EDGE = Method(
     SyncEdgeResponse,
     [Role.COORDINATOR],
     max_request_bytes=_MAX_NAMES_BYTES,
-    max_response_bytes=2 * _MAX_NAMES_BYTES + _MAX_VERIFIER_SHARES_BYTES,
+    max_response_bytes=4 * _MAX_NAMES_BYTES + _MAX_VERIFIER_SHARES_BYTES,
 )
 SUM_UPLOADS = Method("sum_uploads", SumUploadsRequest, bytes, [Role.COORDINATOR], _MAX_NAMES_BYTES, _MAX_VALUES_BYTES)
 

@@ -7,13 +7,12 @@ from dpsplit.device.events import CostChosen, StatusObserved
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import MAX_RECOVERY_S
-from dpsplit.device.state_machine import NO_VIDEO_REASON
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
 from dpsplit.protocol import budget_messages
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.datagrams import Kind, Status
+from dpsplit.protocol.datagrams import NO_VIDEO_REASON, Kind, Status
 from dpsplit.simulation.checker.arithmetic import compute_window_excesses
 from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
