@@ -3,8 +3,8 @@
 import time
 from collections.abc import Iterable
 
-from dpsplit.common.errors import PermissionDeniedError
-from dpsplit.configuration.endpoints import EdgeEndpoint, Endpoint
+from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
+from dpsplit.configuration.endpoints import EdgeEndpoint, Endpoint, is_valid_host
 from dpsplit.protocol.edge_messages import LISTING_LIFETIME_S, EdgeListing
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import Empty
@@ -14,7 +14,8 @@ def merge_edges(configured_edges: Iterable[Endpoint], listings: Iterable[EdgeLis
     """Return the configured edges, then the other listed ones. A configured address takes precedence."""
     edges = {edge.name: edge for edge in configured_edges}
     for listing in listings:
-        edges.setdefault(listing.name, EdgeEndpoint(name=listing.name, host=listing.host, port=listing.port))
+        if listing.name not in edges and is_valid_host(listing.host):
+            edges[listing.name] = EdgeEndpoint(name=listing.name, host=listing.host, port=listing.port)
     return list(edges.values())
 
 
@@ -27,6 +28,8 @@ class EdgeList:
     async def announce_edge(self, caller: Identity, listing: EdgeListing) -> list[EdgeListing]:
         if listing.name != caller.name:
             raise PermissionDeniedError(f"the edge {caller.name} may not announce {listing.name}")
+        if not is_valid_host(listing.host):
+            raise InvalidInputError(f"the edge {caller.name} announces the invalid host {listing.host!r}")
         self._entries[listing.name] = time.monotonic() + LISTING_LIFETIME_S, listing
         return await self.list_edges(caller, Empty())
 

@@ -1,14 +1,37 @@
 """The tables that give the address of a server, of the store's members or of the MQTT broker."""
 
+import ipaddress
+import re
 from typing import Annotated, ClassVar, Literal, Self
 
-from pydantic import Field, model_validator
+from pydantic import AfterValidator, Field, model_validator
 
 from dpsplit.configuration.settings import Keyword, Port, RelativePath, Settings
 from dpsplit.protocol.identity import NAME_PATTERN, Role
 
 LOOPBACK_HOST = "127.0.0.1"
 DEFAULT_PAGE_PORT = 8470
+_HOST_NAME_PATTERN = re.compile(r"([\w-]{1,63}\.)*[\w-]{1,63}\.?", re.ASCII)
+_HOST_CHARACTERS_PATTERN = re.compile(r"[\w.:%-]{1,253}", re.ASCII)
+
+
+def is_valid_host(host: str) -> bool:
+    if not _HOST_CHARACTERS_PATTERN.fullmatch(host):
+        return False
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return bool(_HOST_NAME_PATTERN.fullmatch(host))
+    return True
+
+
+def _check_host(host: str) -> str:
+    if not is_valid_host(host):
+        raise ValueError(f"{host!r} must be an IP address or an ASCII host name, without a scheme, port or brackets")
+    return host
+
+
+Host = Annotated[str, AfterValidator(_check_host)]
 
 
 class Endpoint(Settings):
@@ -16,7 +39,7 @@ class Endpoint(Settings):
 
     role: ClassVar[Role]
     name: str = Field(pattern=NAME_PATTERN.replace(r"\Z", "$"))
-    host: str = LOOPBACK_HOST
+    host: Host = LOOPBACK_HOST
     port: Port
     listen_host: str | None = None
     listen_port: Port | None = None
@@ -83,7 +106,7 @@ class FeedServiceEndpoint(Endpoint):
 class FeedSettings(Settings):
     """The MQTT broker to which edges publish detections and the feed service publishes crossings, over mutual TLS."""
 
-    host: str = Field(default=LOOPBACK_HOST, min_length=1)
+    host: Host = LOOPBACK_HOST
     port: Port = 8883
     authority_path: RelativePath | None = None  # signs the broker's certificate; default: the deployment's authority
     topic_prefix: str = Field(default="dpsplit", pattern=r"^[\w.-]+(/[\w.-]+)*$", max_length=200)

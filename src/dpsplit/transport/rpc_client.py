@@ -23,7 +23,7 @@ from dpsplit.common.errors import (
     UnavailableError,
     build_error,
 )
-from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.configuration.endpoints import Endpoint, is_valid_host
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.method import Method, RequestT, ResponseT
@@ -164,6 +164,8 @@ class RpcClient:
         self, endpoint: Endpoint, method: Method[RequestT, ResponseT], body: bytes, call: _Call
     ) -> bytes:
         _current_call.set(call)
+        if not is_valid_host(endpoint.host):  # a statement of an earlier release can hold any text
+            raise ConnectionError(f"the host {endpoint.host!r} is not valid")
         url = URL.build(scheme="https", host=endpoint.host, port=endpoint.port, path=method.path)
         async with self._get_session(endpoint.role).post(
             url, data=body, server_hostname=endpoint.role.server_name, allow_redirects=False
