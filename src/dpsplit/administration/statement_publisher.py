@@ -4,25 +4,28 @@ import asyncio
 import contextlib
 import hashlib
 import logging
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.fleet_statement import (
+    GET_STATEMENT,
     MAX_REVOKED_CREDENTIAL_COUNT,
     MAX_REVOKED_DEVICE_COUNT,
     FleetStatement,
     ServerAddress,
     SignedFleetStatement,
+    StatementRequest,
     compute_max_number,
     encode_device_keys,
     sign_fleet_statement,
 )
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.signatures import Trust
 from dpsplit.store import statement_records
 from dpsplit.store.interface import ABSENT_REVISION, Store
 from dpsplit.transport.runtime import Runtime
@@ -46,6 +49,10 @@ class StatementChange(NamedTuple):
     is_training_paused: bool | None = None
     min_approval_serial: int = 0
     is_forced: bool = False  # sign a new statement even if it changes nothing
+    credential_number: int = 0
+    key_set_id: bytes = b""
+    # Raises to refuse the change. It runs whenever `runtime.fleet` holds the statement that a commit will replace.
+    check_previous: Callable[[], None] = lambda: None
 
 
 class StoredStatement(NamedTuple):
@@ -91,10 +98,15 @@ async def read_stored_statement(runtime: Runtime, store: Store, *, accepts_unver
         if signed := statement_records.decode_statement({key: entry.value for key, entry in entries.items()}):
             await runtime.fleet.adopt_statement(signed, admits_unsigned=True)
     except DpsplitError as error:
-        if runtime.fleet.statement.number:
+        if runtime.fleet.statement.number and not await _has_store_adopted_later_statement(runtime):
             _logger.warning("the store's fleet statement is ignored: %s", error)
         elif signed and accepts_unverified:
             runtime.fleet.assume_statement(signed)
+        elif runtime.fleet.statement.number:
+            raise ConflictError(
+                f"the servers apply a fleet statement that operator {runtime.name} cannot verify: {error}. During a "
+                "rotation, install this operator's current bundle. Otherwise run `dpsplit fleet publish --unverified`"
+            ) from error
         else:
             raise ConflictError(
                 f"the store's fleet statement is not valid, and no server that answers holds another: {error}. After "
@@ -103,11 +115,41 @@ async def read_stored_statement(runtime: Runtime, store: Store, *, accepts_unver
     return StoredStatement(signed, header.revision if header else ABSENT_REVISION)
 
 
+async def _has_store_adopted_later_statement(runtime: Runtime) -> bool:
+    """A member verifies a stored statement itself, and during a rotation may trust more keys than this operator.
+
+    Only the store is asked. It can refuse a commit anyway, and no other server may block its own revocation.
+    """
+    numbers = []
+
+    async def read_number(member: Endpoint) -> None:
+        with contextlib.suppress(DpsplitError):
+            server, response = await runtime.client.call_identified_method(
+                member, GET_STATEMENT, StatementRequest(2**63 - 1), timeout_s=_POLL_TIMEOUT_S
+            )
+            if not (server and runtime.fleet.is_revoked(server)):
+                numbers.append(response.number)
+
+    await asyncio.gather(*map(read_number, runtime.fleet.get_endpoints(Role.STORE)))
+    if not numbers:
+        raise UnavailableError("the store's fleet statement is not valid, and no member reports which one it applies")
+    return max(numbers) > runtime.fleet.statement.number
+
+
 def sign_successor(
     runtime: Runtime, stored: StoredStatement, change: StatementChange, *, restore_version: int
 ) -> SignedFleetStatement | None:
     """Return the statement that applies `change` to `runtime.fleet`, or None if the stored one says that already."""
     fleet, credentials, previous = runtime.fleet, runtime.credentials, runtime.fleet.statement
+    change.check_previous()
+    credential_number = max(previous.credential_number, change.credential_number)
+    # Only hosts at adjacent steps of a rotation can verify each other's signatures.
+    if (own_number := _get_credential_number(credentials.trust)) < credential_number - 1:
+        raise ConflictError(
+            f"operator {runtime.name} has missed a step of a rotation: its credentials have the number "
+            f"{own_number}, and a statement needs at least {credential_number - 1}; install its current "
+            "bundle, or run `dpsplit enroll renew`, then repeat this command"
+        )
     device_keys = fleet.revoked_device_keys.union(change.revoked_device_keys)
     credential_keys = fleet.revoked_credential_keys.union(change.revoked_credential_keys)
     if len(device_keys) > MAX_REVOKED_DEVICE_COUNT or len(credential_keys) > MAX_REVOKED_CREDENTIAL_COUNT:
@@ -128,6 +170,8 @@ def sign_successor(
     )
     statement: FleetStatement = replace(
         device_view,
+        credential_number=credential_number,
+        key_set_id=change.key_set_id or previous.key_set_id,
         revoked_devices_digest=hashlib.sha256(revoked_devices).digest(),
         is_offloading_stopped=_choose_value(change.is_offloading_stopped, previous.is_offloading_stopped),
         is_training_paused=_choose_value(change.is_training_paused, previous.is_training_paused),
@@ -147,6 +191,15 @@ def sign_successor(
     concerns_devices = device_view != previous or not is_stored
     statement = replace(statement, number=number, device_number=number if concerns_devices else previous.device_number)
     return sign_fleet_statement(statement, revoked_devices, credentials.private_key, credentials.certificate_der)
+
+
+def _get_credential_number(trust: Trust) -> int:
+    """Releases 0.1 and 0.2 stored no number, so the keys show the step."""
+    if trust.number:
+        return trust.number
+    if trust.public_keys[Role.ACCOUNTANT] == trust.deployment_id:
+        return 2 if trust.rotation_keys else 1
+    return 3 if trust.rotation_keys else 4
 
 
 def _compute_min_number(restore_version: int) -> int:

@@ -48,12 +48,17 @@ OutputDirectoryOption = Annotated[Path, typer.Option("--output-dir", help="The d
 
 
 def _open_authority(
-    authority_directory: AuthorityOption = None, configuration_path: ConfigurationOption = Path()
+    context: typer.Context,
+    authority_directory: AuthorityOption = None,
+    configuration_path: ConfigurationOption = Path(),
 ) -> "Authority":
+    """Lock the authority until the command ends. `rotate` replaces its keys, so it excludes every other command."""
     from dpsplit.configuration.deployment import get_deployment_directory
-    from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
+    from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority, lock_authority
 
-    return Authority(authority_directory or get_deployment_directory(configuration_path) / AUTHORITY_DIRECTORY_NAME)
+    directory = authority_directory or get_deployment_directory(configuration_path) / AUTHORITY_DIRECTORY_NAME
+    context.with_resource(lock_authority(directory, is_exclusive=context.info_name == "rotate"))
+    return Authority(directory)
 
 
 AuthorityGroup = Annotated["Authority", OptionGroup(_open_authority)]
@@ -98,6 +103,7 @@ def sign_requests(
     from dpsplit.administration.operator_client import Enrollment
     from dpsplit.pki import certificate_requests, enrollment
     from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS
+    from dpsplit.pki.authority_checks import check_authority
     from dpsplit.protocol.identity import Role
 
     role = Role(role_name)
@@ -115,6 +121,7 @@ def sign_requests(
             device_id: Enrollment(applicants[device_id].identity.key_digest, plan, expires_at_s)
             for device_id, plan in build_plans(runtime.configuration, devices).items()
         }
+        run_with_client(runtime, lambda client: check_authority(client, authority))
         if is_replacement:
             _confirm_replacements(runtime, enrollments, is_confirmed=is_confirmed)
         changed_ids = run_with_client(
@@ -125,6 +132,7 @@ def sign_requests(
     elif csv_path or is_replacement or options != BudgetOptions():
         raise InvalidInputError(f"--csv, --replace and budget options apply to devices, but --role is {role}")
     else:
+        run_with_client(runtime, lambda client: check_authority(client, authority))
         identities = [applicant.identity for applicant in applicants.values()]
         run_with_client(runtime, lambda client: enrollment.log_certificates(client, identities, reason))
         changed_ids = list(applicants)
@@ -239,6 +247,7 @@ def renew_certificates(
 
 
 def revoke_devices(
+    context: typer.Context,
     runtime: OperatorRuntime,
     names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", show_default=False)] = None,
     role_name: Annotated[Literal[_RoleName, "aggregation_helper"], typer.Option("--role")] = "device",
@@ -255,7 +264,7 @@ def revoke_devices(
     if role is Role.DEVICE:
         changed_names = run_with_client(runtime, lambda client: client.revoke_devices(subjects, reason=reason))
     else:
-        authority = _open_authority(authority_directory, configuration_path)
+        authority = _open_authority(context, authority_directory, configuration_path)
         # A compromised accountant could otherwise stay trusted, by reporting a rollback again and again.
         changed_names = run_with_client(
             runtime, lambda client: revoke_credentials(client, authority, role, subjects, reason), allows_rollback=True

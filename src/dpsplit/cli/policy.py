@@ -8,6 +8,7 @@ from dpsplit.cli.adapter import CommandGroup
 from dpsplit.cli.confirmation import YesOption, confirm_changes
 from dpsplit.cli.operator import OperatorRuntime, ReasonOption, run_calls, run_with_client
 from dpsplit.cli.output import Result, format_table, print_note
+from dpsplit.common.errors import ConflictError
 
 if TYPE_CHECKING:
     from dpsplit.administration.operator_client import OperatorClient
@@ -103,7 +104,15 @@ def publish_servers(
             )
         if changes:
             confirm_changes("Every server and camera will apply these changes:", changes, is_confirmed=is_confirmed)
-        await client.change_statement(client.build_action("publish_servers", reason), servers=servers, is_forced=True)
+
+        def check_listed_servers() -> None:
+            if (fleet.statement.servers or servers) not in (published, servers):
+                raise ConflictError(
+                    "nothing was changed: another command has published servers meanwhile; repeat this one"
+                )
+
+        action = client.build_action("publish_servers", reason)
+        await client.change_statement(action, servers=servers, check_previous=check_listed_servers, is_forced=True)
 
     run_with_client(runtime, publish_statement)
     number = fleet.statement.number

@@ -1,10 +1,14 @@
 """The deployment's certificate authority."""
 
+import contextlib
 import datetime
+import fcntl
 import ipaddress
+import logging
+import os
 import secrets
 import shutil
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal, Self, get_args
 
@@ -47,6 +51,27 @@ _AUTHORITY_KEY_USAGE = x509.KeyUsage(
     decipher_only=False,
 )
 
+_logger = logging.getLogger(__name__)
+
+
+@contextlib.contextmanager
+def lock_authority(path: Path, *, is_exclusive: bool) -> Iterator[None]:
+    """Wait for a lock on the authority's directory, or on one of its files."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY)
+    except OSError as error:
+        raise InvalidInputError(f"{path}: cannot read the certificate authority: {error}") from error
+    mode = fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH
+    try:
+        try:
+            fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+        except BlockingIOError:
+            _logger.warning("waiting for another command that uses %s", path)
+            fcntl.flock(descriptor, mode)
+        yield
+    finally:
+        os.close(descriptor)
+
 
 def generate_tls_key() -> ec.EllipticCurvePrivateKey:
     """P-256 is the fastest key type that OpenSSL, etcd, gRPC and browsers all accept."""
@@ -85,6 +110,7 @@ class _KeySet:
         self.root_pems = [root.public_bytes(_PEM) for root in self.roots]
         self.server_root, self.device_root = self.roots
         self.trust = msgspec.json.decode(read_small_file(directory / credentials.TRUST_FILE_NAME), type=Trust)
+        self.identifier = self.server_root.fingerprint(hashes.SHA256())
         self.key = read_tls_key(directory / credentials.KEY_FILE_NAME)
         self.role_keys = {role: read_small_file(directory / f"{role}.key") for role in _SIGNING_ROLES}
 
@@ -152,6 +178,10 @@ class Authority:
         return 2 + len(STEPS) * rotation.finished_count + STEPS.index(rotation.step) if rotation else 1
 
     @property
+    def newest_key_set_id(self) -> bytes:
+        return self._key_sets[1 if self.rotation and self.rotation.step == "start" else 0].identifier
+
+    @property
     def trust_json(self) -> bytes:
         signing_set, *other_sets = self._key_sets
         rotation_keys = other_sets[0].trust.public_keys if other_sets else {}
@@ -164,9 +194,12 @@ class Authority:
     def add_revocations(self, key_digests: frozenset[bytes]) -> None:
         """Put `key_digests` into all later credentials, so that a process knows them before it asks any server."""
         if not key_digests <= self.revoked_key_digests:
-            self._stored_trust = replace(self._stored_trust, revoked_key_digests=self.revoked_key_digests | key_digests)
             trust_path = self.directory / credentials.TRUST_FILE_NAME
-            write_files_atomically({trust_path: msgspec.json.encode(self._stored_trust)})
+            # Concurrent revocations share the directory's lock, and `trust_path` is replaced, so the key is locked.
+            with lock_authority(self.directory / credentials.KEY_FILE_NAME, is_exclusive=True):
+                trust = msgspec.json.decode(read_small_file(trust_path), type=Trust)
+                self._stored_trust = replace(trust, revoked_key_digests=trust.revoked_key_digests | key_digests)
+                write_files_atomically({trust_path: msgspec.json.encode(self._stored_trust)})
 
     def record_identities(self, identities: Iterable[Identity]) -> None:
         """Remember the keys of servers, operators and monitors, so that no store can hide one from a revocation."""
@@ -177,14 +210,22 @@ class Authority:
         paths = self.directory.glob(f"{_CERTIFIED_DIRECTORY_NAME}/*/*/[!.]*")
         return {Identity(Role(path.parts[-3]), path.parts[-2], bytes.fromhex(path.name)) for path in paths}
 
-    def write_rotation(self, rotation: Rotation) -> None:
+    def prepare_next_keys(self, published_id: bytes = b"") -> bytes:
+        """Create the keys for the step `start`, unless those of `published_id` exist, and return their identifier."""
+        if self.rotation:  # at the step `finish`, an `Authority` would adopt the next keys
+            content = msgspec.json.encode(replace(self.rotation, is_adopted=True))
+            write_files_atomically({self.directory / _ROTATION_FILE_NAME: content})
+        with contextlib.suppress(OSError, ValueError, InvalidInputError):
+            if _KeySet(self._next_directory).identifier == published_id != self.newest_key_set_id:
+                return published_id
+        _create_key_set(self._next_directory)
+        return _KeySet(self._next_directory).identifier
+
+    def write_rotation(self, rotation: Rotation, published_id: bytes = b"") -> None:
         """Take the next step. It applies to each `Authority` that is opened afterwards."""
-        rotation_path = self.directory / _ROTATION_FILE_NAME
         if rotation.step == "start":
-            if self.rotation:  # at the step `finish`, an `Authority` would adopt the next keys
-                write_files_atomically({rotation_path: msgspec.json.encode(replace(self.rotation, is_adopted=True))})
-            _create_key_set(self._next_directory)
-        write_files_atomically({rotation_path: msgspec.json.encode(rotation)})
+            self.prepare_next_keys(published_id)
+        write_files_atomically({self.directory / _ROTATION_FILE_NAME: msgspec.json.encode(rotation)})
 
     def sign_bundle(self, content: bytes) -> list[bytes]:
         """Return a signature by each key set, so that a host can verify it with whichever it trusts."""

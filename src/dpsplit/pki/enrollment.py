@@ -11,6 +11,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_files_atomically
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.pki.authority import Authority
+from dpsplit.pki.authority_checks import check_authority
 from dpsplit.protocol.identity import NAME_PATTERN, Identity, Role, read_identity
 from dpsplit.transport.credentials import TRUST_FILE_NAME, Credentials
 from dpsplit.transport.runtime import Runtime
@@ -36,6 +37,8 @@ async def enroll_local_devices(
 
     `runtime` is an operator's, and the store must be running. Existing credentials and accounts stay as they are.
     """
+    async with open_operator_client(runtime) as client:
+        await check_authority(client, authority)
     enrollments = {}
     new_files: dict[Path, bytes] = {}
     for device_id, plan in plans.items():

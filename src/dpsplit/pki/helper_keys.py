@@ -12,8 +12,9 @@ from dpsplit.common.files import create_private_directory, write_files_atomicall
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.rounds import parse_public_keys
 from dpsplit.pki.authority import Authority, encode_tls_key, generate_tls_key
+from dpsplit.pki.authority_checks import check_authority
 from dpsplit.pki.enrollment import check_name
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.identity import Role, read_identity
 from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, create_database
 from dpsplit.transport.credentials import KEY_FILE_NAME, ROLE_KEY_FILE_NAME
 
@@ -59,6 +60,7 @@ async def enroll_helper(client: OperatorClient, authority: Authority, reason: st
             f"{directory}: holds a helper's private keys ({', '.join(file_names)}), which the fleet's operator must "
             "not have; delete the directory, and use the keys from `dpsplit init-helper` on another party's machine"
         )
+    await check_authority(client, authority)
     action = client.build_action("enroll_helper", reason)
     action.changes[helper.name] = {"public_keys": helper.public_keys}
     await client.log_action(action)
@@ -72,5 +74,6 @@ def write_helper_certificate(authority: Authority, configuration: Configuration)
         tls_key = parse_public_keys(helper.public_keys).tls_key
         certificate = authority.sign_certificate(helper.role, helper.name, tls_key, [helper.host])
         directory = configuration.get_credentials_directory(helper.role, helper.name)
+        authority.record_identities([read_identity(certificate)])
         write_files_atomically(authority.build_public_files(directory, helper.role, certificate))
         (authority.directory / f"{helper.role}.key").unlink(missing_ok=True)

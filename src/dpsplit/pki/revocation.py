@@ -9,9 +9,10 @@ from dpsplit.accountant import records
 from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file
+from dpsplit.configuration.rounds import parse_public_keys
 from dpsplit.pki.authority import Authority
 from dpsplit.protocol.account_messages import OperatorAction
-from dpsplit.protocol.identity import Identity, Role, read_identity
+from dpsplit.protocol.identity import Identity, Role, compute_key_digest, read_identity
 from dpsplit.transport.credentials import CERTIFICATE_FILE_NAME
 from dpsplit.transport.rpc_client import retry_unavailable
 
@@ -21,9 +22,8 @@ async def revoke_credentials(
 ) -> list[str]:
     """Revoke every key that has been certified for each name, and return the names that had an unrevoked key."""
     runtime, fleet = client.runtime, client.runtime.fleet
-    identities = {
-        item for item in await _list_identities(client, authority) if item.role is role and item.name in names
-    }
+    known_identities = await _list_identities(client, authority)
+    identities = {item for item in known_identities if item.role is role and item.name in names}
     if unknown_names := sorted(set(names) - {identity.name for identity in identities}):
         path = runtime.configuration.get_credentials_directory(role, unknown_names[0]) / CERTIFICATE_FILE_NAME
         raise InvalidInputError(f"the log has no certificate of {role} {unknown_names[0]}, and {path} is not one")
@@ -31,16 +31,25 @@ async def revoke_credentials(
         raise InvalidInputError(
             f"operator {runtime.name} cannot revoke its own key; enrol another operator, and pass --operator"
         )
-    if role is Role.STORE and 2 * len(names) > len(fleet.get_endpoints(Role.STORE)):
-        raise InvalidInputError(
-            f"without {', '.join(names)}, no store could record a new certificate; enrol a new key under the same "
-            "name, then retire the old one with `dpsplit rotate`"
-        )
+
+    def check_store_majority() -> None:
+        members = {endpoint.name for endpoint in fleet.get_endpoints(Role.STORE)}
+        keys = {item for item in known_identities if item.role is Role.STORE and item.name in members}
+        valid_names = {item.name for item in keys - identities if not fleet.is_revoked(item)}
+        revoked_names = sorted({item.name for item in keys} - valid_names)
+        if role is Role.STORE and 2 * len(revoked_names) > len(members):
+            raise InvalidInputError(
+                f"without {', '.join(revoked_names)}, no store could record a new certificate; enrol a new key under "
+                "the same name, then retire the old one with `dpsplit rotate`"
+            )
+
     await client.read_statement()
     new_identities = [identity for identity in identities if not fleet.is_revoked(identity)]
     action = client.build_action("revoke_certificate", reason)
     action.changes.update({item.name: {"role": role.value, "key_digest": item.key_digest.hex()} for item in identities})
-    await client.change_statement(action, revoked_credential_keys=[item.key_digest for item in identities])
+    await client.change_statement(
+        action, revoked_credential_keys=[item.key_digest for item in identities], check_previous=check_store_majority
+    )
     authority.add_revocations(fleet.revoked_credential_keys)
     return sorted({identity.name for identity in new_identities})
 
@@ -58,6 +67,10 @@ async def _list_identities(client: OperatorClient, authority: Authority) -> set[
     known_keys = {identity.key_digest for identity in identities}
     for key, entry in (await retry_unavailable(lambda: client.store.scan_prefix(records.ACTION_PREFIX))).items():
         for name, fields in records.decode_record(key, entry.value, OperatorAction).changes.items():
-            if "role" in fields and (key_digest := bytes.fromhex(str(fields["key_digest"]))) not in known_keys:
+            if "public_keys" in fields:  # of `enroll helper`
+                key_digest = compute_key_digest(parse_public_keys(str(fields["public_keys"])).tls_key)
+                if key_digest not in known_keys:
+                    identities.add(Identity(Role.AGGREGATION_HELPER, name, key_digest))
+            elif "role" in fields and (key_digest := bytes.fromhex(str(fields["key_digest"]))) not in known_keys:
                 identities.add(Identity(Role(str(fields["role"])), name, key_digest))
     return identities

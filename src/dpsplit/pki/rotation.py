@@ -13,6 +13,7 @@ from dpsplit.administration.statement_publisher import list_servers
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation, Step, get_step
+from dpsplit.pki.authority_checks import check_authority, check_authority_keys, check_authority_number
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.messages import Empty
 
@@ -31,13 +32,8 @@ async def advance_rotation(
 
     Every host must run with the previous step's credentials, unless `confirm_lagging_hosts` accepts the others.
     """
-    if (number := client.runtime.credentials.trust.number) > authority.number:
-        raise ConflictError(
-            f"{authority.directory} is an old copy: it issues credentials with the number {authority.number}, and "
-            f"operator {client.runtime.name} has {number}"
-        )
+    check_authority_number(authority, client.runtime.credentials.trust.number)
     await client.read_statement()
-    authority.add_revocations(client.runtime.fleet.revoked_credential_keys)
     rotation = authority.rotation
     current_step = rotation.step if rotation else "finish"
     if rotation is None or current_step != step:
@@ -52,13 +48,38 @@ async def advance_rotation(
                 )
             confirm_lagging_hosts(names)
         # At `finish`, this signs the statement with a certificate of the new authority, before the old one goes.
-        await client.change_statement(client.build_action(f"{step}_rotation", reason), is_forced=True)
+        key_set_id = await _publish_step(client, authority, step, reason, is_forced=confirm_lagging_hosts is not None)
         # A certificate's times are whole seconds, and must tell on which side of the step it was issued.
         started_at_s = int(time.time()) + 1
         await asyncio.sleep(1)
         finished_count = rotation.finished_count + (step == "start") if rotation else 0
-        authority.write_rotation(Rotation(step, started_at_s, finished_count=finished_count))
-    return Authority(authority.directory)
+        authority.write_rotation(Rotation(step, started_at_s, finished_count=finished_count), key_set_id)
+    else:
+        await check_authority(client, authority)
+    authority = Authority(authority.directory)
+    authority.add_revocations(client.runtime.fleet.revoked_credential_keys)  # with those made during a prompt
+    return authority
+
+
+async def _publish_step(
+    client: OperatorClient, authority: Authority, step: Step, reason: str, *, is_forced: bool
+) -> bytes:
+    """Record `step` in the statement, which admits one set of new keys, and return the identifier of that set."""
+    fleet, number = client.runtime.fleet, authority.number + 1
+    key_set_id = authority.newest_key_set_id
+    if step == "start":
+        key_set_id = authority.prepare_next_keys(fleet.statement.key_set_id)
+
+    def check_keys() -> None:
+        replaces_start = is_forced and step == "start" and fleet.statement.credential_number == number
+        if fleet.statement.key_set_id != key_set_id and not replaces_start:
+            check_authority_keys(client.runtime, authority)
+
+    action = client.build_action(f"{step}_rotation", reason)
+    await client.change_statement(
+        action, credential_number=number, key_set_id=key_set_id, check_previous=check_keys, is_forced=True
+    )
+    return key_set_id
 
 
 async def list_lagging_hosts(client: OperatorClient, rotation: Rotation) -> list[str]:

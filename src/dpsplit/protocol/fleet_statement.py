@@ -55,6 +55,9 @@ class FleetStatement(Struct, frozen=True, kw_only=True):
     is_offloading_stopped: bool = False
     is_training_paused: bool = False
     min_approval_serial: Count = 0
+    # The latest step of a rotation: the number of its credentials, and the identifier of that rotation's new keys.
+    credential_number: Count = 0
+    key_set_id: bytes = b""
 
 
 class SignedFleetStatement(Struct, frozen=True):

@@ -5,6 +5,7 @@ import hashlib
 from dataclasses import dataclass
 
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from cryptography.x509.oid import NameOID
 
@@ -42,8 +43,11 @@ def build_subject(role: Role, name: str) -> x509.Name:
     return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, role.value), x509.NameAttribute(NameOID.USER_ID, name)])
 
 
+def compute_key_digest(public_key: CertificatePublicKeyTypes) -> bytes:
+    return hashlib.sha256(public_key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest()
+
+
 def read_identity(certificate: x509.Certificate | x509.CertificateSigningRequest) -> Identity:
     attributes = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
-    public_key = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-    key_digest = hashlib.sha256(public_key).digest()
+    key_digest = compute_key_digest(certificate.public_key())
     return Identity(Role(attributes[NameOID.COMMON_NAME]), attributes[NameOID.USER_ID], key_digest)

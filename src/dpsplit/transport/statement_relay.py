@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.errors import ConflictError, DpsplitError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.fleet_statement import (
@@ -54,6 +54,8 @@ async def accept_statement(fleet: FleetState, caller: Identity, signed: SignedFl
     """A server that is not current may not know that the signer is revoked, so it accepts nothing."""
     await fleet.wait_until_current()
     await fleet.adopt_statement(signed)
+    if signed.decode_body().number == fleet.statement.number and signed.decode_body() != fleet.statement:
+        raise ConflictError(f"this server applies another fleet statement with the number {fleet.statement.number}")
     return fleet.statement.number
 
 

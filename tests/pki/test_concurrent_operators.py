@@ -1,0 +1,127 @@
+"""A command commits only against the statement and the authority that it has read."""
+
+import asyncio
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from dpsplit.administration.operator_client import open_operator_client
+from dpsplit.cli import policy
+from dpsplit.common.errors import ConflictError, InvalidInputError
+from dpsplit.pki.authority import Authority
+from dpsplit.pki.revocation import revoke_credentials
+from dpsplit.pki.rotation import advance_rotation
+from dpsplit.protocol.fleet_statement import sign_fleet_statement
+from dpsplit.protocol.identity import Role
+from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import push_statement
+from tests.support.command import run_command_async
+
+
+def copy_operator_directory(fleet, destination):
+    return shutil.copytree(fleet.directory, destination, ignore=shutil.ignore_patterns("data"))
+
+
+async def restart_store(fleet):
+    await fleet.stop_servers()
+    await fleet.start_server(Role.STORE, fleet.endpoints[0].name)
+
+
+def open_client(fleet):
+    return open_operator_client(Runtime(fleet.configuration, Role.OPERATOR, "operator"))
+
+
+async def test_operator_with_a_retired_key_signs_no_statement(fleet, tmp_path):
+    await fleet.run_command("rotate", "start")
+    await restart_store(fleet)
+    lagging_directory = copy_operator_directory(fleet, tmp_path / "lagging")
+    for step in "switch", "finish":
+        await fleet.run_command("rotate", step, "--force", "--yes")
+    assert "missed a step" in await run_command_async(lagging_directory, "rounds", "pause", expected_status=1)
+
+
+async def test_operator_does_not_replace_a_statement_that_only_the_servers_can_verify(fleet, tmp_path):
+    lagging_directory = copy_operator_directory(fleet, tmp_path / "lagging")
+    await run_command_async(lagging_directory, "rounds", "pause")
+    await fleet.run_command("rotate", "start")
+    await restart_store(fleet)
+    await fleet.run_command("rotate", "switch", "--force", "--yes")
+    await fleet.run_command("offloading", "stop")
+    assert "cannot verify" in await run_command_async(lagging_directory, "rounds", "resume", expected_status=1)
+    async with open_client(fleet) as client:
+        assert (await client.read_statement()).signed.decode_body().is_offloading_stopped
+
+
+async def test_server_does_not_confirm_another_statement_with_its_number(fleet):
+    async with open_client(fleet) as client:
+        await client.set_training_paused(True)
+        state, credentials = client.runtime.fleet, client.runtime.credentials
+        statement = replace(state.statement, is_offloading_stopped=True)
+        state.assume_statement(
+            sign_fleet_statement(statement, b"", credentials.private_key, credentials.certificate_der)
+        )
+        assert await push_statement(client.runtime, fleet.endpoints[:1]) == fleet.endpoints[:1]
+
+
+async def test_concurrent_commands_start_one_rotation(fleet):
+    await asyncio.gather(*(fleet.run_command("rotate", "start") for _ in range(2)))
+    await fleet.run_command("enroll", "renew")
+    async with open_client(fleet) as client:
+        assert [item.action for item in await client.read_actions()].count("start_rotation") == 1
+
+
+async def test_old_copy_of_the_authority_neither_enrolls_nor_rotates(fleet, tmp_path):
+    old_directory = copy_operator_directory(fleet, tmp_path / "old")
+    await fleet.run_command("rotate", "start")
+    await run_command_async(old_directory, "enroll", "request", "bus-1")
+    for arguments in ("enroll", "sign", "bus-1.csr"), ("enroll", "local", "bus-2"), ("rotate", "start"):
+        assert "old copy" in await run_command_async(old_directory, *arguments, expected_status=1)
+    await run_command_async(old_directory, "rotate", "start", "--force")
+    assert "old copy" in await fleet.run_command("rotate", "start", expected_status=1)
+
+
+async def test_interrupted_rotation_continues_with_its_published_keys(fleet, monkeypatch):
+    authority = Authority(fleet.directory / "authority")
+    monkeypatch.setattr(authority, "write_rotation", lambda *_: None)
+    async with open_client(fleet) as client:
+        assert (await advance_rotation(client, authority, "start")).number == 1
+    await fleet.run_command("rotate", "start")
+    assert Authority(authority.directory).newest_key_set_id == client.runtime.fleet.statement.key_set_id
+
+
+async def test_successive_revocations_leave_a_majority_of_the_store(fleet):
+    authority = fleet.deployment.authority
+    async with open_client(fleet) as client:
+        await client.set_training_paused(True)
+        servers = client.runtime.fleet.statement.servers
+        member = next(server for server in servers if server.role is Role.STORE)
+        for name in "store-b", "store-c":
+            authority.issue_credentials(fleet.directory / name, Role.STORE, name)
+            servers += (replace(member, name=name),)
+        await client.change_statement(client.build_action("publish_servers", ""), servers=servers)
+        await revoke_credentials(client, authority, Role.STORE, ["store-b"])
+        with pytest.raises(InvalidInputError, match="without store-b, store-c"):
+            await revoke_credentials(client, authority, Role.STORE, ["store-c"])
+        authority.issue_credentials(fleet.directory / "new-host", Role.STORE, "store-b")
+        assert await revoke_credentials(client, authority, Role.STORE, ["store-c"]) == ["store-c"]
+
+
+async def test_publish_applies_no_change_that_its_prompt_did_not_list(fleet, monkeypatch):
+    async def publish_edge(name):
+        async with open_client(fleet) as client:
+            await client.set_training_paused(True)
+            servers = client.runtime.fleet.statement.servers
+            edge = replace(next(server for server in servers if server.role is Role.EDGE), name=name)
+            await client.change_statement(client.build_action("publish_servers", ""), servers=(*servers, edge))
+
+    await publish_edge("listed")
+    loop = asyncio.get_running_loop()
+
+    def publish_during_prompt(*_, **__):
+        asyncio.run_coroutine_threadsafe(publish_edge("unlisted"), loop).result()
+
+    monkeypatch.setattr(policy, "confirm_changes", publish_during_prompt)
+    with pytest.raises(ConflictError, match="nothing was changed"):
+        await asyncio.to_thread(policy.fleet_app, ["publish", "--config", str(fleet.directory)], standalone_mode=False)
+    assert "unlisted" in await fleet.run_command("fleet", "show")
