@@ -90,7 +90,7 @@ def test_earlier_calibration_opens_whole_keeps_its_masks_and_gives_a_notice(tmp_
 @pytest.mark.parametrize(
     ("line", "message"),
     [
-        ("format_version = 4", "format_version = 4"),
+        ("format_version = 5", "format_version = 5"),
         ("masks = [{x = 60, y = 0, width = 5, height = 5}]", "leaves the frame of 64 x 48"),
         ("face_size = 3", "face_size = 3: unknown key"),
     ],

@@ -85,3 +85,13 @@ def test_growing_delay_is_a_backlog_only_if_the_decoder_does_not_wait_for_the_so
     assert count_frames(idle_s=1 / delivered_fps - 0.01) >= 15_000 - 25
     with pytest.raises(UnavailableError, match="late"):
         count_frames(idle_s=0.00001)
+
+
+def test_rate_rises_once_with_the_source_up_to_the_maximum():
+    schedule, rates, indexes = LiveSchedule(3, 15), set(), []
+    schedule.start_connection(START_S)
+    for time_s in [*np.arange(39) / 3, *(13 + np.arange(25 * 15) / 25)]:
+        indexes.append(schedule.admit_frame(time_s, START_S + time_s))
+        rates.add(schedule.fps)
+    assert rates == {3, 15} and sum(map(bool, indexes[-25:])) == 15
+    assert min(np.diff(list(filter(None, indexes)))) > 0

@@ -20,7 +20,7 @@ def test_calibration_is_saved_only_after_confirmation_and_leaves_no_raw_frame(tm
         process.communicate(b"y\n")
     assert not preview_path.exists()
     calibration = load_calibration(tmp_path / "calibration.toml")
-    assert (calibration.format_version, calibration.source_width, len(calibration.masks)) == (3, 320, 1)
+    assert (calibration.format_version, calibration.source_width, len(calibration.masks)) == (4, 320, 1)
 
 
 def test_replacing_a_calibration_names_each_removed_mask_before_the_prompt(tmp_path):

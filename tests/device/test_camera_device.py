@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -20,13 +21,14 @@ from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, Frame, Reason
+from dpsplit.device.link_process import _LinkProcess
 from dpsplit.device.video_pipeline import StaleJobError, VideoJob, VideoPipeline
 from dpsplit.protocol.identity import Role
 from tests.support.approval import serve_model
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
 from tests.support.releases import extract_release
-from tests.support.video import OFFLOADED_DURATION_S, run_ffmpeg, write_test_pattern
+from tests.support.video import OFFLOADED_DURATION_S, RtspServer, run_ffmpeg, write_test_pattern
 
 CALIBRATION = Calibration(source_width=320, source_height=180)
 
@@ -175,3 +177,35 @@ async def test_dead_or_hung_link_process_ends_the_device(cluster, monkeypatch, s
             monkeypatch.setattr("dpsplit.device.camera_device._LINK_TIMEOUT_S", 1)
             find_link_process().send_signal(signal_number)
             await task
+
+
+async def test_service_does_not_wait_for_a_lost_edge():
+    def find_local_reason(frame_index):
+        polled_indexes.append(frame_index)
+        return Reason.EDGE_UNREACHABLE if frame_index else None
+
+    link, polled_indexes = mock.Mock(_is_stopping=False, _capacity_timeout_s=2), []
+    link._options.camera.is_recording, link._driver.machine.find_local_reason = False, find_local_reason
+    for frame_index in range(3):
+        await _LinkProcess._wait_for_capacity(link, frame_index)
+    assert polled_indexes == [0, 1, 2]
+
+
+@pytest.mark.slow
+async def test_live_camera_that_becomes_faster_gets_a_run_at_its_new_rate(cluster, tmp_path):
+    results = []
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=300)) as server:
+        source = parse_source(server.url)
+        job = VideoJob(source, probe_source(source)._replace(fps=3), CALIBRATION, is_service=False, min_score=0.25)
+        task = asyncio.create_task(
+            VideoPipeline(await cluster.enroll_device(), job, results.append, warp_secret=b"a").run()
+        )
+        try:
+            await wait_until(
+                lambda: len({result.incarnation for result in results if result.sequence}) > 1, timeout_s=120
+            )
+            assert (await cluster.read_account()).settings.fps == 15
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+    assert min(np.diff([result.frame_index for result in results])) > 0

@@ -218,3 +218,11 @@ def test_repeated_live_frame_keeps_its_tick_and_releases_no_cell():
         camera.deliver_outcome()
     assert [answer.clean_cells.max() for answer in camera.list_answers()] == [-1] * 20
     assert [result.reason for result in camera.results] == [Reason.REPEATED_FRAME] * 20
+
+
+def test_negative_timestamps_fill_the_token_bucket():
+    camera = Camera(SourceKind.CALLS)
+    for index in range(20):
+        camera.issue_request()
+        camera.machine.submit_frame(Frame(index, index / 15 - 100, camera.now_s, np.zeros((192, 256, 3))))
+    assert [answer.clean_cells is not None for answer in camera.list_answers()] == [True] * 20

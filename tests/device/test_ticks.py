@@ -113,3 +113,10 @@ def test_live_period_follows_a_slow_clock_and_shows_no_arrival_time():
         arrivals_s = np.arange(300) / 15
         arrivals_s[stall_index : stall_index + 27] = arrivals_s[stall_index + 27]
         assert list_periods_s(arrivals_s) == []
+
+
+def test_service_plays_a_variable_rate_in_real_time():
+    timestamps_s = np.concatenate([np.arange(150) / 15, 10 + np.arange(10) * 5, 60 + np.arange(150) / 15]).round(3)
+    ticker = Ticker(FramePlan(np.arange(310), timestamps_s), wall_offset_s=0, is_real_time=True)
+    ticker.start_ticks(StartTicks(0, 1 / 15, 0.8))
+    assert [tick.captured_at_s for tick in take_ticks(ticker, 310)] == pytest.approx(timestamps_s, abs=0.002)

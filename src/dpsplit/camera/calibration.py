@@ -35,10 +35,11 @@ class Mask(Settings):
 class Calibration(Settings):
     """Its masks are valid only for frames of the stated size."""
 
-    format_version: Literal[1, 2, 3] = 3
+    format_version: Literal[1, 2, 3, 4] = 4
     source_width: int = Field(ge=1)
     source_height: int = Field(ge=1)
     pixel_aspect_ratio: float = Field(1, gt=0)
+    orientation: int | None = Field(None, ge=0, le=7)  # as in `VideoSource`; formats 1 to 3 do not state it
     masks: tuple[Mask, ...] = ()
     # Formats 1 and 2 have these keys. They have no effect.
     face_size_pixels: int | None = Field(None, repr=False)
@@ -88,9 +89,11 @@ class Calibration(Settings):
             )
 
 
-def build_calibration(letterbox: Letterbox, masks: tuple[Mask, ...] = ()) -> Calibration:
+def build_calibration(
+    letterbox: Letterbox, masks: tuple[Mask, ...] = (), orientation: int | None = None
+) -> Calibration:
     try:
-        return Calibration.model_validate(dataclasses.asdict(letterbox) | {"masks": masks})
+        return Calibration.model_validate(dataclasses.asdict(letterbox) | {"masks": masks, "orientation": orientation})
     except pydantic.ValidationError as error:
         raise InvalidInputError(describe_validation_error(error)) from error
 

@@ -39,6 +39,8 @@ _FILE_PREFIX_BYTES = 2**16
 _DURATION_TOLERANCE_S = 2
 _OPEN_TIMEOUT_S = 10
 _RECONNECT_DELAY_S = 1
+_POLL_INTERVAL_S = 0.005
+_TRANSPOSED, _ROWS_REVERSED, _COLUMNS_REVERSED = 1, 2, 4  # the bits of an orientation
 _DEFAULT_FPS = 25
 _FORMAT_NAMES = {"file": None, "rtsp": "rtsp", "v4l2": "v4l2"}
 _OPTIONS = {
@@ -47,7 +49,8 @@ _OPTIONS = {
     "file": {"protocol_whitelist": "none", "fflags": "-genpts"},
     # Over UDP, a lost packet would copy one frame's pixels into later frames.
     "rtsp": {"rtsp_transport": "tcp", "allowed_media_types": "video", "analyzeduration": "200000", "tls_verify": "1"},
-    "v4l2": {},
+    # A blocking read of a stalled camera ignores every timeout and signal.
+    "v4l2": {"fflags": f"+{av.container.Flags.non_block.value}"},
 }
 
 _DECODER_OPTIONS = {"max_pixels": str(2 * MAX_PIXEL_COUNT)}  # FFmpeg counts the padding of rows too
@@ -71,6 +74,8 @@ class VideoSource:
     capture_size: tuple[int, int] | None = None  # the width and height requested from a V4L2 driver
     identity: RecordingIdentity | None = None  # that a file must have while it is read
     history_path: Path | None = None  # stores the `FrameHistory` of an RTSP source across runs
+    orientation: int | None = None  # of every frame, so that masks stay on their pixels; by default the first frame's
+    max_fps: float = 0  # up to which the rate follows a live source that becomes faster
 
     @property
     def is_live(self) -> bool:
@@ -89,6 +94,7 @@ class SourceFrame(NamedTuple):
     image: Pixels
     letterbox: Letterbox
     is_repeated: bool = False  # an earlier connection has delivered it; this derives from pixels
+    fps: float = 0  # the present rate of a live source's schedule
 
 
 class VideoProperties(NamedTuple):
@@ -97,6 +103,7 @@ class VideoProperties(NamedTuple):
     duration_s: float | None
     nominal_fps: float
     frame_times_s: Sequence[float | None] = ()  # of a file's packets, in presentation order
+    orientation: int = 0
 
 
 def parse_source(text: str) -> VideoSource:
@@ -118,7 +125,8 @@ def parse_source(text: str) -> VideoSource:
     return VideoSource("file", text)
 
 
-def read_first_image(source: VideoSource) -> tuple[Pixels, Letterbox]:
+def read_first_image(source: VideoSource) -> tuple[Pixels, Letterbox, int]:
+    """Return the upright image, its geometry, and the orientation that has made it upright."""
     with _open_stream(source) as stream:
         return _decode_first_image(source, stream)
 
@@ -126,14 +134,28 @@ def read_first_image(source: VideoSource) -> tuple[Pixels, Letterbox]:
 def probe_source(source: VideoSource) -> VideoProperties:
     """Decode one frame and read a file's timestamps, or raise an error that says why the source is unusable."""
     with _open_stream(source) as stream:
-        letterbox = _decode_first_image(source, stream)[1]
+        _, letterbox, orientation = _decode_first_image(source, stream)
         if source.is_live:
-            return VideoProperties(letterbox, _get_fps(stream), None, _get_fps(stream))
+            return VideoProperties(letterbox, _get_fps(stream), None, _get_fps(stream), orientation=orientation)
     with _open_stream(source) as stream:
         duration_s = _get_duration_s(stream)
         frame_times_s, nominal_fps = sort_packet_times(list(_read_packet_times_s(stream))), _get_fps(stream)
     fps = compute_peak_fps(frame_times_s, nominal_fps)
-    return VideoProperties(letterbox, fps, duration_s, nominal_fps, frame_times_s)
+    return VideoProperties(letterbox, fps, duration_s, nominal_fps, frame_times_s, orientation)
+
+
+def wait_for_source(source: VideoSource) -> VideoProperties:
+    """Probe a source until it answers. A refused password is not tried again, since a camera may lock its account."""
+    last_message = None
+    while True:
+        try:
+            return probe_source(source)
+        except UnavailableError as error:
+            if re.search(r"Server returned 40[13]", str(error)):
+                raise
+            if str(error) != last_message:
+                _logger.warning("%s; reconnecting", last_message := str(error))
+        time.sleep(_RECONNECT_DELAY_S)
 
 
 def identify_recording(source: VideoSource) -> RecordingIdentity:
@@ -171,7 +193,7 @@ def read_frames(source: VideoSource, fps: float | None, stop: threading.Event) -
         yield from _read_recorded_frames(source, RecordedSchedule(fps), stop)
         return
     assert fps is not None
-    schedule, last_message = LiveSchedule(fps), None
+    schedule, last_message = LiveSchedule(fps, source.max_fps), None
     with contextlib.closing(FrameHistory(source.history_path)) as history:
         while not stop.is_set():
             try:
@@ -212,15 +234,18 @@ def _read_recorded_frames(
 ) -> Iterator[SourceFrame]:
     with _open_file(source) as file, _open_stream(source, file) as stream:
         period_s, reformatter, checked_prefix = 1 / _get_fps(stream), VideoReformatter(), None
+        orientation = source.orientation
         for frame_index, frame in enumerate(_decode_frames(source, stream)):
             if stop.is_set():
                 return
+            orientation = _choose_orientation(frame, orientation)
             # A rename leaves the open file as it is, but `cp` overwrites its content.
             if source.identity and (prefix := os.pread(file.fileno(), _FILE_PREFIX_BYTES, 0)) != checked_prefix:
                 _check_identity(source, file)
                 checked_prefix = prefix
             if (timestamp_s := schedule.admit_frame(_get_recorded_time_s(frame), period_s)) is not None:
-                yield SourceFrame(frame_index, timestamp_s, timestamp_s, *_convert_frame(stream, frame, reformatter))
+                image, letterbox = _convert_frame(stream, frame, reformatter, orientation)
+                yield SourceFrame(frame_index, timestamp_s, timestamp_s, image, letterbox)
 
 
 def _check_identity(source: VideoSource, file: BinaryIO) -> None:
@@ -238,6 +263,8 @@ def _read_connection(
     def read_packets() -> Iterator["av.Packet[av.VideoStream]"]:
         start_s = time.monotonic()
         for packet in _demux_packets(stream):
+            if stop.is_set():
+                return
             schedule.add_idle_time(time.monotonic() - start_s)
             yield packet
             start_s = time.monotonic()
@@ -246,17 +273,21 @@ def _read_connection(
         duration_s, reformatter, time_s, is_repeated = _get_duration_s(stream), VideoReformatter(), None, False
         schedule.start_connection(time.monotonic())
         history.start_connection(is_recording=bool(duration_s))
+        orientation = source.orientation
         for frame in _decode_frames(source, stream, read_packets()):
-            if stop.is_set():
-                return
+            orientation = _choose_orientation(frame, orientation)
             if source.kind == "rtsp":
                 digest = _compute_picture_digest(frame, math.ceil(frame.height / _LIVE_DIGEST_ROW_COUNT))
                 was_repeated, is_repeated = is_repeated, history.record_frame(digest, is_keyframe=frame.key_frame)
                 if is_repeated and not was_repeated:
                     _logger.warning("%s repeats frames of an earlier connection, which are not released again", source)
             if (frame_index := schedule.admit_frame(time_s := frame.time, time.monotonic())) is not None:
-                image, letterbox = _convert_frame(stream, frame, reformatter)
-                yield SourceFrame(frame_index, time.time(), schedule.source_time_s, image, letterbox, is_repeated)
+                image, letterbox = _convert_frame(stream, frame, reformatter, orientation)
+                yield SourceFrame(
+                    frame_index, time.time(), schedule.source_time_s, image, letterbox, is_repeated, schedule.fps
+                )
+    if stop.is_set():
+        return
     if not (duration_s and time_s and abs(time_s - duration_s) < _DURATION_TOLERANCE_S):
         raise UnavailableError(f"{source} has ended or stalled")
     _logger.info("%s has played its recording of %g s to the end", source, duration_s)
@@ -271,6 +302,8 @@ def _open_file(source: VideoSource) -> BinaryIO:
 
 @contextlib.contextmanager
 def _open_stream(source: VideoSource, file: BinaryIO | None = None) -> Iterator[av.VideoStream]:
+    if source.kind == "rtsp":
+        os.environ.pop("http_proxy", None)  # FFmpeg's TLS would take the raw stream off the camera's private link
     try:
         with contextlib.ExitStack() as stack:
             url_or_file = source.address if source.is_live else file or stack.enter_context(_open_file(source))
@@ -332,7 +365,16 @@ def _build_options(source: VideoSource) -> dict[str, str]:
 
 
 def _demux_packets(stream: av.VideoStream) -> Iterator["av.Packet[av.VideoStream]"]:
-    return stream.container.demux(stream)  # type: ignore[attr-defined]
+    """Poll a V4L2 device, whose reads do not block, and end when it has stalled."""
+    read_at_s = time.monotonic()
+    while time.monotonic() < read_at_s + STALL_TIMEOUT_S:
+        try:
+            for packet in stream.container.demux(stream):  # type: ignore[attr-defined]
+                yield packet
+                read_at_s = time.monotonic()
+            return
+        except BlockingIOError:
+            time.sleep(_POLL_INTERVAL_S)
 
 
 def _decode_frames(
@@ -363,10 +405,11 @@ def _decode_frames(
                 message_delay_s *= 2
 
 
-def _decode_first_image(source: VideoSource, stream: av.VideoStream) -> tuple[Pixels, Letterbox]:
+def _decode_first_image(source: VideoSource, stream: av.VideoStream) -> tuple[Pixels, Letterbox, int]:
     if (frame := next(_decode_frames(source, stream), None)) is None:
-        raise InvalidInputError(f"{source}: no frame can be decoded")
-    return _convert_frame(stream, frame, VideoReformatter())
+        raise (UnavailableError if source.kind == "rtsp" else InvalidInputError)(f"{source}: no frame can be decoded")
+    orientation = _choose_orientation(frame, source.orientation)
+    return *_convert_frame(stream, frame, VideoReformatter(), orientation), orientation
 
 
 def _get_duration_s(stream: av.VideoStream) -> float | None:
@@ -399,8 +442,20 @@ def _convert_to_rgb(frame: av.VideoFrame, reformatter: VideoReformatter, format_
     return reformatter.reformat(frame, format=format_name, interpolation="POINT", threads=1)
 
 
+def _choose_orientation(frame: av.VideoFrame, fixed_orientation: int | None) -> int:
+    if fixed_orientation is not None or (display_matrix := frame.side_data.get("DISPLAYMATRIX")) is None:
+        return fixed_orientation or 0
+    # Unlike `frame.rotation`, the matrix includes mirroring.
+    matrix = np.frombuffer(bytes(display_matrix), np.int32).reshape(3, 3)[:2, :2]
+    if is_transposed := abs(matrix[0, 1]) > abs(matrix[0, 0]):
+        matrix = matrix[::-1]
+    return int(
+        _TRANSPOSED * is_transposed + _ROWS_REVERSED * (matrix[1, 1] < 0) + _COLUMNS_REVERSED * (matrix[0, 0] < 0)
+    )
+
+
 def _convert_frame(
-    stream: av.VideoStream, frame: av.VideoFrame, reformatter: VideoReformatter
+    stream: av.VideoStream, frame: av.VideoFrame, reformatter: VideoReformatter, orientation: int
 ) -> tuple[Pixels, Letterbox]:
     green, blue, red = (
         np.ndarray((frame.height, frame.width), np.uint8, plane, strides=(plane.line_size, 1))  # type: ignore[arg-type]
@@ -408,10 +463,7 @@ def _convert_frame(
     )
     image = np.array([red, green, blue]).transpose(1, 2, 0)
     pixel_aspect_ratio = float(stream.sample_aspect_ratio or 1)
-    if (display_matrix := frame.side_data.get("DISPLAYMATRIX")) is not None:
-        # Unlike `frame.rotation`, the matrix includes mirroring.
-        matrix = np.frombuffer(bytes(display_matrix), np.int32).reshape(3, 3)[:2, :2]
-        if abs(matrix[0, 1]) > abs(matrix[0, 0]):
-            image, matrix, pixel_aspect_ratio = image.swapaxes(0, 1), matrix[::-1], pixel_aspect_ratio**-1
-        image = image[:: -1 if matrix[1, 1] < 0 else 1, :: -1 if matrix[0, 0] < 0 else 1]
+    if orientation & _TRANSPOSED:
+        image, pixel_aspect_ratio = image.swapaxes(0, 1), pixel_aspect_ratio**-1
+    image = image[:: -1 if orientation & _ROWS_REVERSED else 1, :: -1 if orientation & _COLUMNS_REVERSED else 1]
     return image, Letterbox(image.shape[1], image.shape[0], pixel_aspect_ratio)

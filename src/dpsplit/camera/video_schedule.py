@@ -15,6 +15,7 @@ STALL_TIMEOUT_S = 5.0
 WARM_UP_S = 1.0
 _MAX_BACKLOG_S = 2.0
 _MAX_REORDERING_S = 1.0
+_RATE_WINDOW_S, _RATE_TOLERANCE = 5.0, 1.1
 _TIMESTAMP_TOLERANCE_S = 0.002  # Matroska rounds timestamps to milliseconds
 # The first frame lies this far inside its frame period, so that rounded timestamps do not cross a period's boundary.
 _PERIOD_PHASE = 0.25
@@ -87,10 +88,11 @@ class LiveSchedule:
     """Passes the first frame of each period of `fps` on the source's own time axis, whatever the link's delay does.
 
     Frame indexes count those periods. They start at the monotonic clock's count, and rise across connections.
+    `fps` rises up to `max_fps` if the source becomes faster, as that of a camera does at dawn.
     """
 
-    def __init__(self, fps: float) -> None:
-        self._fps = fps
+    def __init__(self, fps: float, max_fps: float = 0) -> None:
+        self.fps, self._max_fps = fps, max_fps
         self._frame_index = -1
         self.source_time_s = 0.0  # of the latest frame that passed
         self.start_connection(0)
@@ -101,6 +103,7 @@ class LiveSchedule:
         self._latest_time_s = -math.inf
         self._min_delay_s = math.inf
         self._idle_s = 0.0
+        self._window_start_s, self._window_frame_count, self._was_faster = -math.inf, 0, False
         self._index_offset: float | None = None
 
     def add_idle_time(self, duration_s: float) -> None:
@@ -127,11 +130,23 @@ class LiveSchedule:
             return None
         if is_late:
             raise UnavailableError(f"the source's frames arrive more than {_MAX_BACKLOG_S:g} s late")
+        self._follow_rate(time_s)
         if self._index_offset is None:
-            first_index = max(math.floor(now_s * self._fps), self._frame_index + 1)
-            self._index_offset = first_index + _PERIOD_PHASE - time_s * self._fps
-        frame_index = math.floor(self._index_offset + time_s * self._fps)
+            first_index = max(math.floor(max(now_s, self.source_time_s) * self.fps), self._frame_index + 1)
+            self._index_offset = first_index + _PERIOD_PHASE - time_s * self.fps
+        frame_index = math.floor(self._index_offset + time_s * self.fps)
         if frame_index <= self._frame_index:
             return None
-        self._frame_index, self.source_time_s = frame_index, self._index_offset / self._fps + time_s
+        self._frame_index, self.source_time_s = frame_index, self._index_offset / self.fps + time_s
         return frame_index
+
+    def _follow_rate(self, time_s: float) -> None:
+        """Take the rate of the second of two faster windows, since the first may hold the change."""
+        self._window_frame_count += 1
+        if (duration_s := time_s - self._window_start_s) < _RATE_WINDOW_S:
+            return
+        fps = min(round(self._window_frame_count / duration_s, 1), self._max_fps)
+        is_faster = fps > _RATE_TOLERANCE * self.fps
+        if is_faster and self._was_faster:
+            self.fps, self._index_offset, is_faster = fps, None, False
+        self._window_start_s, self._window_frame_count, self._was_faster = time_s, 0, is_faster

@@ -39,8 +39,8 @@ def calibrate_camera(
     preview_path = output_path.with_name(f"{output_path.stem}-preview.png")
     check_outputs([output_path, preview_path], [Path(source.address)])
     parsed_masks = tuple(map(parse_mask, masks or ()))
-    image, letterbox = read_first_image(source)
-    calibration = build_calibration(letterbox, parsed_masks)
+    image, letterbox, orientation = read_first_image(source)
+    calibration = build_calibration(letterbox, parsed_masks, orientation)
     with contextlib.suppress(InvalidInputError):  # `output_path` holds no calibration
         for mask in load_calibration(output_path).masks:
             if mask not in parsed_masks:

@@ -78,7 +78,7 @@ class _CameraOptions:
         output_paths = [fields["output_path"], fields.get("video_path"), self.feed_path]
         check_outputs(output_paths, [Path(source.address), calibration_path, model_path])
         return VideoJob(
-            *open_source(source, calibration_path),
+            *open_source(source, calibration_path, is_service=fields["is_service"]),
             min_score=self.min_score,
             edge_name=self.edge_name,
             max_fps=self.fps,

@@ -85,7 +85,7 @@ class CameraStateMachine:
         self._pending: collections.deque[_PendingFrame] = collections.deque()
         self.training_frames: list[TrainingFrame] = []
         self._model_version: int | None = None
-        self._timestamp_s = 0.0
+        self._timestamp_s = -math.inf
         self._previous_pixels: Pixels | None = None
         self._network_backoff = OverloadBackoff(_NETWORK_FRACTION_INCREASE_PER_S)
         self._problems = ProblemLog(_logger)

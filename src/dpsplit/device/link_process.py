@@ -38,7 +38,7 @@ _NOISE_ALLOWANCE_S = 0.003
 _QUIET_INTERVAL_S = 0.008
 # Orders a timer after the driver's timer for the same time.
 _TIMER_MARGIN_S = 0.0001
-_MAX_CAPACITY_WAIT_S = 10.0
+_MAX_CAPACITY_WAIT_S, _MAX_SERVICE_START_DELAY_S = 10.0, 2.0
 _TRANSIENT_REASONS = (Reason.STARTING, Reason.EDGE_UNREACHABLE, Reason.BUDGET_UNAVAILABLE)
 
 _logger = logging.getLogger(__name__)
@@ -122,13 +122,17 @@ class _LinkProcess:
             send_message=self._send_message,
             read_messages=self._read_messages,
         )
-        self._ticker = Ticker(options.camera.plan, wall_offset_s=time.time() - time.monotonic())
+        self._ticker = Ticker(
+            options.camera.plan,
+            wall_offset_s=time.time() - time.monotonic(),
+            is_real_time=not options.camera.is_recording,
+        )
         self._feed = FeedReader(self._runtime) if options.reads_feed else None
         self._answers: dict[int, transitions.FrameEncoded] = {}
         self._due_answers: collections.deque[tuple[float, int]] = collections.deque()
         self._has_outcome = asyncio.Event()
         self._last_served_release: tuple[int, int] | None = None
-        self._waits_for_capacity = True
+        self._capacity_timeout_s = _MAX_CAPACITY_WAIT_S if options.camera.is_recording else _MAX_SERVICE_START_DELAY_S
         self._is_stopping = False
 
     async def run(self) -> None:
@@ -225,13 +229,13 @@ class _LinkProcess:
             await self._has_outcome.wait()
 
     async def _wait_for_capacity(self, frame_index: int) -> None:
-        """Delay a recording until a transient obstacle to offloading has passed."""
+        """Delay a recording until a transient obstacle to offloading has passed. A service delays only its start."""
         self._driver.handle_input(transitions.FrameExpected(frame_index))
-        timeout_at_s = time.monotonic() + (_MAX_CAPACITY_WAIT_S if self._waits_for_capacity else 0)
+        timeout_at_s = time.monotonic() + self._capacity_timeout_s
         while self._driver.machine.find_local_reason(frame_index) in _TRANSIENT_REASONS and not self._is_stopping:
             if time.monotonic() >= timeout_at_s:
-                self._waits_for_capacity = False  # an outage delays the source once, not at every frame
+                self._capacity_timeout_s = 0  # an outage delays the source once, not at every frame
                 return
             await asyncio.sleep(_POLL_INTERVAL_S)
             self._read_messages()
-        self._waits_for_capacity = True
+        self._capacity_timeout_s = _MAX_CAPACITY_WAIT_S if self._options.camera.is_recording else 0

@@ -14,12 +14,15 @@ MIN_PERIOD_S = 1 / MAX_FPS
 IDLE_TIMEOUT_S = 2.0
 _MAX_MISS_COUNT, _MISS_WINDOW_TICK_COUNT = 8, 128
 _MAX_SLOWDOWN_FACTOR = 64
+_MAX_REAL_TIME_GAP_S = 30.0  # a longer gap between a file's timestamps is shortened to this
 
 
 class Ticker:
     """A recording has one tick for each frame of its `plan`. A live source has one per period, until it pauses."""
 
-    def __init__(self, plan: FramePlan | None, *, wall_offset_s: float) -> None:
+    def __init__(self, plan: FramePlan | None, *, wall_offset_s: float, is_real_time: bool = False) -> None:
+        self._is_real_time = is_real_time  # no tick of a `plan` precedes its frame's timestamp
+        self._lag_s = 0.0  # of the ticks behind those timestamps
         self._plan = plan
         self._wall_offset_s = wall_offset_s
         self._tick_count = 0
@@ -93,4 +96,9 @@ class Ticker:
         tick = FrameDue(self.next_frame_index, timestamp_s, capture_s)
         self._tick_count += 1
         self._previous_capture_s, self._capture_s = capture_s, capture_s + self._period_s
+        if self._is_real_time and self._plan is not None and not self.is_finished:
+            gap_s = min(float(self._plan.timestamps_s[self._tick_count]) - timestamp_s, _MAX_REAL_TIME_GAP_S)
+            self._lag_s += self._period_s - gap_s
+            self.delay_request(self.request_at_s - self._lag_s)
+            self._lag_s = max(self._lag_s, 0)
         return tick

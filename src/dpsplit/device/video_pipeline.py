@@ -48,20 +48,28 @@ def _retain_freed_memory() -> None:
 
 
 def open_source(
-    source: video.VideoSource, calibration_path: Path | None
+    source: video.VideoSource, calibration_path: Path | None, *, is_service: bool = False
 ) -> tuple[video.VideoSource, video.VideoProperties, Calibration]:
     """Check a source against its calibration file, if it has one. No server starts, and no output is opened."""
     if not source.is_live:
         # This precedes every other read, so the decoder's check of it covers them all.
         source = dataclasses.replace(source, identity=video.identify_recording(source))
+    probe_source = video.wait_for_source if is_service else video.probe_source
     if calibration_path is None:
-        properties = video.probe_source(source)
+        properties = probe_source(source)
         return source, properties, build_calibration(properties.letterbox)
     calibration = load_calibration(calibration_path)
     # A V4L2 driver returns to its default size after a reboot or a reconnection.
     source = dataclasses.replace(source, capture_size=(calibration.source_width, calibration.source_height))
-    properties = video.probe_source(source)
+    if source.is_live:  # a stream need not state its orientation in every connection
+        source = dataclasses.replace(source, orientation=calibration.orientation)
+    properties = probe_source(source)
     calibration.check_geometry(properties.letterbox)
+    if calibration.masks and calibration.orientation not in (None, properties.orientation):
+        raise InvalidInputError(
+            f"{source} is rotated or mirrored against the source of {calibration_path}, so the masks would cover other "
+            "pixels; calibrate it again"
+        )
     return source, properties, calibration
 
 
@@ -108,11 +116,19 @@ class VideoPipeline:
             raise InvalidInputError(
                 f"--fps {job.max_fps:g} exceeds fleet.fps = {fleet_fps:g}, on which the budgets are based"
             )
-        self._fps = min(job.properties.fps, job.max_fps or (fleet_fps if source.is_live else job.properties.fps))
+        max_fps = job.max_fps or (fleet_fps if source.is_live else job.properties.fps)
+        self._fps = min(job.properties.fps, max_fps)
         identity = None if source.is_live else source.identity or video.identify_recording(source)
         history_path = runtime.data_directory / _HISTORY_FILE_NAME if source.kind == "rtsp" else None
-        job = dataclasses.replace(job, source=dataclasses.replace(source, identity=identity, history_path=history_path))
-        camera = Camera(
+        source = dataclasses.replace(
+            source,
+            identity=identity,
+            history_path=history_path,
+            orientation=job.properties.orientation,
+            max_fps=max_fps,
+        )
+        job = dataclasses.replace(job, source=source)
+        self._camera = camera = Camera(
             view=job.calibration.build_view(fps=self._fps, warp_secret=warp_secret),
             source_digest=identity.digest if identity else None,
             hidden_frame_count=identity.hidden_frame_count if identity else 0,
@@ -122,8 +138,11 @@ class VideoPipeline:
             plan=job.plan,
             label_directory=job.label_directory,
         )
-        self._device = CameraDevice(runtime, camera, job.edge_name, self._queue_feed_frame if job.feed_path else None)
+        self._runtime = runtime
         self._job = job
+        self._device = self._build_device()
+        self._frame_count = 0
+        self._next_frame: tuple[video.SourceFrame, Pixels] | None = None  # the first one at a higher rate
         self._on_result = on_result
         self._format = ResultFormat(runtime.name, camera.view.letterbox, job.min_score)
         self._problems = ProblemLog(_logger)
@@ -140,14 +159,23 @@ class VideoPipeline:
             if not self._job.is_service:
                 await self._device.wait_until_online()
             await stack.enter_async_context(self._open_outputs())
-            _logger.info("reading %s at %g frames/s", self._job.source, self._fps)
-            await self._submit_frames()
+            await self._submit_frames(frames)
 
         _retain_freed_memory()
-        async with contextlib.AsyncExitStack() as stack:
+        async with contextlib.AsyncExitStack() as stack, contextlib.aclosing(self._prefetch_frames()) as frames:
             await self._device.run_with_producer(produce_frames())
+            while self._next_frame:
+                # A run's limits, grants and sessions are sized for one rate, so a higher rate needs a new run.
+                self._fps = self._next_frame[0].fps
+                self._device = self._build_device()
+                await self._device.run_with_producer(self._submit_frames(frames))
         for write in self._writes:
             write.result()
+
+    def _build_device(self) -> CameraDevice:
+        camera = dataclasses.replace(self._camera, view=dataclasses.replace(self._camera.view, fps=self._fps))
+        on_feed_frame = self._queue_feed_frame if self._job.feed_path else None
+        return CameraDevice(self._runtime, camera, self._job.edge_name, on_feed_frame)
 
     @contextlib.asynccontextmanager
     async def _open_outputs(self) -> AsyncIterator[None]:
@@ -166,30 +194,32 @@ class VideoPipeline:
             stack.push_async_callback(asyncio.to_thread, self._writer.shutdown)
             yield
 
-    async def _submit_frames(self) -> None:
-        job, writes, frame_count, last_result = self._job, self._writes, 0, None
+    async def _submit_frames(self, frames: AsyncIterator[tuple[video.SourceFrame, Pixels]]) -> None:
+        """Return at the last frame, or with `_next_frame` set if the source's rate has risen."""
+        job, writes, last_result = self._job, self._writes, None
         try:
-            async with contextlib.aclosing(self._prefetch_frames()) as frames:
-                async for frame, pixels in frames:
-                    while writes and writes[0].done():
-                        writes.popleft().result()
-                    while len(writes) >= _MAX_OUTPUT_BACKLOG and not job.source.is_live:
-                        await asyncio.shield(asyncio.wrap_future(writes.popleft()))
-                    last_result = await self._device.submit_frame(
-                        Frame(
-                            frame.frame_index,
-                            frame.source_time_s,
-                            time.monotonic(),
-                            pixels,
-                            is_repeated=frame.is_repeated,
-                        )
+            while prepared := self._next_frame or await anext(frames, None):
+                frame, pixels = prepared
+                self._next_frame = prepared if frame.fps > self._fps else None
+                if self._next_frame:
+                    break
+                if last_result is None:
+                    _logger.info("reading %s at %g frames/s", job.source, self._fps)
+                while writes and writes[0].done():
+                    writes.popleft().result()
+                while len(writes) >= _MAX_OUTPUT_BACKLOG and not job.source.is_live:
+                    await asyncio.shield(asyncio.wrap_future(writes.popleft()))
+                last_result = await self._device.submit_frame(
+                    Frame(
+                        frame.frame_index, frame.source_time_s, time.monotonic(), pixels, is_repeated=frame.is_repeated
                     )
-                    last_result.add_done_callback(functools.partial(self._queue_result, frame))
-                    frame_count += 1
-                    if frame_count == job.max_frame_count:
-                        break
+                )
+                last_result.add_done_callback(functools.partial(self._queue_result, frame))
+                self._frame_count += 1
+                if self._frame_count == job.max_frame_count:
+                    break
         except video.FileReplacedError as error:
-            if frame_count:
+            if self._frame_count:
                 raise
             raise StaleJobError(str(error)) from None
         finally:

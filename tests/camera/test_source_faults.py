@@ -1,0 +1,89 @@
+"""Cameras that boot slowly, stall, or state their orientation in only some frames."""
+
+import os
+import socket
+import subprocess
+import sys
+import threading
+
+import numpy as np
+import pytest
+
+from dpsplit.camera.video import parse_source, probe_source, read_frames
+from dpsplit.common.errors import InvalidInputError, UnavailableError
+from dpsplit.device.video_pipeline import open_source
+from dpsplit.launcher.local_configuration import generate_free_ports
+from tests.support.command import run_command
+from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
+
+V4L2_PROGRAM = """
+import pathlib, threading
+from dpsplit.camera import video
+video.STALL_TIMEOUT_S = 1
+frames = video.read_frames(video.parse_source("/dev/zero"), 10, threading.Event())
+next(frames)
+pathlib.Path("stall").touch()
+while pathlib.Path("stall").exists():
+    next(frames)
+"""
+
+
+def read_images(path):
+    return np.array([frame.image for frame in read_frames(parse_source(str(path)), None, threading.Event())])
+
+
+def test_orientation_message_applies_to_every_frame_and_is_part_of_the_calibration(tmp_path):
+    stored_path, path = write_test_pattern(tmp_path / "stored.mp4"), tmp_path / "camera.mp4"
+    run_ffmpeg("-i", stored_path, "-c", "copy", "-bsf:v", "h264_metadata=display_orientation=insert:rotate=180", path)
+    assert np.array_equal(read_images(path), read_images(stored_path)[:, ::-1, ::-1])
+    run_command("calibrate", path, "--mask", "0,0,9,9", "--yes", cwd=tmp_path)
+    calibration_path = tmp_path / "calibration.toml"
+    orientation = open_source(parse_source(str(path)), calibration_path)[1].orientation
+    with pytest.raises(InvalidInputError, match="rotated or mirrored"):
+        open_source(parse_source(str(stored_path)), calibration_path)
+    with RtspServer(stored_path) as server:
+        assert open_source(parse_source(server.url), calibration_path)[1].orientation == orientation != 0
+
+
+def test_stalled_v4l2_camera_is_opened_again(tmp_path, pytestconfig):
+    mock_path, library_path = pytestconfig.rootpath / "tests/support/v4l2_mock.c", tmp_path / "v4l2_mock.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library_path, mock_path], check=True)
+    (tmp_path / "frame.yuv").write_bytes(bytes(640 * 480 * 2))
+    variables = {"LD_PRELOAD": str(library_path), "V4L2_MOCK_DIRECTORY": ".", "V4L2_MOCK_VIDEO": "frame.yuv"}
+    options = {"cwd": tmp_path, "env": os.environ | variables, "stderr": subprocess.STDOUT, "timeout": 60}
+    assert b"stalled; reconnecting" in subprocess.check_output([sys.executable, "-c", V4L2_PROGRAM], **options)
+
+
+def test_reader_stops_while_it_waits_for_a_keyframe(tmp_path, monkeypatch, caplog):
+    path, stop = write_test_pattern(tmp_path / "street.mp4", duration_s=30, options=("-g", 999)), threading.Event()
+    content = bytearray(path.read_bytes())
+    content[content.index(b"\x65\x88", content.index(b"mdat"))] = 0x0C  # the only keyframe becomes filler data
+    path.write_bytes(content)
+    monkeypatch.setattr(caplog.handler, "filters", [lambda record: "keyframe" in record.msg and not stop.set()])
+    with RtspServer(path) as server:
+        assert list(read_frames(parse_source(server.url), 15, stop)) == []
+    assert caplog.text.count("waiting for a keyframe") == 1
+
+
+def test_service_waits_for_a_camera_that_boots_but_not_for_a_refused_password(tmp_path, monkeypatch, caplog, request):
+    def start_server(record):
+        if not hasattr(server, "process"):
+            server.start()
+            request.addfinalizer(server.stop)
+
+    server = RtspServer(write_test_pattern(tmp_path / "street.mp4"))
+    monkeypatch.setattr(caplog.handler, "filters", [start_server])
+    assert open_source(parse_source(server.url), None, is_service=True)[1].letterbox.source_width == 320
+    with pytest.raises(UnavailableError, match="401"):
+        open_source(parse_source(server.url.replace("viewer", "unknown")), None, is_service=True)
+
+
+def test_rtsps_ignores_the_proxy_of_the_environment(monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        monkeypatch.setenv("no_proxy", "")
+        with pytest.raises(UnavailableError):
+            probe_source(parse_source(f"rtsps://127.0.0.1:{next(generate_free_ports())}/street"))
+        proxy.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            proxy.accept()
