@@ -52,7 +52,7 @@ async def write_backup(runtime: Runtime, store: Store, path: Path, *, includes_c
         if await store.get_entry(key) is None:
             raise ConflictError(f"the store has no key {key}: complete its restore, or start a coordinator once")
     digest, key_count, page_count = hashlib.sha256(), 0, 0
-    with open_file_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
+    with open_file_atomically(path, is_exclusive=True) as file, zipfile.ZipFile(file, "w") as archive:
         async for entries in _iterate_pages(store):
             page = encode_message(
                 {key: entry.value for key, entry in entries.items() if not key.startswith(TOKEN_PREFIX)}

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import itertools
 import os
@@ -18,6 +19,7 @@ _MAX_SMALL_FILE_BYTES = 2**16
 MIN_SYNCFS_FILE_COUNT = 4096
 _RENAME_THREAD_COUNT = 16
 _MAX_LINK_COUNT = 1000  # below the limit of every Linux file system
+_MAX_SYMBOLIC_LINK_COUNT = 40  # as in Linux
 
 
 def read_small_file(path: Path) -> bytes:
@@ -35,8 +37,9 @@ def read_bounded_file(path: Path, max_size_bytes: int) -> bytes:
 
 
 def write_file_atomically(path: Path, content: bytes, on_written: Callable[[], None] = lambda: None) -> None:
-    """Replace `path` durably with a file that only its owner can read. A path has one writer at a time.
+    """Replace `path` durably with a file that only its owner can read. Concurrent writers are serialised.
 
+    A symbolic link stays, and its target is replaced. A FIFO or device is written directly.
     If root replaces a file of the directory's owner, that user keeps it.
     `on_written` is called before the content is synchronised.
     """
@@ -109,17 +112,82 @@ def _synchronize_file_system(descriptor: int) -> None:
 
 
 @contextlib.contextmanager
-def open_file_atomically(path: Path) -> Iterator[BinaryIO]:
-    """The streaming form of `write_file_atomically`. `path` is replaced only if the block ends without an error."""
-    try:
-        with _open_temporary_file(path) as file:
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
-        get_temporary_path(path).replace(path)
-    finally:
-        get_temporary_path(path).unlink(missing_ok=True)
+def open_file_atomically(path: Path, *, is_exclusive: bool = False) -> Iterator[BinaryIO]:
+    """The streaming form of `write_file_atomically`. `path` is replaced only if the block ends without an error.
+
+    With `is_exclusive`, raise ConflictError if `path` exists or has another writer.
+    """
+    path = _resolve_links(path)
+    if not is_exclusive and (stream := _open_stream(path)):
+        with stream:
+            yield stream
+        return
+    with _lock_temporary_file(path, is_blocking=not is_exclusive) as temporary_path:
+        try:
+            with _open_temporary_file(path) as file:
+                yield file
+                file.flush()
+                os.fsync(file.fileno())
+            if is_exclusive and path.exists():
+                raise ConflictError(f"{path} exists, and is not replaced")
+        except BaseException:
+            temporary_path.unlink(missing_ok=True)
+            raise
+        temporary_path.replace(path)  # from here on, `temporary_path` can belong to the next writer
     synchronize_directory(path.parent)
+
+
+def _resolve_links(path: Path) -> Path:
+    """Return the target of `path`. Root follows another user's link only into a directory of that user."""
+    for _ in range(_MAX_SYMBOLIC_LINK_COUNT):
+        if not path.is_symlink() or _is_descriptor_path(path):
+            return path
+        target_path, owner_id = path.parent / path.readlink(), path.lstat().st_uid
+        if os.geteuid() == 0 and owner_id != 0 and owner_id != target_path.parent.stat().st_uid:
+            raise PermissionError(errno.EACCES, "the symbolic link leads out of its owner's directories", str(path))
+        path = target_path
+    raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), str(path))
+
+
+def _is_descriptor_path(path: Path) -> bool:
+    return path.name.isdecimal() and path.parent.resolve() == Path("/proc/self/fd").resolve()
+
+
+def _open_stream(path: Path) -> BinaryIO | None:
+    """Open a FIFO, a device or an inherited descriptor, which a rename would not write to. Otherwise return None."""
+    if _is_descriptor_path(path):
+        return os.fdopen(os.dup(int(path.name)), "wb")
+    return path.open("wb") if path.exists() and not path.is_file() else None
+
+
+@contextlib.contextmanager
+def _lock_temporary_file(path: Path, *, is_blocking: bool) -> Iterator[Path]:
+    """Yield the temporary path of `path`. Only the holder of its lock writes, renames or removes that file."""
+    temporary_path = get_temporary_path(path)
+    while True:
+        try:
+            descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        except OSError as error:
+            if not os.path.lexists(temporary_path):
+                error.filename = str(path)
+            raise
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, descriptor)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+            except BlockingIOError:
+                raise ConflictError(f"another process is writing {path}") from None
+            stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # a forked child shares the descriptor
+            try:
+                if not os.path.samestat(status := os.fstat(descriptor), temporary_path.lstat()):
+                    continue
+            except FileNotFoundError:  # the previous holder has renamed or removed it
+                continue
+            if status.st_nlink > 1:  # a crash has left a link to a file in use
+                temporary_path.unlink()
+                continue
+            yield temporary_path
+            return
 
 
 def create_private_directory(path: Path) -> None:
