@@ -2,8 +2,6 @@
 
 import contextlib
 import errno
-import tempfile
-import time
 from pathlib import Path
 
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
@@ -12,7 +10,7 @@ from dpsplit.common.files import create_private_directory, inherit_directory_own
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.identity import Role
-from dpsplit.store.etcd.directory import MemberDirectory, MemberState
+from dpsplit.store.etcd.directory import REPLACED_PREFIX, MemberDirectory, MemberState, create_replaced_directory
 from dpsplit.store.rollback import Witness, get_witness_path
 from dpsplit.store.service import StoreService
 from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, SqliteBackend, create_database
@@ -20,8 +18,6 @@ from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.listener import open_listener
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
-
-_KEPT_PREFIX = "replaced-"
 
 
 def initialize_store(configuration: Configuration, name: str, *, awaits_restore: bool = False) -> None:
@@ -54,7 +50,7 @@ def set_store_aside(configuration: Configuration, name: str) -> Path | None:
     directory, kept_path = configuration.get_data_directory(Role.STORE, name), None
     if paths := _list_state_paths(directory):
         # The directory may be a mount point, so its content moves, and stays on the same disk.
-        kept_path = Path(tempfile.mkdtemp(prefix=time.strftime(f"{_KEPT_PREFIX}%Y%m%d-%H%M%S-"), dir=directory))
+        kept_path = create_replaced_directory(directory)
         for path in paths:
             path.rename(kept_path / path.name)
     return kept_path
@@ -83,7 +79,7 @@ async def run_store(runtime: Runtime) -> None:
 
 
 def _list_state_paths(directory: Path) -> list[Path]:
-    kept_names = (_KEPT_PREFIX, "lost+found", STATEMENT_FILE_NAME)  # no reset may undo a revocation
+    kept_names = (REPLACED_PREFIX, "lost+found", STATEMENT_FILE_NAME)  # no reset may undo a revocation
     return [path for path in directory.glob("*") if not path.name.startswith(kept_names)]
 
 

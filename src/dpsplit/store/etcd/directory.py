@@ -1,6 +1,8 @@
 """The data directory of an etcd member."""
 
 import shutil
+import tempfile
+import time
 from contextlib import AbstractContextManager
 from pathlib import Path
 
@@ -13,6 +15,8 @@ from dpsplit.store.etcd.messages import Phase
 from dpsplit.store.etcd.versions import Version
 
 FORMAT_VERSION = 2
+REPLACED_PREFIX = "replaced-"
+_LOG_FILE_BYTES = 64 * 10**6  # which etcd preallocates at its start
 
 
 class MemberState(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,6 +29,10 @@ class MemberState(msgspec.Struct, frozen=True, kw_only=True):
 
 class _FirstMemberState(msgspec.Struct, frozen=True):
     is_new: bool
+
+
+def create_replaced_directory(directory: Path) -> Path:
+    return Path(tempfile.mkdtemp(prefix=time.strftime(f"{REPLACED_PREFIX}%Y%m%d-%H%M%S-"), dir=directory))
 
 
 class MemberDirectory:
@@ -62,11 +70,27 @@ class MemberDirectory:
 
     def prepare_join(self, *, keeps_data: bool) -> None:
         """Leave an empty etcd directory. If two voters hold every write, a restart does not count it as lost."""
-        if not keeps_data and (state := self.read_state()).phase != "new":
-            self.write_state(replace(state, phase="learner"))
+        if not keeps_data:
+            self.write_state(replace(self.read_state(), phase="learner"))
         if keeps_data and self.etcd_path.exists() and not self.kept_path.exists():
             self.etcd_path.rename(self.kept_path)
         self.discard_etcd_data()
+
+    def has_space_for_copy(self) -> bool:
+        size_bytes = max(
+            sum(512 * file_path.stat().st_blocks for file_path in path.rglob("*"))
+            for path in (self.etcd_path, self.kept_path)
+        )
+        return shutil.disk_usage(self.path).free > size_bytes + _LOG_FILE_BYTES
+
+    def set_etcd_data_aside(self) -> Path:
+        """Move the etcd directory into a new subdirectory, and return that."""
+        replaced_path = create_replaced_directory(self.path)
+        write_file_atomically(replaced_path / self._state_path.name, msgspec.json.encode(self.read_state()))
+        self.etcd_path.rename(replaced_path / self.etcd_path.name)
+        synchronize_directory(replaced_path)
+        synchronize_directory(self.path)
+        return replaced_path
 
     def restore_kept_data(self) -> None:
         self._discard_data(self.etcd_path)

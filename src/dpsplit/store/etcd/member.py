@@ -16,13 +16,20 @@ from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.etcd import events, messages
 from dpsplit.store.etcd.backend import EPOCH_KEY, PROBE_KEY, announce_promotion, read_through_log
-from dpsplit.store.etcd.directory import MemberDirectory
+from dpsplit.store.etcd.directory import MemberDirectory, MemberState
 from dpsplit.store.etcd.disk_copy import download_disk, read_disk_part
 from dpsplit.store.etcd.inspection import inspect_disk, wait_for_position
 from dpsplit.store.etcd.messages import Member, MemberStatus, list_voter_urls
-from dpsplit.store.etcd.process import EtcdProcess, Options, build_peer_options, read_etcd_version
+from dpsplit.store.etcd.process import (
+    EtcdProcess,
+    Options,
+    build_peer_options,
+    describe_certificate_problem,
+    read_etcd_version,
+)
 from dpsplit.store.etcd.space import clear_space_alarms, compact_database
 from dpsplit.store.etcd.versions import Version, check_upgrade
+from dpsplit.store.interface import COMPLETE_KEY
 from dpsplit.transport.runtime import Runtime
 
 _PROBE_TIMEOUT_S = 1.0
@@ -42,6 +49,8 @@ class LocalMember:
         self._directory = directory
         self._lock_descriptor = lock_descriptor
         self._peer_urls = {member.name: messages.get_peer_url(member) for member in runtime.configuration.store.members}
+        self.peer_url = self._peer_urls[runtime.name]
+        self.sync_duration_s: float | None = None
         self._transition_lock = asyncio.Lock()
         self._membership_lock = asyncio.Lock()
         self._process: EtcdProcess | None = None
@@ -49,6 +58,8 @@ class LocalMember:
         self._is_serving = False
         self._admission_ends_at_s = 0.0
         self._exit_message = ""
+        self._certificate_problem = describe_certificate_problem(runtime)
+        self.recovery_state = "the member is starting"
         self.run_id = secrets.randbits(63)
         self.etcd_version: Version = ()
 
@@ -63,15 +74,16 @@ class LocalMember:
 
     def get_serving_process(self) -> EtcdProcess:
         if self._process is None or not self._is_serving:
-            raise UnavailableError(
-                f"the etcd member {self._runtime.name} has not caught up with a quorum{self._exit_message}"
-            )
+            cause = self._certificate_problem + (self._exit_message or f"; {self.recovery_state}")
+            raise UnavailableError(f"the etcd member {self._runtime.name} has not caught up with a quorum{cause}")
         return self._process
 
     async def get_status(self, *_: object) -> MemberStatus:
         process, run_id = self._process, self.run_id
         if process is None:
-            return MemberStatus(run_id, learner_id=self.learner_id, etcd_version=self.etcd_version)
+            return MemberStatus(
+                run_id, learner_id=self.learner_id, etcd_version=self.etcd_version, peer_url=self.peer_url
+            )
         has_quorum = is_leader = False
         members: tuple[Member, ...] = ()
         used_bytes, quota_bytes = 0, self._runtime.configuration.store.quota_mib * 2**20
@@ -84,7 +96,14 @@ class LocalMember:
             self.learner_id, self._exit_message = None, ""
             self._is_serving |= len(list_voter_urls(members)) > 1  # no admission leaves fewer than two voters
         status = MemberStatus(run_id, True, self._is_serving, has_quorum, is_leader, members, self.learner_id)
-        return replace(status, etcd_version=self.etcd_version, used_bytes=used_bytes, quota_bytes=quota_bytes)
+        return replace(
+            status,
+            etcd_version=self.etcd_version,
+            used_bytes=used_bytes,
+            quota_bytes=quota_bytes,
+            peer_url=self.peer_url,
+            sync_duration_s=self.sync_duration_s,
+        )
 
     async def reap_exited_process(self) -> bool:
         """Return whether etcd had exited by itself."""
@@ -109,14 +128,28 @@ class LocalMember:
         async with self._lock_stopped_member(request.run_id):
             await self.check_etcd_version()
             state = replace(self._directory.read_state(), epoch=request.epoch)
-            await asyncio.to_thread(self._directory.write_state, state)
+            is_writable = await self._try_write_state(state) and self._directory.has_space_for_copy()
             try:
-                position = await inspect_disk(self._directory, self._lock_descriptor)
-            except UnavailableError as error:
+                content = await inspect_disk(self._directory, self._lock_descriptor, is_writable=is_writable)
+            except (UnavailableError, OSError) as error:
                 self._exit_message = f"; {error}"  # `dpsplit status` shows it
-                raise
+                raise UnavailableError(f"{self._runtime.name}: {error}") from error
             self._runtime.emit_event(events.DiskInspected())
-            return messages.DiskReport(state.phase, position, self.etcd_version)
+            position, lineage = content or (None, None)
+            return messages.DiskReport(
+                state.phase, position, self.etcd_version, lineage, state.awaits_restore, is_writable
+            )
+
+    async def check_disk(self) -> None:
+        """Raise unless the disk is writable. A member that cannot start must not take the only learner's slot."""
+        async with self._transition_lock:
+            if not await self._try_write_state(self._directory.read_state()):
+                raise UnavailableError(self._exit_message.removeprefix("; "))
+
+    async def set_disk_aside(self, caller: Identity, run_id: int) -> Empty:
+        async with self._lock_stopped_member(run_id):
+            await self._set_data_aside()
+        return Empty()
 
     async def read_disk(self, caller: Identity, request: messages.DiskPartRequest) -> messages.DiskPart | None:
         async with self._lock_stopped_member(request.run_id):
@@ -150,7 +183,7 @@ class LocalMember:
     async def start_voter(self, caller: Identity, request: messages.StartRequest) -> Empty:
         """Start a cluster of this member alone. It serves once another member has become a voter."""
         async with self._lock_stopped_member(request.run_id):
-            options = await asyncio.to_thread(build_peer_options, self._runtime, [self._runtime.name])
+            options = await asyncio.to_thread(build_peer_options, self._runtime, {self._runtime.name: self.peer_url})
             if request.position:
                 options["force-new-cluster"] = "true"
                 await self._create_snapshots(options)
@@ -163,8 +196,10 @@ class LocalMember:
                 if request.position and position != request.position:
                     raise ConflictError(f"the disk of {self._runtime.name} is at {position}, not {request.position}")
                 await clear_space_alarms(process)
-                epoch_put = rpc.PutRequest(key=EPOCH_KEY, value=b"%d" % max(request.epoch, position.epoch + 1))
-                await process.send_request(epoch_put)
+                puts = [rpc.PutRequest(key=EPOCH_KEY, value=b"%d" % max(request.epoch, position.epoch + 1))]
+                if not (request.position or request.awaits_restore or self._directory.read_state().awaits_restore):
+                    puts.append(rpc.PutRequest(key=COMPLETE_KEY.encode()))
+                await process.send_request(rpc.TxnRequest(success=[rpc.RequestOp(request_put=put) for put in puts]))
                 await self._correct_peer_url(process)
             except BaseException:
                 await process.stop()
@@ -176,9 +211,9 @@ class LocalMember:
     async def start_learner(self, run_id: int, members: tuple[Member, ...]) -> None:
         """Start with an empty disk. Every voter has committed this learner, so each holds every acknowledged write."""
         async with self._lock_stopped_member(run_id):
-            urls = {member.peer_url for member in members}
-            names = [name for name, url in self._peer_urls.items() if url in urls]
-            options = await asyncio.to_thread(build_peer_options, self._runtime, names)
+            names = {url: name for name, url in self._peer_urls.items()}
+            urls = {names.get(item.peer_url, f"{item.member_id:x}"): item.peer_url for item in members}
+            options = await asyncio.to_thread(build_peer_options, self._runtime, urls)
             await asyncio.to_thread(self._directory.prepare_join, keeps_data=len(list_voter_urls(members)) < 2)
             self._runtime.emit_event(events.MemberWiped())
             self._process = self._create_process(options | {"initial-cluster-state": "existing"})
@@ -187,16 +222,24 @@ class LocalMember:
     async def admit_learner(self, caller: Identity, request: messages.AdmitRequest) -> messages.AdmitResponse:
         """Remove the caller's earlier member and any learner, and add the caller as a learner."""
         async with self._membership_lock:
-            process, peer_url = self._get_process(request.run_id), self._peer_urls[caller.name]
+            process, peer_url = self._get_process(request.run_id), request.peer_url or self._peer_urls[caller.name]
             await read_through_log(process, [])
             members = await process.list_members()
             voter_urls = list_voter_urls(members)
-            if members != request.members or (peer_url in voter_urls and len(voter_urls) < 3):
+            named_members = (await process.send_request(rpc.MemberListRequest())).members
+            caller_urls = {peer_url, *(item.peerURLs[0] for item in named_members if item.name == caller.name)}
+            if any(
+                item.name in self._peer_urls.keys() - {caller.name} and peer_url in item.peerURLs
+                for item in named_members
+            ):
+                raise ConflictError(f"{caller.name} cannot join at {peer_url}, which another member uses")
+            remaining_count = len(set(voter_urls) - caller_urls)
+            if members != request.members or remaining_count < min(2, len(voter_urls)):
                 raise ConflictError(f"{caller.name} cannot rejoin the configuration {members}")
             if len(voter_urls) < len(members) and time.monotonic() < self._admission_ends_at_s:
                 raise ConflictError("another learner is joining")
             for member in members:
-                if member.is_learner or member.peer_url == peer_url:
+                if member.is_learner or member.peer_url in caller_urls:
                     await process.send_request(rpc.MemberRemoveRequest(ID=member.member_id))
                     self._runtime.emit_event(events.MemberRemoved())
             response = await process.send_request(rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True))
@@ -222,16 +265,30 @@ class LocalMember:
             await asyncio.to_thread(self._directory.write_state, state)
             await asyncio.to_thread(self._directory.discard_kept_data)
 
-    async def stop_run(self, run_id: int) -> None:
+    async def stop_run(self, run_id: int, *, sets_data_aside: bool = False) -> None:
         async with self._transition_lock:
             if run_id == self.run_id:
                 await self.stop_process()
+                if sets_data_aside:
+                    await self._set_data_aside()
 
     async def stop_process(self) -> None:
         process, self._process = self._process, None
         self.run_id, self.learner_id, self._is_serving = secrets.randbits(63), None, False
         if process is not None:
             await process.stop()
+
+    async def _set_data_aside(self) -> None:
+        path = await asyncio.to_thread(self._directory.set_etcd_data_aside)
+        _logger.warning("this member's data is not that of the other two, and is kept in %s", path)
+
+    async def _try_write_state(self, state: MemberState) -> bool:
+        try:
+            await asyncio.to_thread(self._directory.write_state, state)
+        except OSError as error:
+            self._exit_message = f"; cannot write to the disk of {self._directory.path}: {error.strerror}"
+            return False
+        return True
 
     def _create_process(self, options: Options) -> EtcdProcess:
         self.run_id = secrets.randbits(63)
@@ -260,7 +317,7 @@ class LocalMember:
 
     async def _correct_peer_url(self, process: EtcdProcess) -> None:
         """The only voter has another URL if its host changed, its data is a copy, or its log lacks its admission."""
-        peer_url = self._peer_urls[self._runtime.name]
+        peer_url = self.peer_url
         for member in sorted(await process.list_members(), key=lambda member: not member.is_learner):
             if member.is_learner and member.peer_url == peer_url:  # etcd keeps the learners of a copied snapshot
                 await process.send_request(rpc.MemberRemoveRequest(ID=member.member_id))

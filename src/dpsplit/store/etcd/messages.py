@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Annotated, Any, Literal, NamedTuple, cast
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.endpoints import StoreEndpoint
@@ -49,6 +50,8 @@ class MemberStatus(Struct, frozen=True):
     etcd_version: Version = ()
     used_bytes: int = 0  # of the database, without its free pages
     quota_bytes: int = 0
+    peer_url: str = ""  # from the member's own file, which is newer than the others' after a move
+    sync_duration_s: float | None = None  # the median of its disk's recent `fsync` calls
 
 
 class StopResponse(Struct, frozen=True):
@@ -63,10 +66,26 @@ class InspectRequest(Struct, frozen=True):
     epoch: int
 
 
+class Lineage(Struct, frozen=True):
+    """The store to which a disk belongs. Positions are comparable only within one `cluster_id`.
+
+    etcd derives that identifier from the random token of an empty cluster, and keeps it through every restart and
+    admission. Each restore starts from an empty cluster.
+    """
+
+    cluster_id: int
+    is_complete: bool  # False until its restore has ended
+    has_served: bool
+    restore_version: int  # the first model version after its latest restore, or 0
+
+
 class DiskReport(Struct, frozen=True):
     phase: Phase | None
     position: Position | None
     etcd_version: Version = ()
+    lineage: Lineage | None = None  # None without a position, and from a supervisor of release 0.3
+    awaits_restore: bool = False
+    is_writable: bool = True  # it has recorded the epoch, and has the space to run etcd
 
 
 class CopyRequest(Struct, frozen=True):
@@ -94,6 +113,7 @@ class StartRequest(Struct, frozen=True):
     run_id: int
     epoch: int
     position: Position | None
+    awaits_restore: bool = False
 
 
 class AdmitRequest(Struct, frozen=True):
@@ -101,6 +121,7 @@ class AdmitRequest(Struct, frozen=True):
 
     run_id: int
     members: tuple[Member, ...]
+    peer_url: str = ""  # default: the caller's in the voter's configuration
 
 
 class AdmitResponse(Struct, frozen=True):
@@ -113,6 +134,12 @@ class PromoteRequest(Struct, frozen=True):
     member_id: int
 
 
+class DigestRequest(Struct, frozen=True):
+    revision: Count
+    start_key: str
+    end_key: str  # excluded
+
+
 # The first six keep version 1, so that members can be upgraded one at a time.
 GET_MEMBER_STATUS = Method(
     "get_member_status", Empty, MemberStatus, [Role.STORE, Role.OPERATOR, Role.MONITOR], version=1
@@ -122,6 +149,8 @@ INSPECT_MEMBER = Method("inspect_member", InspectRequest, DiskReport, [Role.STOR
 START_MEMBER = Method("start_member", StartRequest, Empty, [Role.STORE], version=1)
 ADMIT_LEARNER = Method("admit_learner", AdmitRequest, AdmitResponse, [Role.STORE], version=1)
 PROMOTE_LEARNER = Method("promote_learner", PromoteRequest, Empty, [Role.STORE], version=1)
+SET_DISK_ASIDE = Method("set_disk_aside", int, Empty, [Role.STORE])  # takes the run identifier
+COMPUTE_DIGEST = Method("compute_digest", DigestRequest, bytes, [Role.STORE])
 COPY_DISK = Method("copy_disk", CopyRequest, Empty, [Role.STORE])
 READ_DISK: Method[DiskPartRequest, DiskPart | None] = Method(
     "read_disk", DiskPartRequest, cast(Any, DiskPart | None), [Role.STORE], max_response_bytes=2 * DISK_PART_BYTES
@@ -141,14 +170,21 @@ def get_peer_url(endpoint: StoreEndpoint) -> str:
     return format_url(endpoint.host, endpoint.peer_port)
 
 
+def get_member_endpoints(runtime: Runtime) -> Sequence[StoreEndpoint]:
+    """Return the configured members, at the addresses to which the fleet statement has moved them."""
+    current = {endpoint.name: cast(StoreEndpoint, endpoint) for endpoint in runtime.fleet.get_endpoints(Role.STORE)}
+    return [current.get(member.name, member) for member in runtime.configuration.store.members]
+
+
 async def collect_statuses(runtime: Runtime, endpoints: Sequence[StoreEndpoint]) -> dict[StoreEndpoint, MemberStatus]:
     """Return the status of each supervisor that answers."""
 
     async def request_status(endpoint: StoreEndpoint) -> MemberStatus | None:
         try:
-            return await runtime.client.call_method(endpoint, GET_MEMBER_STATUS, Empty(), timeout_s=_STATUS_TIMEOUT_S)
+            status = await runtime.client.call_method(endpoint, GET_MEMBER_STATUS, Empty(), timeout_s=_STATUS_TIMEOUT_S)
         except UnavailableError:
             return None
+        return replace(status, peer_url=status.peer_url or get_peer_url(endpoint))
 
     statuses = await asyncio.gather(*map(request_status, endpoints))
     return {endpoint: status for endpoint, status in zip(endpoints, statuses, strict=True) if status}

@@ -1,16 +1,19 @@
 """One run of the etcd child process."""
 
 import asyncio
+import contextlib
+import ipaddress
 import os
 import re
 import shutil
 import subprocess
-from collections.abc import Collection
+from collections.abc import Mapping
 from pathlib import Path
 from typing import IO, Any
 
 import grpc
 from aetcd import rpc
+from cryptography import x509
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.configuration.endpoints import StoreEndpoint
@@ -160,17 +163,16 @@ def _build_environment() -> dict[str, str]:
     return {name: value for name, value in os.environ.items() if name in ("PATH", "ETCD_UNSUPPORTED_ARCH")}
 
 
-def build_peer_options(runtime: Runtime, member_names: Collection[str]) -> Options:
-    """Return the options of a member of the cluster of `member_names`. Raise unless a supported etcd is installed."""
+def build_peer_options(runtime: Runtime, peer_urls: Mapping[str, str]) -> Options:
+    """Return the options of a member of the cluster of `peer_urls`. Raise unless a supported etcd is installed."""
     endpoint, credentials = runtime.endpoint, runtime.credentials
     assert isinstance(endpoint, StoreEndpoint)
-    members = [member for member in runtime.configuration.store.members if member.name in member_names]
     option_prefix = "experimental-" if read_etcd_version() < (3, 6) else ""
     return {
         "name": endpoint.name,
         "listen-peer-urls": format_url(*get_peer_address(endpoint)),
         "initial-advertise-peer-urls": get_peer_url(endpoint),
-        "initial-cluster": ",".join(f"{member.name}={get_peer_url(member)}" for member in members),
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "peer-client-cert-auth": "true",
         "peer-cert-allowed-cn": Role.STORE.value,
         f"{option_prefix}peer-skip-client-san-verification": "true",
@@ -178,6 +180,16 @@ def build_peer_options(runtime: Runtime, member_names: Collection[str]) -> Optio
         "peer-key-file": credentials.key_path.resolve(),
         "peer-trusted-ca-file": credentials.authority_path.resolve(),
     }
+
+
+def describe_certificate_problem(runtime: Runtime) -> str:
+    """etcd, unlike dpsplit, verifies the host to which it connects against the peer's certificate."""
+    extensions = x509.load_der_x509_certificate(runtime.credentials.certificate_der).extensions
+    names = [str(name.value).lower() for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value]
+    host = runtime.endpoint.host.lower()
+    with contextlib.suppress(ValueError):
+        host = str(ipaddress.ip_address(host))
+    return "" if host in names else f", but its certificate lacks its host {host}: run `dpsplit enroll renew`"
 
 
 def get_peer_address(endpoint: StoreEndpoint) -> tuple[str, int]:

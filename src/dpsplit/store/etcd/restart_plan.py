@@ -1,19 +1,22 @@
 """Chooses the member whose disk restarts a cluster without a quorum. No I/O.
 
 Two disks know every acknowledged write to be committed, and at most one disk is old or empty. So the disk with the
-highest position holds every acknowledged write.
+highest position holds every acknowledged write, among the disks of the current store. A disk from before a restore
+belongs to another store, whatever its position.
 """
 
-from collections.abc import Mapping
+import collections
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.store.etcd.messages import DiskReport
 
 
 class RestartPlan(NamedTuple):
     source_name: str  # whose disk is the most recent
     voter_name: str  # who starts the cluster, if necessary from a copy of that disk
+    foreign_names: tuple[str, ...] = ()  # whose data belongs to another store, and is set aside first
 
 
 def plan_restart(reports: Mapping[str, DiskReport]) -> RestartPlan:
@@ -22,19 +25,65 @@ def plan_restart(reports: Mapping[str, DiskReport]) -> RestartPlan:
     A cluster of one member takes that member's minor version, after which no older one can join. So the first voter
     has the oldest. Data of a mixed cluster has the format of its oldest member.
     """
-    positions = {name: report.position for name, report in reports.items() if report.position}
-    lost_names = [name for name, report in reports.items() if not report.position and report.phase in ("voter", None)]
+    foreign_names = _find_foreign_names(reports)
+    positions = {
+        name: report.position for name, report in reports.items() if report.position and name not in foreign_names
+    }
+    sources = [reports[name] for name in positions]
+    lost_names = [name for name, report in reports.items() if name in foreign_names or _is_lost(report, sources)]
     new_names = [name for name, report in reports.items() if report.phase == "new"]
     if len(lost_names) > 1 or not (positions or len(new_names) > 1):
         raise InvalidInputError(
             f"the store is missing: the etcd members {', '.join(sorted(reports.keys() - positions.keys()))} lack their "
             "data, so acknowledged writes may be lost; mount their disks, or run `dpsplit restore`"
         )
-    oldest_first = sorted(reports, key=lambda name: reports[name].etcd_version[:2])
+    writable_names = [name for name, report in reports.items() if report.is_writable]
+    if len(writable_names) < 2:  # the epoch must outlast the loss of one disk
+        raise UnavailableError(f"the disks of {', '.join(sorted(reports.keys() - writable_names))} are not writable")
+    oldest_first = sorted(reports, key=lambda name: (name not in writable_names, reports[name].etcd_version[:2]))
     if not positions:
         name = next(name for name in oldest_first if name in new_names)
         return RestartPlan(name, name)
     source_name = max((name for name in oldest_first if name in positions), key=positions.__getitem__)
-    versions = {name: report.etcd_version[:2] for name, report in reports.items() if report.etcd_version}
+    if source_name not in writable_names:
+        return RestartPlan(source_name, oldest_first[0], foreign_names)
+    versions = {name: reports[name].etcd_version[:2] for name in writable_names if reports[name].etcd_version}
     older_names = (name for name in oldest_first if name in versions and versions[name] < versions.get(source_name, ()))
-    return RestartPlan(source_name, next(older_names, source_name))
+    return RestartPlan(source_name, next(older_names, source_name), foreign_names)
+
+
+def _is_lost(report: DiskReport, sources: Collection[DiskReport]) -> bool:
+    """Return whether the disk may have held an acknowledged write that every disk of `sources` lacks."""
+    if report.position or report.phase == "learner":
+        return False
+    if report.phase != "new":
+        return True
+    # A new disk has lost nothing only during the first start of the store for which it was initialised or reset.
+    return any(
+        source.lineage.has_served or (report.awaits_restore and source.lineage.is_complete)
+        if source.lineage
+        else report.awaits_restore
+        for source in sources
+    )
+
+
+def _find_foreign_names(reports: Mapping[str, DiskReport]) -> tuple[str, ...]:
+    """Return the member whose disk is of an earlier store than the other two. Raise if the current one is unknown."""
+    lineages = {name: report.lineage for name, report in reports.items() if report.lineage}
+    disk_counts = collections.Counter(lineage.cluster_id for lineage in lineages.values())
+    if len(disk_counts) < 2:
+        return ()
+    majority = [lineage for lineage in lineages.values() if disk_counts[lineage.cluster_id] > 1]
+    name = next(name for name, lineage in lineages.items() if disk_counts[lineage.cluster_id] == 1)
+    if any(not item.is_complete or item.restore_version >= lineages[name].restore_version for item in majority):
+        return (name,)
+    origins = ", ".join(
+        f"{name} was restored at model version {lineage.restore_version}"
+        if lineage.restore_version
+        else f"{name} {'was never restored' if lineage.is_complete else 'awaits a restore'}"
+        for name, lineage in lineages.items()
+    )
+    raise InvalidInputError(
+        f"the etcd members hold different stores: {origins}. Nothing was changed: mount the current disks, run "
+        "`dpsplit store rejoin NAME` for a member with an outdated one, or run `dpsplit restore`"
+    )

@@ -8,7 +8,7 @@ cluster from the most recent disk, which the others join as learners. journal/un
 import asyncio
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Sequence
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.events import Ready
@@ -16,16 +16,18 @@ from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.etcd import messages
-from dpsplit.store.etcd.backend import EtcdBackend
+from dpsplit.store.etcd.agreement import AgreementChecker
+from dpsplit.store.etcd.backend import PROBE_KEY, EtcdBackend
 from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.etcd.inspection import START_TIMEOUT_S
 from dpsplit.store.etcd.member import LocalMember
-from dpsplit.store.etcd.messages import MemberStatus, collect_statuses, get_peer_url, list_voter_urls
+from dpsplit.store.etcd.messages import MemberStatus, collect_statuses, list_voter_urls
 from dpsplit.store.etcd.process import get_peer_address
 from dpsplit.store.etcd.restart_plan import plan_restart
+from dpsplit.store.etcd.slow_leader import watch_disk_latency
 from dpsplit.store.etcd.space import clear_space_alarms
 from dpsplit.store.etcd.versions import check_upgrade
-from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, Transaction
+from dpsplit.store.interface import Transaction
 from dpsplit.store.service import StoreService
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
@@ -37,6 +39,7 @@ _STOP_TIMEOUT_S = 20.0
 _MEMBERSHIP_TIMEOUT_S = 5.0
 _ELECTION_TIMEOUT_S = 60.0
 _COPY_TIMEOUT_S = 1800.0
+_FIRST_LEARNER_TIMEOUT_S = 15.0
 
 _logger = logging.getLogger(__name__)
 
@@ -50,11 +53,14 @@ async def run_supervisor(runtime: Runtime) -> None:
         await member.check_etcd_version()
         backend = EtcdBackend(member.get_serving_process)
         service = StoreService(backend, runtime)
+        agreement = AgreementChecker(runtime, member, backend)
         handlers: Handlers = {
             **service.handlers,
             messages.GET_MEMBER_STATUS: member.get_status,
             messages.STOP_MEMBER: member.stop_member,
             messages.INSPECT_MEMBER: member.inspect_member,
+            messages.SET_DISK_ASIDE: member.set_disk_aside,
+            messages.COMPUTE_DIGEST: agreement.compute_digest,
             messages.READ_DISK: member.read_disk,
             messages.COPY_DISK: member.copy_disk,
             messages.COMPACT_MEMBER: member.compact_member,
@@ -66,27 +72,36 @@ async def run_supervisor(runtime: Runtime) -> None:
             async with serve_methods(
                 runtime, handlers, check_health=service.check_health, check_caller=member.check_caller
             ):
-                supervisor = _Supervisor(runtime, directory, member, service)
-                await run_concurrently(supervisor.supervise_member(), service.write_heartbeats())
+                supervisor = _Supervisor(runtime, member, service)
+                await run_concurrently(
+                    supervisor.supervise_member(),
+                    service.write_heartbeats(),
+                    agreement.compare_members(),
+                    watch_disk_latency(runtime, member),
+                )
         finally:
             await member.stop_process()
 
 
 class _Supervisor:
-    def __init__(
-        self, runtime: Runtime, directory: MemberDirectory, member: LocalMember, service: StoreService
-    ) -> None:
+    def __init__(self, runtime: Runtime, member: LocalMember, service: StoreService) -> None:
         self._runtime = runtime
-        self._directory = directory
         self._member = member
         self._service = service
-        self._endpoints = runtime.configuration.store.members
-        self._others = [endpoint for endpoint in self._endpoints if endpoint.name != runtime.name]
         self._is_ready = False
         self._serving_run_id: int | None = None
         self._restart_count = 0
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
-        self._last_message = ""
+        self._learner_timeout_s = _FIRST_LEARNER_TIMEOUT_S
+        self._learner_deadline_s: float | None = None
+
+    @property
+    def _endpoints(self) -> Sequence[StoreEndpoint]:
+        return messages.get_member_endpoints(self._runtime)
+
+    @property
+    def _others(self) -> Sequence[StoreEndpoint]:
+        return [endpoint for endpoint in self._endpoints if endpoint.name != self._runtime.name]
 
     async def supervise_member(self) -> None:
         while True:
@@ -111,14 +126,13 @@ class _Supervisor:
 
     async def _record_quorum(self, run_id: int) -> None:
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
-        self._restart_count = 0
+        self._restart_count, self._learner_timeout_s = 0, _FIRST_LEARNER_TIMEOUT_S
         self._log_state("the member serves")
         if run_id != self._serving_run_id:
-            state, backend = self._directory.read_state(), EtcdBackend(self._member.get_serving_process)
-            puts = {COMPLETE_KEY: b""} if state.phase == "new" and not state.awaits_restore else {}
+            backend = EtcdBackend(self._member.get_serving_process)
             await clear_space_alarms(self._member.get_serving_process())
-            # Even without a write, this puts the commit of the member's promotion on two disks.
-            await backend.commit_transactions([Transaction({COMPLETE_KEY: ABSENT_REVISION}, puts)])
+            # This puts the commit of the member's promotion on two disks.
+            await backend.commit_transactions([Transaction({}, {PROBE_KEY.decode(): b""})])
             await self._member.record_voter(run_id)
             self._serving_run_id = run_id
         if not self._is_ready:
@@ -135,40 +149,55 @@ class _Supervisor:
             check_upgrade(own_status.etcd_version, status.etcd_version, f"the member {endpoint.name} has")
         if voter is not None or len(statuses) < len(self._others):
             self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
+        if voter is None:
+            self._learner_deadline_s = None
         if voter is not None:
             learner_ids = {member.member_id for member in statuses[voter].members if member.is_learner}
             if own_status.is_running:
                 if own_status.learner_id is not None:
                     await self._request_promotion(own_status, voter, statuses[voter])
-            elif learner_ids.isdisjoint(status.learner_id for status in statuses.values()):  # etcd allows one learner
+            elif self._can_join(any(status.learner_id in learner_ids for status in statuses.values())):
                 await self._rejoin_as_learner(own_status.run_id, voter, statuses[voter])
         elif absent_names := [endpoint.name for endpoint in self._others if endpoint not in statuses]:
             self._log_state(f"no member has a quorum; waiting for {' and '.join(absent_names)}")
         elif self._runtime.name == self._endpoints[0].name and (
-            not _can_elect_leader({self._endpoints[0]: own_status, **statuses})
-            or time.monotonic() > self._election_deadline_s
+            not _can_elect_leader([own_status, *statuses.values()]) or time.monotonic() > self._election_deadline_s
         ):
             await self._restart_cluster()
 
+    def _can_join(self, has_other_learner: bool) -> bool:
+        """etcd allows one learner, so this member replaces one that is not promoted within a timeout.
+
+        The timeout doubles each time, so that one of two slow learners finishes.
+        """
+        if has_other_learner:
+            self._learner_deadline_s = self._learner_deadline_s or time.monotonic() + self._learner_timeout_s
+            if time.monotonic() < self._learner_deadline_s:
+                return False
+            self._learner_timeout_s *= 2
+        self._learner_deadline_s = None
+        return True
+
     async def _rejoin_as_learner(self, run_id: int, voter: StoreEndpoint, voter_status: MemberStatus) -> None:
+        await self._member.check_disk()
         self._log_state("the member rejoins as a learner")
         await self._member.check_etcd_version()
         check_upgrade(self._member.etcd_version, voter_status.etcd_version, f"the member {voter.name} has")
-        request = messages.AdmitRequest(voter_status.run_id, voter_status.members)
+        request = messages.AdmitRequest(voter_status.run_id, voter_status.members, self._member.peer_url)
         admission = await self._runtime.client.call_method(
             voter, messages.ADMIT_LEARNER, request, timeout_s=_MEMBERSHIP_TIMEOUT_S
         )
         self._member.learner_id = admission.member_id
         try:
-            await self._wait_until_applied(admission.members)
+            await self._wait_until_applied(voter, admission.members)
             await self._member.start_learner(run_id, admission.members)
         except BaseException:
             self._member.learner_id = None
             raise
 
-    async def _wait_until_applied(self, members: tuple[messages.Member, ...]) -> None:
+    async def _wait_until_applied(self, voter: StoreEndpoint, members: tuple[messages.Member, ...]) -> None:
         """A joining etcd takes its identifier from any voter. One that lags would name the removed predecessor."""
-        voters = [endpoint for endpoint in self._others if get_peer_url(endpoint) in list_voter_urls(members)]
+        voters = self._others if len(list_voter_urls(members)) > 1 else [voter]
         deadline_s = time.monotonic() + 2 * _MEMBERSHIP_TIMEOUT_S
         while True:
             statuses = (await collect_statuses(self._runtime, voters)).values()
@@ -204,19 +233,24 @@ class _Supervisor:
             return await call_method(endpoint, messages.INSPECT_MEMBER, request, timeout_s=START_TIMEOUT_S)
 
         reports = dict(zip(stops, await asyncio.gather(*map(inspect_member, self._endpoints)), strict=True))
-        source_name, name = plan_restart(reports)
+        source_name, name, foreign_names = plan_restart(reports)
+        for endpoint in self._endpoints:
+            if endpoint.name in foreign_names:
+                run_id = stops[endpoint.name].run_id
+                await call_method(endpoint, messages.SET_DISK_ASIDE, run_id, timeout_s=_STOP_TIMEOUT_S)
         endpoint = next(endpoint for endpoint in self._endpoints if endpoint.name == name)
         if name != source_name:
-            self._log_state(f"{name} has an older etcd than {source_name}, and restarts from a copy of its disk")
+            self._log_state(f"{name} restarts from a copy of the disk of {source_name}")
             copy_request = messages.CopyRequest(stops[name].run_id, source_name, stops[source_name].run_id)
             await call_method(endpoint, messages.COPY_DISK, copy_request, timeout_s=_COPY_TIMEOUT_S)
-        request = messages.StartRequest(stops[name].run_id, epoch, reports[source_name].position)
+        awaits_restore = any(report.awaits_restore for report in reports.values())
+        request = messages.StartRequest(stops[name].run_id, epoch, reports[source_name].position, awaits_restore)
         await call_method(endpoint, messages.START_MEMBER, request, timeout_s=START_TIMEOUT_S)
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
 
     def _log_state(self, message: str) -> None:
-        if message != self._last_message:
-            self._last_message = message
+        if message != self._member.recovery_state:
+            self._member.recovery_state = message
             _logger.info("%s", message)
 
 
@@ -229,9 +263,9 @@ def _describe_space_problem(status: MemberStatus) -> str:
     )
 
 
-def _can_elect_leader(statuses: Mapping[StoreEndpoint, MemberStatus]) -> bool:
+def _can_elect_leader(statuses: Collection[MemberStatus]) -> bool:
     """Return whether most voters of some member's configuration are running, or may be."""
-    running_urls = {get_peer_url(endpoint) for endpoint, status in statuses.items() if status.is_running}
-    configurations = [list_voter_urls(status.members) for status in statuses.values() if status.members]
+    running_urls = {status.peer_url for status in statuses if status.is_running}
+    configurations = [list_voter_urls(status.members) for status in statuses if status.members]
     has_majority = any(2 * len(running_urls.intersection(urls)) > len(urls) for urls in configurations)
-    return has_majority or sum(status.is_voter for status in statuses.values()) > 1
+    return has_majority or sum(status.is_voter for status in statuses) > 1

@@ -1,0 +1,216 @@
+"""Real etcd members with a foreign, reset, full, slow or diverged disk, and with a new address."""
+
+import asyncio
+import contextlib
+import functools
+import shutil
+import signal
+import subprocess
+
+import psutil
+import pytest
+from aetcd import rpc
+
+from dpsplit.common.errors import UnavailableError
+from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.protocol.identity import Role
+from dpsplit.store.client import find_leader_name
+from dpsplit.store.etcd.directory import MemberDirectory
+from dpsplit.store.etcd.inspection import wait_for_position
+from dpsplit.store.etcd.process import PEER_SOCKET_NAME, EtcdProcess
+from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
+from dpsplit.store.remote_backend import GET_ENTRIES
+from dpsplit.store.server import reset_store
+from dpsplit.transport.rpc_client import retry_unavailable
+from tests.support.deployment import wait_until
+from tests.support.edge_cluster import poll_until
+from tests.support.faulty_members import run_member_with_closed_peer_port, run_member_with_full_disk
+from tests.support.store import open_store
+from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def deployment_options():
+    return {"store_kind": "etcd"}
+
+
+@pytest.fixture
+async def members(deployment):
+    async with manage_members(deployment) as members:
+        yield members
+
+
+@pytest.fixture
+async def store(deployment):
+    async with open_store(deployment) as store:
+        yield store
+
+
+async def kill_members(members):
+    await asyncio.gather(*(member.kill() for member in members))
+
+
+async def write_values(store, values):
+    await retry_unavailable(lambda: store.commit_transaction(Transaction({}, values)))
+
+
+async def read_value(store, key):
+    entry = await retry_unavailable(lambda: store.get_entry(key))
+    return entry and entry.value
+
+
+async def test_disk_from_before_a_restore_is_set_aside(deployment, members, store, tmp_path):
+    for _ in range(2):  # gives the first store a higher epoch than the second
+        await start_members(members)
+        await write_values(store, {"accounts/0": b"before"})
+        await kill_members(members)
+    old_disk = await members[2].copy_disk(tmp_path / "old")
+    for member in members:
+        reset_store(deployment.configuration, member.name)
+    await start_members(members)
+    await write_values(store, {"accounts/0": b"after", COMPLETE_KEY: b""})
+    await kill_members(members)
+    members[2].replace_disk(old_disk)
+    await start_members(members)
+    assert await read_value(store, "accounts/0") == b"after"
+    assert list(members[2].directory.glob("replaced-*/etcd/member/snap/db"))
+
+
+async def test_stale_disk_beside_two_reset_ones_is_an_error(deployment, members, store):
+    await start_members(members)
+    await members[2].kill()
+    await write_values(store, {"accounts/0": b"1"})
+    await kill_members(members)
+    for member in members[:2]:
+        reset_store(deployment.configuration, member.name)
+    for member in members:
+        member.start()
+    await wait_until(lambda: members[0].is_ready() or not members[0].process.is_alive(), timeout_s=120)
+    assert "the store is missing" in members[0].get_events()[-1]
+
+
+async def test_initialized_disk_does_not_complete_a_restore(deployment, members, store, tmp_path):
+    initialized_disk = await members[2].copy_disk(tmp_path / "initialized")
+    for member in members:
+        reset_store(deployment.configuration, member.name)
+    await start_members(members)
+    await members[2].kill()
+    members[2].replace_disk(initialized_disk)
+    await start_members(members[2:])
+    assert await read_value(store, COMPLETE_KEY) is None
+
+
+async def test_database_far_ahead_of_its_log_restarts(members, store, tmp_path):
+    await start_members(members)
+    await kill_members(members)
+    directory = MemberDirectory(members[0].directory)
+    log_path, copy_path = directory.etcd_path / "member" / "wal", tmp_path / "wal"
+    with directory.hold_lock() as lock_descriptor:
+        options = {"force-new-cluster": "true", "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}"}
+        process = EtcdProcess(directory.etcd_path, lock_descriptor, options)
+        await wait_for_position(process)
+        shutil.copytree(log_path, copy_path, ignore=shutil.ignore_patterns("*.tmp"))
+        for index in range(300):
+            await process.send_request(rpc.PutRequest(key=b"accounts/0", value=b"%d" % index))
+        await process.send_request(rpc.HashRequest())  # commits the database
+        await process.stop()
+    shutil.rmtree(log_path)
+    copy_path.rename(log_path)
+    await start_members(members)
+    await members[0].kill()
+    assert await read_value(store, "accounts/0") == b"299"
+
+
+async def test_learner_that_does_not_catch_up_is_replaced(members, store):
+    await start_members(members)
+    await write_values(store, {"accounts/0": b"1"})
+    await members[2].kill()
+    await write_values(store, {"accounts/0": b"2"})
+    await kill_members(members)
+    members[2].run_member = run_member_with_closed_peer_port
+    members[2].start()
+    for member in members[:2]:
+        member.start({"learner_started": signal.SIGKILL})
+    await wait_until(lambda: "learner_started" in members[2].get_events(), timeout_s=120)
+    [waiting] = [member for member in members[:2] if "voter_started" not in member.get_events()]
+    await waiting.kill()
+    waiting.start()
+    await wait_until_ready(members[:2])
+    assert not members[2].is_ready()
+    assert await read_value(store, "accounts/0") == b"2"
+
+
+async def test_two_members_restart_from_the_disk_of_a_third_that_is_full(deployment, members, store):
+    await start_members(members)
+    await members[1].kill()
+    await write_values(store, {"accounts/0": b"1"})
+    await kill_members(members)
+    members[0].replace_disk()
+    members[2].run_member = run_member_with_full_disk
+    members[2].start()
+    await start_members(members[:2])
+    assert await read_value(store, "accounts/0") == b"1"
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((client := deployment.build_runtime(Role.OPERATOR).client).close)
+        with pytest.raises(UnavailableError, match="No space left on device"):
+            await client.call_method(deployment.configuration.store.members[2], GET_ENTRIES, ["accounts/0"])
+
+
+async def test_leader_with_a_slow_disk_hands_over(deployment, members):
+    await start_members(members)
+    find_leader = functools.partial(find_leader_name, deployment.build_runtime(Role.OPERATOR))
+    leader_name = await poll_until(find_leader, bool)
+    [supervisor] = [psutil.Process(member.process.pid) for member in members if member.name == leader_name]
+    command = ["strace", "-fqq", "-o/dev/null", "-etrace=fsync,fdatasync", "-einject=fsync,fdatasync:delay_enter=300ms"]
+    with subprocess.Popen([*command, *(f"-p{item.pid}" for item in (supervisor, *supervisor.children()))]) as tracer:  # noqa: ASYNC220
+        try:
+            assert await poll_until(find_leader, lambda name: name not in (None, leader_name))
+        finally:
+            tracer.kill()
+
+
+async def test_members_that_disagree_close_the_store(deployment, members, store):
+    value, damaged_value = b"spend of 9000000", b"spend of 1000000"
+    await start_members(members)
+    await write_values(store, {"accounts/0": value + bytes(2**16)})
+    path = members[1].directory / "etcd/member/snap/db"
+
+    async def damage_value_and_read_evidence():
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            content, offset = file.read(), 0
+            while not list(members[1].directory.glob("replaced-*")) and (offset := content.find(value, offset + 1)) > 0:
+                file.seek(offset)
+                file.write(damaged_value)
+        return await read_value(store, ROLLBACK_KEY)
+
+    await asyncio.sleep(5)  # two comparisons of equal members
+    assert await read_value(store, ROLLBACK_KEY) is None
+    assert b"disagrees with" in await poll_until(damage_value_and_read_evidence, bool)
+    await wait_until(lambda: list(members[1].directory.glob("replaced-*/etcd")))
+    await wait_until(path.exists, timeout_s=120)
+    await wait_until(lambda: MemberDirectory(members[1].directory).read_state().phase == "voter", timeout_s=120)
+    client, endpoint = deployment.build_runtime(Role.OPERATOR).client, deployment.configuration.store.members[1]
+    [entry] = await retry_unavailable(lambda: client.call_method(endpoint, GET_ENTRIES, ["accounts/0"]))
+    await client.close()
+    assert entry.value.startswith(value)
+
+
+async def test_member_rejoins_at_a_new_peer_port_while_the_others_run(deployment, members, store):
+    await start_members(members)
+    async with CounterLoad(store) as load:
+        await load.wait_for_progress()
+        await members[2].kill()
+        *others, moved = (settings := deployment.configuration.store).members
+        moved = moved.model_copy(update={"peer_port": next(generate_free_ports())})
+        settings = settings.model_copy(update={"members": (*others, moved)})
+        members[2]._configuration = deployment.configuration.model_copy(update={"store": settings})
+        await start_members(members[2:])
+        [etcd_process] = psutil.Process(members[0].process.pid).children()
+        join_count = members[0].get_events().count("learner_started")
+        etcd_process.kill()  # its supervisor still has the earlier configuration
+        await wait_until(lambda: members[0].get_events().count("learner_started") > join_count, timeout_s=120)
+        await wait_until(lambda: MemberDirectory(members[0].directory).read_state().phase == "voter", timeout_s=120)
+        await members[1].kill()
+        await load.wait_for_progress()

@@ -1,0 +1,54 @@
+"""The choice of the disk from which a cluster restarts."""
+
+import pytest
+from msgspec.structs import replace
+
+from dpsplit.common.errors import InvalidInputError, UnavailableError
+from dpsplit.store.etcd.messages import DiskReport, Lineage, Position
+from dpsplit.store.etcd.restart_plan import RestartPlan, plan_restart
+
+ORIGINAL = DiskReport("voter", Position(9, 900), lineage=Lineage(1, True, True, 0))
+RESTORED = DiskReport("voter", Position(1, 50), lineage=Lineage(2, True, True, 70))
+RESTORING = DiskReport("voter", Position(1, 3), lineage=Lineage(3, False, False, 0))
+UNUSED = DiskReport("voter", Position(1, 3), lineage=Lineage(4, True, False, 0))
+INITIALIZED, RESET, LOST = DiskReport("new", None), DiskReport("new", None, awaits_restore=True), DiskReport(None, None)
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected"),
+    [
+        ([ORIGINAL, RESTORED, RESTORED], RestartPlan("b", "b", ("a",))),
+        ([RESTORING, RESTORING, RESTORED], RestartPlan("a", "a", ("c",))),
+        ([RESET, RESTORING, RESET], RestartPlan("b", "b")),
+        ([INITIALIZED, UNUSED, INITIALIZED], RestartPlan("b", "b")),
+        ([RESET, ORIGINAL, ORIGINAL], RestartPlan("b", "b")),
+        ([replace(ORIGINAL, is_writable=False), ORIGINAL, ORIGINAL], RestartPlan("b", "b")),
+        ([replace(ORIGINAL, is_writable=False, position=Position(9, 901)), ORIGINAL, LOST], RestartPlan("a", "b")),
+    ],
+)
+def test_current_disk_restarts_the_cluster(reports, expected):
+    assert plan_restart(dict(zip("abc", reports, strict=True))) == expected
+
+
+@pytest.mark.parametrize(
+    ("reports", "message"),
+    [
+        ([RESET, RESET, ORIGINAL], "the store is missing"),
+        ([RESET, RESET, UNUSED], "the store is missing"),
+        ([RESET, LOST, ORIGINAL], "the store is missing"),
+        ([INITIALIZED, INITIALIZED, ORIGINAL], "the store is missing"),
+        ([ORIGINAL, RESTORED, LOST], "different stores"),
+        ([ORIGINAL, RESTORING, RESET], "different stores"),
+        ([ORIGINAL, RESTORING, RESTORED], "different stores"),
+        ([ORIGINAL, ORIGINAL, RESTORED], "c was restored at model version 70"),
+    ],
+)
+def test_disk_that_may_lack_a_write_restarts_no_cluster(reports, message):
+    with pytest.raises(InvalidInputError, match=message):
+        plan_restart(dict(zip("abc", reports, strict=True)))
+
+
+def test_epoch_needs_two_writable_disks():
+    full = replace(ORIGINAL, is_writable=False)
+    with pytest.raises(UnavailableError, match="b, c are not writable"):
+        plan_restart({"a": ORIGINAL, "b": full, "c": full})
