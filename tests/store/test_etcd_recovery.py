@@ -22,6 +22,8 @@ from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
 from dpsplit.store.remote_backend import GET_ENTRIES
 from dpsplit.store.server import reset_store
 from dpsplit.transport.rpc_client import retry_unavailable
+from tests.store.test_etcd_maintenance import write_configuration
+from tests.support.command import run_command_async
 from tests.support.deployment import wait_until
 from tests.support.edge_cluster import poll_until
 from tests.support.faulty_members import run_member_with_closed_peer_port, run_member_with_full_disk
@@ -214,3 +216,13 @@ async def test_member_rejoins_at_a_new_peer_port_while_the_others_run(deployment
         await wait_until(lambda: MemberDirectory(members[0].directory).read_state().phase == "voter", timeout_s=120)
         await members[1].kill()
         await load.wait_for_progress()
+
+
+async def test_compaction_continues_after_a_member_that_is_down(deployment, members, store):
+    write_configuration(deployment)
+    await start_members(members)
+    await members[0].kill()
+    await write_values(store, {"accounts/0": b"1"})
+    output = await run_command_async(deployment.directory, "store", "compact", expected_status=1)
+    assert f"{members[2].name} uses" in output
+    assert f"{members[0].name} was not compacted" in output

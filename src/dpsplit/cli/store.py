@@ -7,7 +7,7 @@ import typer
 from dpsplit.cli.adapter import CommandGroup
 from dpsplit.cli.confirmation import YesOption, confirm_changes
 from dpsplit.cli.operator import ConfigurationGroup, OperatorRuntime, run_calls
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.errors import InvalidInputError, UnavailableError
 
 app = CommandGroup("Maintain an etcd store.")
 
@@ -21,11 +21,18 @@ def compact_members(runtime: OperatorRuntime) -> None:
     from dpsplit.store.etcd.space import COMPACTION_TIMEOUT_S
 
     async def compact_each_member() -> None:
+        failures = []
         for member in runtime.fleet.get_endpoints(Role.STORE):
-            used_bytes = await runtime.client.call_method(
-                member, COMPACT_MEMBER, Empty(), timeout_s=2 * COMPACTION_TIMEOUT_S
-            )
-            print(f"{member.name} uses {used_bytes / 2**20:,.0f} MiB", flush=True)
+            try:
+                used_bytes = await runtime.client.call_method(
+                    member, COMPACT_MEMBER, Empty(), timeout_s=2 * COMPACTION_TIMEOUT_S
+                )
+            except UnavailableError as error:
+                failures.append(f"{member.name} was not compacted: {error}")
+            else:
+                print(f"{member.name} uses {used_bytes / 2**20:,.0f} MiB", flush=True)
+        if failures:
+            raise UnavailableError("; ".join(failures))
 
     _require_etcd(runtime.configuration)
     run_calls(runtime, compact_each_member())
