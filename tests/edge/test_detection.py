@@ -133,10 +133,20 @@ def test_each_device_gets_the_replies_of_its_own_history(worker, without_time_li
 
 def test_retry_is_answered_and_leaves_the_history_unchanged(worker, without_time_limits):
     client = worker.add_client()
-    replies = [worker.exchange_message(client, sequence) for sequence in (1, 2, 3, 4, 5, 6, 6, 2, 7)]
+    replies = [worker.exchange_message(client, sequence) for sequence in (1, 2, 3, 4, 5, 6, 6, 5, 7)]
     assert {header.status for header, _ in replies} == {Status.OK}
-    assert replies[5][1] == replies[6][1] == replies[7][1] != b""
+    assert b"" != replies[5][1] == replies[6][1] != replies[7][1] == replies[4][1]
     assert replies[-1][1] == compute_expected_replies(range(1, 8))[-1]
+
+
+def test_late_release_never_gets_the_reply_of_a_later_one(worker, without_time_limits):
+    client = worker.add_client()
+    *_, newest, reordered, expired = (worker.exchange_message(client, number) for number in (*range(1, 8), 9, 8, 2))
+    assert newest[1] != b""
+    assert [(header.status, body) for header, body in (reordered, expired)] == [
+        (Status.OK, b""),
+        (Status.DEADLINE, b""),
+    ]
 
 
 def test_reused_session_identifier_gets_neither_the_stored_reply_nor_the_history(worker, without_time_limits):

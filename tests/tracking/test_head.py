@@ -4,11 +4,14 @@ import msgspec
 import numpy as np
 import pytest
 
+from dpsplit.detector.boxes import fuse_reply
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.replies import decode_reply
 from dpsplit.detector.view import CameraView
+from dpsplit.device.frames import DetectionResult
+from dpsplit.device.results import ResultFormat
 from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.emission import Observation
 from dpsplit.privacy.levels import LEVEL_COSTS
@@ -281,3 +284,14 @@ def test_skipped_frames_keep_the_tracks_and_start_fewer_on_decoys(step):
         assert len(list_confirmed_ids(TrackedFrames.join(parts))) == len(WALKERS)
         slot_counts.append(slot_count)
     assert slot_counts[0] < 0.7 * slot_counts[1]
+
+
+@pytest.mark.parametrize("first_track_id", [2**16 - 1, 69_000, 2**47])
+def test_result_has_the_whole_identifier_of_each_track(payloads, first_track_id):
+    (head := Head(1)).reset_session(0, fps=15, letterbox=FULL_PICTURE, first_track_id=first_track_id)
+    replies, sizes, tracked = send_releases(head, payloads, np.arange(100))
+    reply = replies[75, : sizes[75]].tobytes()
+    boxes = fuse_reply(decode_reply(reply).boxes, reply)
+    result = DetectionResult(75, 5, "offloaded", None, 1, b"", 0, boxes, 75, reply, class_names=SPEC.class_names)
+    track_ids = {box.track_id for box in ResultFormat("camera", FULL_PICTURE, 0).convert_result(result, 5).boxes}
+    assert set() < list_confirmed_ids(tracked) <= track_ids

@@ -6,7 +6,7 @@ import numpy as np
 
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Boxes
 from dpsplit.detector.overlap import compute_iou
-from dpsplit.detector.replies import decode_reply
+from dpsplit.detector.replies import TRACK_ID_MODULUS, decode_reply
 
 MIN_SCORE = 0.03
 MAX_OVERLAP = 0.45
@@ -68,5 +68,5 @@ def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
         if affinities[box_index, track_index] <= 0:
             break
         affinities[box_index] = affinities[:, track_index] = 0
-        boxes[box_index, 6] = track_ids[track_index]
+        boxes[box_index, 6] = track_ids[track_index] % TRACK_ID_MODULUS  # float32 cannot hold a whole one
     return boxes

@@ -1,7 +1,8 @@
 """The edge's reply: one byte with the activity in view, then one record per tracked box.
 
-Every byte string is a valid reply. Absent trailing bytes are zeros, and a record of score zero is padding, so the reply
-for an empty street has no bytes. A reply derives from releases alone.
+Every byte string is a valid reply. Absent trailing bytes are zeros, so the reply for an empty street has no bytes.
+A record of score zero is no box: its other seven bytes are the high bits of the following records' track identifiers,
+little-endian. A reply derives from releases alone.
 """
 
 import math
@@ -25,15 +26,21 @@ class Reply(NamedTuple):
     """`boxes` are rows of (x0, y0, x1, y1, score, class index). A class index may exceed the model's."""
 
     boxes: Boxes
-    track_ids: NDArray[np.int64]  # one per box, modulo TRACK_ID_MODULUS
+    track_ids: NDArray[np.int64]  # one per box
     activity: float  # the highest score of a track that does not stand still
 
 
 def decode_reply(reply: bytes) -> Reply:
     content = reply[1:MAX_REPLY_SIZE_BYTES]
     records = np.frombuffer(content + bytes(-len(content) % RECORD_SIZE_BYTES), RECORD_DTYPE)
-    records = records[records["fields"][:, 0] > 0]
-    return Reply(decode_fields(records["fields"]), records["track_id"].astype(np.int64), get_activity(reply))
+    id_prefix, track_ids = 0, []
+    for word in records.view("<u8").tolist():
+        if word & 255:
+            track_ids.append((id_prefix * TRACK_ID_MODULUS + (word >> 48)) % 2**63)
+        else:
+            id_prefix = word >> 8
+    fields = records["fields"]
+    return Reply(decode_fields(fields[fields[:, 0] > 0]), np.array(track_ids, np.int64), get_activity(reply))
 
 
 def decode_fields(codes: NDArray[np.uint8]) -> Boxes:

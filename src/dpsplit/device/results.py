@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 
 from dpsplit.detector.boxes import NO_TRACK
 from dpsplit.detector.frames import Boxes, Letterbox
+from dpsplit.detector.replies import TRACK_ID_MODULUS, decode_reply
 from dpsplit.device.frames import DetectionResult, Reason
 
 
@@ -50,17 +51,21 @@ class ResultFormat:
             reason=result.reason,
             model_version=result.model_version,
             latency_ms=round(result.latency_ms, 2),
-            boxes=self.convert_boxes(result.boxes, result.class_names),
+            boxes=self.convert_boxes(result.boxes, result.class_names, result.reply),
         )
 
-    def convert_boxes(self, boxes: Boxes, class_names: Sequence[str]) -> tuple[Box, ...]:
-        """Convert rows of (x0, y0, x1, y1, score, class index, track identifier), except those outside the image."""
+    def convert_boxes(self, boxes: Boxes, class_names: Sequence[str], reply: bytes | None = None) -> tuple[Box, ...]:
+        """Convert rows of (x0, y0, x1, y1, score, class index, track identifier), except those outside the image.
+
+        A row has the low bits of its identifier, and `reply` the whole one.
+        """
+        track_ids = {each % TRACK_ID_MODULUS: each for each in decode_reply(reply).track_ids.tolist()} if reply else {}
         return tuple(
             Box(
                 class_names[int(class_index)],
                 round(score, 3),
                 *corners,
-                None if track_id == NO_TRACK else int(track_id),
+                None if track_id == NO_TRACK else track_ids.get(track_id, int(track_id)),
             )
             for *input_corners, score, class_index, track_id in boxes.tolist()
             if score >= self.min_score

@@ -195,7 +195,7 @@ class DetectionService:
     def _run_chunk(
         self, requests: Requests, chunk: NDArray[np.intp], statuses: NDArray[np.int64], model_indexes: NDArray[np.int64]
     ) -> None:
-        """A retried or reordered release gets its session's latest reply, so that no release is evidence twice."""
+        """No release is evidence twice: a retry gets its stored reply, and a reordered release an empty one."""
         models, headers = self._models.records, requests.headers
         spec = self._models.specs[models["spec_index"][model_indexes[chunk[0]]]]
         arrivals = admission.record_releases(
@@ -219,8 +219,15 @@ class DetectionService:
             self.load.record_chunk(len(newest))
         if len(newest) < len(chunk):
             older = chunk[arrivals != admission.NEWEST]
-            self._send_replies(requests, older, statuses, *self._feed.get_latest_replies(requests.session_ids[older]))
-            self._feed.add_reordered_releases(gather_releases(chunk[arrivals == admission.REORDERED]))
+            reordered = gather_releases(chunk[arrivals == admission.REORDERED])
+            self._feed.replies.add_empty_replies(reordered.session_ids, reordered.sequences)
+            replies, reply_sizes, is_stored = self._feed.replies.find_replies(
+                requests.session_ids[older], headers["sequence"][older].astype(np.int64)
+            )
+            is_repeated = arrivals[arrivals != admission.NEWEST] == admission.REPEATED
+            statuses[older[is_repeated & ~is_stored]] = Status.DEADLINE
+            self._send_replies(requests, older, statuses, replies, reply_sizes)
+            self._feed.add_reordered_releases(reordered)
 
     def _send_replies(
         self,

@@ -151,7 +151,7 @@ def _write_record(record: Array, track: Record, box: Vector, score: float, setti
 @compile_inline
 def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings: Record) -> int:
     """Enter the current frame into the tracks' histories, write its reply, and return the reply's size in bytes."""
-    session, size_bytes = camera.sessions[0], 1
+    session, size_bytes, id_prefix = camera.sessions[0], 1, 0
     activity = still_count = visible_count = 0.0
     for slot in iterate_bits(live_bits):
         track, entry = camera.tracks[slot], camera.histories[slot, session.frame_count % session.history_length]
@@ -168,7 +168,12 @@ def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings:
         visible_count += track.visibility[2] + track.visibility[3]
         track.ambiguity = status.compute_ambiguity(session, track)
         box = smoothing.compute_box(mean, size, session.picture)
-        if score > MIN_REPLY_SCORE and size_bytes < len(reply) and _has_area(box):
+        prefix_bytes = replies.RECORD_SIZE_BYTES * (track.track_id // replies.TRACK_ID_MODULUS != id_prefix)
+        if score > MIN_REPLY_SCORE and size_bytes + prefix_bytes < len(reply) and _has_area(box):
+            id_prefix = track.track_id // replies.TRACK_ID_MODULUS
+            for index in range(prefix_bytes):
+                reply[size_bytes + index] = (id_prefix << 8 >> 8 * index) & 255
+            size_bytes += prefix_bytes
             _write_record(reply[size_bytes:], track, box, score, settings)
             size_bytes += replies.RECORD_SIZE_BYTES
     status.update_track_counts(session, visible_count, still_count)

@@ -8,9 +8,9 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.replies import MAX_REPLY_SIZE_BYTES
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.edge.reporting.exchange import Crossing, FeedCommand, FeedOutput, LatestFrame, LayoutUpdate, Releases
+from dpsplit.edge.reporting.recent_replies import RecentReplies
 from dpsplit.edge.reporting.stream_table import Stream, StreamTable
 from dpsplit.edge.reporting.watched_cameras import WatchedCameras
 from dpsplit.edge.sessions import MAX_SESSION_COUNT
@@ -47,8 +47,7 @@ class WorkerFeed:
         # The classes of a session's tracks, as a value of `_class_set_numbers`, or 0 before its first release.
         self._track_class_sets = np.zeros(session_count, np.int64)
         self._first_sequences, self._first_counted_sequences = np.zeros((2, session_count), np.int64)
-        self._replies = np.zeros((session_count, MAX_REPLY_SIZE_BYTES), np.uint8)
-        self._reply_sizes = np.zeros(session_count, np.int64)
+        self.replies = RecentReplies(session_count)
         self._has_new_reply, self._has_waiting_frames = np.zeros((2, session_count), np.bool_)
         self._new_device_ids: set[str] = set()
         self._crossings: list[Crossing] = []
@@ -56,7 +55,8 @@ class WorkerFeed:
 
     def open_session(self, session_id: int, device_id: str, incarnation: int, camera: CameraDescription) -> None:
         self._streams[session_id] = Stream(device_id, incarnation, camera)
-        self._track_class_sets[session_id] = self._reply_sizes[session_id] = 0
+        self._track_class_sets[session_id] = 0
+        self.replies.clear_session(session_id)
         self._first_sequences[session_id] = self._first_counted_sequences[session_id] = _NO_SEQUENCE
 
     def start_stream(self, session_id: int, epoch: int) -> None:
@@ -86,15 +86,12 @@ class WorkerFeed:
         replies, sizes, tracked = self._head.process_releases(
             session_ids, releases.sequences, releases.timestamps_ms, releases.costs, releases.payloads, spec=spec
         )
-        self._replies[session_ids], self._reply_sizes[session_ids] = replies, sizes
+        self.replies.add_replies(session_ids, releases.sequences, replies, sizes)
         self._has_new_reply[session_ids] = self._has_waiting_frames[session_ids] = True
         self._table.add_releases(releases)
         self._watched.add_releases(releases, spec, replies, sizes)
         self._add_frames(tracked, is_current=True)
         return replies, sizes
-
-    def get_latest_replies(self, session_ids: NDArray[np.intp]) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
-        return self._replies[session_ids], self._reply_sizes[session_ids]
 
     def add_reordered_releases(self, releases: Releases) -> None:
         """Add releases that arrived after a later one of their session. They advance no track."""
@@ -218,7 +215,7 @@ class WorkerFeed:
                 sequence,
                 timestamp_ms,
                 version,
-                self._replies[session_id, : self._reply_sizes[session_id]].tobytes(),
+                self.replies.get_latest_reply(session_id),
                 tracked_sequence,
                 self._table.latest_tracks[session_id, :track_count].tobytes(),
             )
