@@ -21,6 +21,9 @@ INDEX_FILE_NAME = "graphs.json"
 NETWORK_FILE_NAME, GRADIENT_FILE_NAME = "network.onnx", "gradient.onnx"
 _FORMAT_VERSION = 3
 
+# `ORT_DISABLE_TELEMETRY` has no effect in a program that has initialised ONNX Runtime before it imports dpsplit.
+onnxruntime.disable_telemetry_events()
+
 
 def create_session(
     path: Path, *, constants: Mapping[str, NDArray[np.float32]] | None = None, has_arena: bool = True
