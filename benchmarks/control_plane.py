@@ -107,7 +107,9 @@ class Device:
             if is_first_grant and age_s:  # spreads the renewals of a fleet that has run for long
                 budget.spend_cost(int(random.uniform(0, RENEWAL_INTERVAL_S) * FPS) * self.limits.cap)
 
-        link = account_link.AccountLink(self.runtime, CAMERA, budget, handle_input=handle_input)
+        link = account_link.AccountLink(
+            self.runtime, CAMERA, budget, handle_input=handle_input, on_stricter_settings=lambda privacy: None
+        )
         if self.link:
             link._stored_grant, link._stored_incarnation = self.link._stored_grant, self.budget.incarnation
         self.next_run = budget, link

@@ -101,8 +101,9 @@ async def test_largest_request_fits_into_one_datagram(deployment, device_run):
     response = await DeviceRun(deployment.build_runtime(Role.DEVICE, name)).open_incarnation(
         digest,
         **dict.fromkeys(["file_id", "rgb_source_id", "board_id", "hardware_id"], digest),
-        settings=CameraSettings("accurate", count, count, 29.97, "v" * 64),
+        settings=CameraSettings("balanced", count, count, 29.97, "v" * 64),
         certificate_expires_at_s=2**35,
+        follows_profile=True,
         stored_grant=stored_grant,
         stored_version=stored_version,
     )

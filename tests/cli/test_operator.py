@@ -134,8 +134,7 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
 
 async def test_raise_and_replacement_change_nothing_until_their_previews_are_confirmed(operator_directory):
     output = await run_command_async(operator_directory, "enroll", "local", "school", "--profile", "strict", "--fps", 5)
-    assert "profile balanced: a release has at most epsilon 32" in output  # the device obeys its configuration
-    assert 'only sizes a budget; for epsilon 8, set privacy.profile = "strict"' in output
+    assert "profile strict: a release has at most epsilon 8" in output
     arguments = ("budget", "raise", "--all", "--lifetime-years", 10, "--reason", "extended")
     before = (await run_command_async(operator_directory, "budget", "show", "--json"))["devices"][0]
     preview = await run_command_async(operator_directory, *arguments, expected_status=2)

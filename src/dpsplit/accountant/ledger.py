@@ -4,6 +4,7 @@ No transition lowers a spend, a budget, an incarnation or a frame limit, and non
 Every transition is idempotent, so a caller that does not know whether a commit took effect can repeat it.
 """
 
+import math
 from collections.abc import Mapping
 
 from msgspec import Struct
@@ -16,6 +17,7 @@ from dpsplit.common.errors import (
     InvalidInputError,
     PermissionDeniedError,
 )
+from dpsplit.privacy.profiles import PROFILE_EPSILONS
 from dpsplit.protocol.account_messages import CameraSettings, FrozenLedger
 from dpsplit.protocol.budget_messages import (
     MAX_SOURCE_COUNT,
@@ -141,6 +143,14 @@ def is_leased(account: Account, request: OpenIncarnationRequest) -> bool:
     return account.board_id not in (None, request.board_id) and not is_same_hardware
 
 
+def find_required_profile(account: Account, request: OpenIncarnationRequest) -> str | None:
+    """Return the enrolled profile, if the request's is weaker. A device of release 0.3 cannot change its own."""
+    if not (request.follows_profile and request.settings and account.usage):
+        return None
+    enrolled_epsilon = PROFILE_EPSILONS.get(account.usage.profile, math.inf)
+    return account.usage.profile if enrolled_epsilon < PROFILE_EPSILONS.get(request.settings.profile, 0) else None
+
+
 def open_incarnation(
     account: Account, request: OpenIncarnationRequest, *, is_lease_expired: bool = False, restore_version: int = 0
 ) -> Account:
@@ -149,6 +159,8 @@ def open_incarnation(
     The result holds the open run's nonce.
     """
     if request.nonce == account.nonce or request.expected_incarnation != account.incarnation:
+        return account
+    if find_required_profile(account, request):
         return account
     if is_leased(account, request):
         if not is_lease_expired:

@@ -120,6 +120,7 @@ class _Accountant:
             latest_version=serving_version,
             frame_limit=max(account.frame_limits.get(key or b"", 0) for key in source_ids),
             is_leased=ledger.is_leased(account, request) and not is_lease_expired,
+            required_profile=ledger.find_required_profile(account, request),
         )
 
     async def close_incarnation(

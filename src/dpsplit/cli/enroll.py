@@ -160,11 +160,12 @@ def _print_cap(runtime: OperatorRuntime, plans: "list[BudgetPlan]") -> None:
     from dpsplit.privacy.profiles import PROFILE_EPSILONS
 
     name = runtime.configuration.privacy.profile
-    if plans:
-        print_note(f"profile {name}: a release has at most epsilon {PROFILE_EPSILONS[name]}, faces included")
-    for other_name in sorted({plan.usage.profile for plan in plans if plan.usage} - {name}):
-        step = f'set privacy.profile = "{other_name}" in the device\'s dpsplit.toml'
-        print_note(f"profile {other_name} only sizes a budget; for epsilon {PROFILE_EPSILONS[other_name]}, {step}")
+    for enrolled_name in sorted({plan.usage.profile if plan.usage else name for plan in plans}):
+        epsilon = PROFILE_EPSILONS[enrolled_name]
+        print_note(f"profile {enrolled_name}: a release has at most epsilon {epsilon}, faces included")
+        if epsilon > PROFILE_EPSILONS[name]:
+            step = f'set privacy.profile = "{enrolled_name}" in the device\'s dpsplit.toml'
+            print_note(f"no enrolment raises a device's cap; for epsilon {epsilon}, {step}")
 
 
 @app.command("install")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import secrets
 import time
@@ -15,11 +16,13 @@ from msgspec.structs import replace
 from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
 from dpsplit.common.files import read_small_file, write_file_atomically
 from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.configuration.privacy import PrivacySettings
 from dpsplit.device import transitions
 from dpsplit.device.board import HardwareLock, get_suspended_s
 from dpsplit.device.budget import Budget, compute_grant_s
 from dpsplit.device.frames import Camera
 from dpsplit.device.problem_log import ProblemLog
+from dpsplit.privacy.profiles import PROFILE_EPSILONS
 from dpsplit.protocol import budget_messages
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
@@ -34,6 +37,7 @@ _FRAME_LIMIT_FILE_NAME = "frame-limit-1-{}.txt"
 _MAX_RETRY_DELAY_S = 30.0
 _LEASE_RETRY_DELAY_S = 5.0
 _CLOSE_TIMEOUT_S = 1.0
+_WRITE_TIMEOUT_S = 3.0
 _MAX_RENEWAL_ADVANCE_FRACTION = 0.25
 _MAX_RENEWAL_INTERVAL_S, _RENEWAL_LEASE_FRACTION = 300.0, 0.4
 _SUSPENSION_POLL_INTERVAL_S = 5.0
@@ -60,9 +64,12 @@ class AccountLink:
         budget: Budget,
         *,
         handle_input: Callable[[transitions.Input], None],
+        on_stricter_settings: Callable[[PrivacySettings], None],
     ) -> None:
         self._runtime = runtime
-        self._settings = camera.build_settings(runtime.configuration.privacy)
+        self._camera, self._privacy = camera, runtime.configuration.privacy
+        self._on_stricter_settings = on_stricter_settings
+        self._write_task: asyncio.Task[None] | None = None
         self._budget = budget
         budget.renewal_advance = _MAX_RENEWAL_ADVANCE_FRACTION * zlib.crc32(runtime.name.encode()) / 2**32
         budget.get_suspended_s = get_suspended_s
@@ -112,7 +119,8 @@ class AccountLink:
             source_id=self._source_id,
             is_reopening=self._incarnation > 0,
             file_id=self._file_id,
-            settings=self._settings,
+            settings=self._camera.build_settings(self._privacy),
+            follows_profile=True,
             certificate_expires_at_s=credentials.expires_at_s,
             board_id=credentials.compute_board_id(),
             hardware_id=self._hardware_lock.hardware_id,
@@ -127,6 +135,14 @@ class AccountLink:
                 first_frame_index = max(response.frame_limit, self._frame_limit)
                 self._handle_input(transitions.IncarnationOpened(response.incarnation, first_frame_index))
                 return response.latest_version
+            if (
+                PROFILE_EPSILONS.get(response.required_profile or "", math.inf)
+                < PROFILE_EPSILONS[self._privacy.profile]
+            ):
+                _logger.info("using the profile %s, with which this device is enrolled", response.required_profile)
+                self._privacy = self._privacy.model_copy(update={"profile": response.required_profile})
+                self._on_stricter_settings(self._privacy)
+                request = replace(request, settings=self._camera.build_settings(self._privacy))
             if response.is_leased:
                 self._problems.log_problem("another board uses this device's key; results are local until it stops")
                 await asyncio.sleep(_LEASE_RETRY_DELAY_S * random.uniform(0.5, 1))
@@ -198,19 +214,32 @@ class AccountLink:
         self._runtime.fleet.report_number(grant.statement_number)
         if response.grant != self._stored_grant:
             self._stored_grant = response.grant
-            try:
-                await asyncio.to_thread(write_file_atomically, self._grant_path, encode_message(response.grant))
-            except OSError as error:
-                self._problems.log_problem(f"the grant is not saved, and offloading continues: {error}")
+            content = encode_message(response.grant)
+            await self._save_state("grant", lambda: write_file_atomically(self._grant_path, content))
 
     async def _save_frame_limit(self, frame_limit: int) -> None:
-        is_new_source, self._frame_limit = not self._frame_limit, frame_limit
-        try:
+        def write_limit() -> None:
             if is_new_source:
-                await asyncio.to_thread(delete_oldest_frame_limits, self._runtime.data_directory)
-            await asyncio.to_thread(write_file_atomically, self._frame_limit_path, b"%d" % frame_limit)
-        except OSError as error:
-            self._problems.log_problem(f"the frame limit is not saved, and offloading continues: {error}")
+                delete_oldest_frame_limits(self._runtime.data_directory)
+            write_file_atomically(self._frame_limit_path, b"%d" % frame_limit)
+
+        is_new_source, self._frame_limit = not self._frame_limit, frame_limit
+        await self._save_state("frame limit", write_limit)
+
+    async def _save_state(self, name: str, write_file: Callable[[], None]) -> None:
+        """No guarantee depends on this disk, so a renewal does not wait for a write that fails or stalls."""
+
+        async def run_write() -> None:
+            try:
+                await asyncio.to_thread(write_file)
+            except OSError as error:
+                self._problems.log_problem(f"the {name} is not saved, and offloading continues: {error}")
+
+        if self._write_task is None or self._write_task.done():
+            self._write_task = asyncio.create_task(run_write())
+            await asyncio.wait([self._write_task], timeout=_WRITE_TIMEOUT_S)
+        if not self._write_task.done():
+            self._problems.log_problem(f"the {name} is not saved, and offloading continues: the disk has stalled")
 
     async def _call_accountants(
         self,

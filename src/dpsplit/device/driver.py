@@ -12,6 +12,7 @@ from typing import Any, Protocol
 from dpsplit.common.errors import ConflictError, DpsplitError, FencedError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
+from dpsplit.configuration.privacy import PrivacySettings
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages, transitions
 from dpsplit.device.account_link import AccountLink
@@ -74,6 +75,7 @@ class Driver:
         call_at: CallAt | None = None,
     ) -> None:
         self._runtime = runtime
+        self._camera = camera
         self._send_message = send_message
         self._read_messages = read_messages
         self._model_check: link_messages.ModelChecked | None = None
@@ -98,7 +100,13 @@ class Driver:
             handle_input=self.handle_input,
             on_session=lambda: self.trainer.observe_edge_change(),
         )
-        self._account = AccountLink(runtime, camera, self.machine.budget, handle_input=self.handle_input)
+        self._account = AccountLink(
+            runtime,
+            camera,
+            self.machine.budget,
+            handle_input=self.handle_input,
+            on_stricter_settings=self._apply_settings,
+        )
         self._models = ModelUpdater(
             runtime,
             held,
@@ -199,6 +207,10 @@ class Driver:
                 self._model_check = message
             case link_messages.UpdateComputed():
                 self._update = message
+
+    def _apply_settings(self, privacy: PrivacySettings) -> None:
+        self.machine.lower_limits(compute_limits(privacy.build_profile(), fps=self._camera.view.fps))
+        self._link.camera = self._camera.build_description(privacy)
 
     async def _load_model(self, model: Model) -> None:
         """Use `model` for exactly the ticks that follow the return. Raise InvalidInputError if it cannot run."""

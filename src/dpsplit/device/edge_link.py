@@ -78,7 +78,7 @@ class EdgeLink:
         self._runtime = runtime
         self._accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
         self._configured_home_edge = home_edge
-        self._camera = camera
+        self.camera = camera
         self._budget = budget
         self._handle_input = handle_input
         self._on_session = on_session
@@ -316,7 +316,7 @@ class EdgeLink:
         request = messages.OpenSessionRequest(
             grant=self._budget.grant,
             home_edge=self._home_edge.name,
-            camera=self._camera,
+            camera=self.camera,
             minimum_version=self._minimum_version,
             is_optional=is_optional,
             protocol_version=datagrams.PROTOCOL_VERSION,

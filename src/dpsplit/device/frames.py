@@ -69,6 +69,7 @@ class Reason(enum.StrEnum):
     BUDGET_EXHAUSTED = "budget_exhausted"
     BUDGET_CLOSED = "budget_closed"
     BUDGET_UNAVAILABLE = "budget_unavailable"
+    RATE_LIMITED = "rate_limited"
     EDGE_UNREACHABLE = "edge_unreachable"
     EDGE_OVERLOADED = "edge_overloaded"
     OFFLOADING_STOPPED = "offloading_stopped"

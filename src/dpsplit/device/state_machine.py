@@ -126,6 +126,10 @@ class DeviceStateMachine:
                 if self.budget.needs_frame_limit:
                     self._actions.append(transitions.ReserveBudget())
 
+    def lower_limits(self, limits: SpendingLimits) -> None:
+        """Call this while no incarnation is open."""
+        self.budget.limits, self._bucket, self._controller = limits, TokenBucket(limits), NoiseController(limits)
+
     def find_local_reason(self, frame_index: int) -> Reason | None:
         """Return what prevents the frame's release at present, apart from the rate limits."""
         budget, reserved_indexes = self.budget, self.budget.reserved_indexes
@@ -219,7 +223,7 @@ class DeviceStateMachine:
         if self.reports_controller_calls:
             arguments = {"max_cost": max_cost, "remaining_budget": remaining_budget}
             self._actions.append(CostChosen(arguments | {"remaining_frame_count": remaining_frame_count}, cost))
-        return cost, None if cost else Reason.BUDGET_UNAVAILABLE
+        return cost, None if cost else Reason.RATE_LIMITED
 
     def _receive_datagram(self, datagram: DatagramReceived) -> None:
         if len(datagram.plaintext) < REPLY_STRUCT.size:

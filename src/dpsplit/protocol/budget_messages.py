@@ -58,6 +58,7 @@ class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
     stored_grant: Signed | None = None
     stored_version: Signed | None = None
     rgb_source_id: Digest | None = None  # the identifier under which releases 0.2 and 0.3 recorded the same source
+    follows_profile: bool = False  # the device lowers its `settings` if the response has a `required_profile`
 
 
 class OpenIncarnationResponse(Struct, frozen=True):
@@ -68,6 +69,7 @@ class OpenIncarnationResponse(Struct, frozen=True):
     latest_version: Count
     frame_limit: Count = 0  # earlier runs may have released the source's frames below this index
     is_leased: bool = False  # another board holds the lease
+    required_profile: str | None = None  # the enrolled profile, if its cap is below that of the request's settings
 
 
 class CloseIncarnationRequest(Struct, frozen=True):
