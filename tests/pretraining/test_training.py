@@ -1,3 +1,5 @@
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 import torch
@@ -112,3 +114,19 @@ def test_recipe_of_the_packaged_weights_runs_from_the_backbone(tmp_path, monkeyp
 def test_invalid_option_is_refused_with_its_cause(tmp_path, options, cause):
     with pytest.raises(InvalidInputError, match=cause):
         run_training("--output", tmp_path / "model", *options)
+
+
+def test_resume_refuses_another_order_of_the_classes(tmp_path, monkeypatch):
+    monkeypatch.setattr(training, "finish_model", Mock(side_effect=OSError("interrupted")))
+    with pytest.raises(OSError, match="interrupted"):
+        run_training("--data", write_stills(tmp_path, "ab"), "--output", tmp_path / "model")
+    with pytest.raises(InvalidInputError, match="restore their names and order"):
+        run_training("--data", write_stills(tmp_path, "ba"), "--output", tmp_path / "model", "--resume")
+
+
+def test_class_with_another_name_starts_from_the_class_that_detects_its_objects(tmp_path):
+    names = "person", "bicycle", "car"
+    data_path = write_synthetic_yolo_dataset(tmp_path, clip_count=12, frame_count=2, class_names=names)
+    run_training("--data", data_path, "--output", tmp_path / "model")
+    weight = load_model(tmp_path / "model").weights[OUTPUT_NAME]
+    np.testing.assert_allclose(weight[4:7], MODEL.weights[OUTPUT_NAME][4:7], atol=0.01)

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import hashlib
+import sys
 import types
 
 import numpy as np
@@ -41,8 +42,10 @@ from dpsplit.protocol.messages import Empty, GetModelResponse, ModelVersion, Rou
 from dpsplit.protocol.signatures import Signer
 from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
+from tests.support.accountant import open_operator
 from tests.support.approval import build_trained_model, serve_model, sign_model
 from tests.support.command import run_command, run_command_async
+from tests.support.datasets import write_synthetic_yolo_dataset
 from tests.support.deployment import wait_until
 
 PACKAGED, TRAINED = load_packaged_model(), build_trained_model()
@@ -438,3 +441,29 @@ async def test_rollback_that_cannot_be_approved_commits_nothing(cluster, tmp_pat
     arguments = "models", "rollback", 2, "--config", tmp_path
     assert "base weights are new" in await run_command_async(None, *arguments, expected_status=1)
     assert (await cluster.registry.get_version()).version == 2
+
+
+async def test_stored_model_keeps_its_approval_after_the_coordinators_key_is_retired(deployment, edge):
+    edge.offer_model(TRAINED, 2, approval := sign_model(deployment, TRAINED.digest, 5))
+    runtime = deployment.build_runtime(Role.DEVICE, "restarted")
+    await write_model_file(
+        runtime, StoredModel(replace(edge.response.version, signature=bytes(64)), TRAINED.content, approval)
+    )
+    assert load_first_model(runtime, lambda model: None)[0] == HeldModel(TRAINED, serial=5)
+
+
+async def test_watch_logs_each_approval(cluster, tmp_path):
+    write_configuration(cluster, tmp_path)
+    data_path = write_synthetic_yolo_dataset(tmp_path / "set", clip_count=2, frame_count=4)
+    await cluster.registry.commit_model(content=TRAINED.content)
+    options = "--watch", "--reason", "unattended", "--max-loss", "1", "--data", data_path, "--config", tmp_path
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-um", "dpsplit", "models", "approve", *options, stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        await process.stdout.readuntil(b"version 2 is approved")
+    finally:
+        process.kill()
+        await process.wait()
+    async with open_operator(cluster.deployment) as operator:
+        assert ("approve_model", "unattended") in [(item.action, item.reason) for item in await operator.read_actions()]

@@ -3,11 +3,13 @@
 import asyncio
 import json
 import re
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import safetensors.numpy
 import tomli_w
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.clients.model_file import MODEL_FILE_NAME
@@ -27,8 +29,9 @@ from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.messages import GET_MODEL, MODEL_PART_BYTES, Empty, GetModelRequest
+from dpsplit.protocol.messages import GET_MODEL, MODEL_PART_BYTES, Empty, GetModelRequest, ModelVersion
 from dpsplit.protocol.round_messages import COMMIT_MODEL, CommitModelRequest
+from dpsplit.protocol.signatures import Signer
 from dpsplit.scenes.training_samples import select_training_sample
 from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
@@ -37,6 +40,7 @@ from tests.support.approval import build_trained_model, serve_model
 from tests.support.command import run_command_async
 from tests.support.datasets import write_synthetic_yolo_dataset
 from tests.support.deployment import Deployment, run_role, wait_until
+from tests.support.edge_cluster import poll_until
 from tests.support.store import serve_store
 
 
@@ -212,3 +216,16 @@ async def test_edge_that_restarts_without_a_coordinator_serves_the_version_on_it
     await cluster.stop_role(Role.EDGE)
     await cluster.start_role(Role.EDGE)
     await wait_until(lambda: cluster.edges[0].models.latest_version == 2)
+
+
+async def test_edge_offers_the_coordinators_new_signature_during_a_rotation(cluster, monkeypatch):
+    models, next_key = cluster.edges[0].models, Ed25519PrivateKey.generate()
+    await wait_until(lambda: models.latest_version)
+    signed = (await models.get_model(None, GetModelRequest(1))).version
+    renewed = Signer(SimpleNamespace(role_key=next_key.private_bytes_raw())).sign_body(signed.body, ModelVersion)
+    models._runtime.credentials.trust.rotation_keys[Role.COORDINATOR] = next_key.public_key().public_bytes_raw()
+    monkeypatch.setattr(
+        Registry, "_verify_record", lambda _, record, version: replace(record, signed_statement=renewed)
+    )
+    response = await poll_until(lambda: models.get_model(None, GetModelRequest(1)), lambda item: item.version != signed)
+    assert response.version == renewed

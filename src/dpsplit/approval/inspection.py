@@ -173,7 +173,10 @@ class Inspector:
             faults.append(f"the clips have no label of the classes {', '.join(model.class_names)}; pass --data")
         for name, ap50 in actual.ap50.items():
             if name not in expected.ap50 and ap50 < MIN_NEW_CLASS_AP50:
-                faults.append(f"the AP50 of {name} is {ap50:.3f}, and a new class needs {MIN_NEW_CLASS_AP50}")
+                faults.append(
+                    f"the AP50 of {name} is {ap50:.3f}, and a new class needs {MIN_NEW_CLASS_AP50} (only scores "
+                    f"from {_MIN_SCORE:g} count, which a short training may not reach)"
+                )
             elif ap50 < expected.ap50.get(name, 0) - self._max_loss:
                 faults.append(f"the AP50 of {name} falls from {expected.ap50[name]:.3f} to {ap50:.3f}")
         if model != reference:

@@ -1,5 +1,6 @@
 """`dpsplit models`: the registry of committed versions."""
 
+import asyncio
 import dataclasses
 import functools
 from collections.abc import Awaitable, Callable
@@ -268,34 +269,17 @@ def approve_version(
     as_json: JsonOption = False,
 ) -> None:
     """Measure a version's accuracy and what it reveals of faces and plates, and sign it unless it is worse."""
+    from dpsplit.administration.operator_client import open_operator_client
     from dpsplit.approval.approver import Approver
     from dpsplit.detector.model import load_model
+    from dpsplit.transport.rpc_client import generate_backoff_delays
 
     if watch and (version or model_path or withdraws_earlier):
         raise InvalidInputError("--watch follows the latest version, without VERSION, --model or --withdraw-earlier")
     runtime, model = options.runtime, load_model(model_path) if model_path else None
     approver, inspector = Approver(runtime, options.key_directory), options.inspector
 
-    async def watch_versions() -> None:
-        previous_message = ""
-        async for outcome in approver.watch_versions(inspector, max_norm):
-            if not isinstance(outcome, DpsplitError):
-                _describe_verdict(outcome).print_output(as_json=as_json)
-            elif str(outcome) != previous_message:
-                print_note(f"waiting: {outcome}")
-            previous_message = str(outcome)
-
-    if watch:
-        print_note(f"signing changes in the trainable basis, up to a norm of {max_norm:g}")
-        _run_with_registry(runtime, lambda _: watch_versions())
-    verdict = _run_with_registry(
-        runtime, lambda _: approver.approve_version(version or 0, inspector, expected_model=model), reason
-    )
-    _describe_verdict(verdict).print_output(as_json=as_json)
-    if verdict.faults:
-        raise typer.Exit(1)
-
-    async def log_approval(client: "OperatorClient") -> None:
+    async def log_approval(client: "OperatorClient", verdict: "Verdict") -> None:
         action = client.build_action("approve_model", reason)
         action.changes["model"] = {"version": verdict.version, "serial": verdict.serial}
         if withdraws_earlier:
@@ -303,7 +287,38 @@ def approve_version(
         else:
             await client.log_action(action)
 
-    run_with_client(runtime, log_approval)
+    async def log_unattended_approval(verdict: "Verdict") -> None:
+        """Each attempt checks the store anew, since it may have been restored. Nothing else is signed meanwhile."""
+        for delay_s in generate_backoff_delays():
+            try:
+                async with open_operator_client(runtime) as client:
+                    await log_approval(client, verdict)
+                return
+            except DpsplitError as error:
+                print_note(f"waiting to log approval {verdict.serial}: {error}")
+                await asyncio.sleep(delay_s)
+
+    async def watch_versions() -> None:
+        previous_message = ""
+        async for outcome in approver.watch_versions(inspector, max_norm):
+            if not isinstance(outcome, DpsplitError):
+                if outcome.serial:
+                    await log_unattended_approval(outcome)
+                _describe_verdict(outcome).print_output(as_json=as_json)
+            elif str(outcome) != previous_message:
+                print_note(f"waiting: {outcome}")
+            previous_message = str(outcome)
+
+    if watch:
+        print_note(f"signing changes in the trainable basis, up to a norm of {max_norm:g}")
+        _run_with_registry(runtime, lambda _: watch_versions(), reason)
+    verdict = _run_with_registry(
+        runtime, lambda _: approver.approve_version(version or 0, inspector, expected_model=model), reason
+    )
+    _describe_verdict(verdict).print_output(as_json=as_json)
+    if verdict.faults:
+        raise typer.Exit(1)
+    run_with_client(runtime, lambda client: log_approval(client, verdict))
 
 
 def _describe_verdict(verdict: "Verdict") -> Result:

@@ -7,12 +7,14 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from dpsplit.cli.model_options import require_module
-from dpsplit.cli.output import build_progress_printer, stderr_console
+from dpsplit.cli.output import build_progress_printer, print_note, stderr_console
 from dpsplit.cli.source_options import CameraTypeOption, FaceSizesOption, check_outputs
 from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from dpsplit.datasets.dataset import Dataset
     from dpsplit.detector.graphs import Graphs
+    from dpsplit.detector.model import Model
     from dpsplit.pretraining.optimization import Progress
 
 # One network serves every camera and profile, so these options are accepted and have no effect.
@@ -89,6 +91,7 @@ def train_model(
             checkpoint_path=checkpoint_path,
             seed=seed,
             process_count=processes,
+            initial_class_names=_match_classes(dataset, initial_model) if data and dataset and initial_model else (),
         )
         model = train_network(settings, _print_progress, resume=resume)
     if get_launched_replica().index == 0:
@@ -121,6 +124,21 @@ def _prepare_graphs(directory: Path | None, class_count: int) -> "Graphs":
             f"outputs; add --graphs DIRECTORY, and set model.graph_directory to it"
         )
     return graphs
+
+
+def _match_classes(dataset: "Dataset", initial_model: "Model") -> tuple[str, ...]:
+    from dpsplit.detector.graphs import load_graphs
+    from dpsplit.pretraining.class_matching import match_class_names
+
+    try:
+        load_graphs().check_model(initial_model)
+    except InvalidInputError:  # A model with its own graphs is matched by name alone.
+        return ()
+    source_names = match_class_names(dataset, initial_model, load_graphs())
+    for name, source_name in zip(dataset.class_names, source_names, strict=True):
+        if name != source_name:
+            print_note(f"the class {name} starts from the initial model's {source_name}")
+    return source_names
 
 
 def _print_progress(progress: "Progress") -> None:

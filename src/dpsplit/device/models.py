@@ -44,7 +44,7 @@ _models_lock = threading.Lock()
 
 @dataclass(frozen=True)
 class HeldModel:
-    """The installed initial model has version 0, and no `signed_version`. `serial` is that of the approval."""
+    """A model without a valid `signed_version` has version 0. `serial` is that of the approval."""
 
     model: Model
     version: int = 0
@@ -56,7 +56,11 @@ def load_first_model(runtime: Runtime, load_model: Callable[[Model], LoadedT]) -
     """Return the stored model if `load_model` accepts it, or else the initial one, with that call's result."""
     try:
         stored = read_model_file(runtime)
-        held = _verify_serving_model(runtime, stored.version, stored.approval, lambda: stored.content)
+        try:
+            held = _verify_serving_model(runtime, stored.version, stored.approval, lambda: stored.content)
+        except PermissionDeniedError:  # A rotation retires the signature of its number, and not its approval.
+            model = parse_model(stored.content)
+            held = HeldModel(model, serial=check_approval(runtime.configuration, model.digest, stored.approval))
         return held, load_model(held.model)
     except FileNotFoundError:
         pass
@@ -261,10 +265,11 @@ class ModelUpdater:
             raise PermissionDeniedError(f"expected an approval of at least {min_serial}, got {held.serial}")
         if (held.version, held.serial) <= (self.held.version, self.held.serial):
             raise DpsplitError(f"expected a version above {self.held.version}, got {held.version}")
+        needs_signature = self.held.serial and self.held.signed_version is None
         if is_changed := (held.model.digest, held.serial) != (self.held.model.digest, self.held.serial):
             await self._load_model(held.model)
         self._newest_model = held.model
         self._activate_model(held)
-        if is_changed:
+        if is_changed or needs_signature:
             stored = StoredModel(response.version, held.model.content, response.approval)
             await write_model_file(self._runtime, stored, lambda: self._runtime.emit_event(ModelFileWritten()))

@@ -103,7 +103,10 @@ class ModelCache:
         if not serving.version:
             raise NotFoundError("no version serves; see `dpsplit models list`")
         if self._serving and (serving.version, serving.approval) == (self._serving.number, self._serving.approval):
-            return
+            # During a rotation, the coordinator's signature changes, and devices will stop accepting the earlier one.
+            is_rotating = Role.COORDINATOR in self._runtime.credentials.trust.rotation_keys
+            if not is_rotating or await self._registry.get_signed_version(serving.version) == self._serving.version:
+                return
         if serving.version >= self.latest_version:
             await self._serve_offer(offer := await self._fetch_offer(serving.version, serving.approval))
             await write_model_file(self._runtime, StoredModel(offer.version, offer.model.content, offer.approval))

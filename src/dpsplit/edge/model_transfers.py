@@ -51,7 +51,8 @@ class ModelTransfers:
             self.add_model(base)
         async with self._lock:
             approval_digest = offer.approval.digest if offer.approval else b""
-            digest = hashlib.sha256(offer.version.digest + approval_digest + (base.digest if base else b"")).digest()
+            signed_digest = offer.version.digest + offer.version.signature
+            digest = hashlib.sha256(signed_digest + approval_digest + (base.digest if base else b"")).digest()
             if digest not in self._transfers:
                 if base is None:
                     transfer = _Transfer(offer, offer.model.content, is_delta=False)

@@ -3,6 +3,8 @@
 import copy
 import functools
 import itertools
+import json
+import logging
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -21,7 +23,7 @@ from dpsplit.datasets.labelled_images import read_image_size
 from dpsplit.detector.basis import attach_basis
 from dpsplit.detector.gradients import FrameLabels, FramePair, TrainingSample
 from dpsplit.detector.graphs import Graphs
-from dpsplit.detector.model import Model, build_model, load_packaged_model
+from dpsplit.detector.model import Model, build_model, load_packaged_model, parse_header
 from dpsplit.detector.spec import ModelSpec, check_class_names, find_default_priority_class
 from dpsplit.pretraining import backbone
 from dpsplit.pretraining.clips import ClipSource, TrainingClip
@@ -37,7 +39,9 @@ from dpsplit.privacy.cell_grid import MAX_LOG_ASPECT
 BASIS_SAMPLE_COUNT = 120
 _BATCH_SIZE, _BUFFER_CAPACITY = 4, 256  # examples per replica, of 1 MB each
 _STEM_IMAGE_COUNT, _STEM_BATCH_SIZE = 200, 8
-_FRACTION_NAME = "elapsed_fraction"
+_FRACTION_NAME, _CLASS_NAMES_KEY = "elapsed_fraction", "class_names"
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -52,6 +56,7 @@ class TrainingSettings:
     checkpoint_path: Path
     seed: int = 0
     process_count: int = 8
+    initial_class_names: tuple[str, ...] = ()  # the initial model's name for each class; by default the same name
 
     @property
     def schedule(self) -> Schedule:
@@ -102,8 +107,8 @@ def train_network(
         network = DetectorNetwork(count_class_slots(len(settings.spec.class_names)))
         network.add_normalization()
     else:
-        network = load_network(settings.initial_model, settings.spec.class_names)
-    start_fraction = _load_checkpoint(network, settings.checkpoint_path) if resume else 0
+        network = load_network(settings.initial_model, settings.initial_class_names or settings.spec.class_names)
+    start_fraction = _load_checkpoint(network, settings.checkpoint_path, settings.spec.class_names) if resume else 0
     if settings.initial_model is None and not resume:
         examples = itertools.islice(settings.generate_examples(), _STEM_IMAGE_COUNT)
         images = torch.tensor(np.array([example["image"] for example in examples]))
@@ -131,10 +136,17 @@ def _select_sample(clip: TrainingClip) -> TrainingSample:
     )
 
 
-def _load_checkpoint(network: DetectorNetwork, path: Path) -> float:
+def _load_checkpoint(network: DetectorNetwork, path: Path, class_names: tuple[str, ...]) -> float:
     """Return the fraction of the schedule that had elapsed."""
     try:
         tensors = safetensors.torch.load_file(path)
+        if (names := parse_header(path.read_bytes())[1].get(_CLASS_NAMES_KEY)) is None:
+            _logger.warning("%s is of release 0.3, so the order of its classes cannot be checked", path)
+        elif names != json.dumps(class_names):
+            raise InvalidInputError(
+                f"{path}: its classes are {names}, and the data's are {json.dumps(class_names)}; "
+                "restore their names and order, or train without --resume"
+            )
         fraction = float(tensors.pop(_FRACTION_NAME))
         network.load_state_dict(tensors)
     except (OSError, KeyError, RuntimeError, safetensors.SafetensorError) as error:
@@ -153,7 +165,8 @@ def _train_replica(
         if replica.index % replica.host_replica_count == 0:
             tensors = {name: tensor.contiguous() for name, tensor in network.state_dict().items()}
             tensors[_FRACTION_NAME] = torch.tensor(progress.fraction)
-            write_file_atomically(settings.checkpoint_path, safetensors.torch.save(tensors))
+            metadata = {_CLASS_NAMES_KEY: json.dumps(settings.spec.class_names)}
+            write_file_atomically(settings.checkpoint_path, safetensors.torch.save(tensors, metadata))
         if replica.index == 0:
             on_progress(progress)
 
