@@ -33,12 +33,13 @@ def build_answer(time_s, count, name="feed-0", *, is_final=False):
 
 
 def find_violations(directory, *, found=CROSSINGS, stored=CROSSINGS, queries=QUERIES, answers=None, faults=()):
-    summary, record = Summary(), SimpleNamespace(start_monotonic_s=0, faults=faults)
+    summary, record = Summary(), SimpleNamespace(start_monotonic_s=0, duration_s=60, faults=faults)
     series = [[CountSeries("camera", "line", "gate", "cyclist", "forward", *query, None)] for query in queries]
     answers = answers or [Answer(index, "feed-0", items) for index, items in enumerate(series)]
-    feed.check_counts("camera", DeviceObservations([], answers), np.arange(0, 30, 0.1), 10, record, summary)
+    feed.check_counts("camera", DeviceObservations([], answers), np.arange(0, 30, 0.1), 10, record, summary, {"edge-0"})
+    EventWriter(directory / "edge-events").append_event(0, CrossingsFound([crossing.device_id for crossing in found]))
+    feed.summarize_server_runs("edge-0", [EventLog(directory / "edge-events")], record, summary)
     writer = EventWriter(directory / "events")
-    writer.append_event(0, CrossingsFound([crossing.device_id for crossing in found]))
     builder = ReportBuilder({1: ShapeNames(("gate",), ())})
     for crossing in stored:
         builder.add_crossing(crossing, {1: ("cyclist",)})
@@ -99,10 +100,39 @@ EDGE_WIPE = FaultRecord("wipe_disk", "edge", ["edge-0"], 11, 12)
 )
 def test_a_returned_count_must_outlive_any_one_disk(tmp_path, faults, later, is_violation):
     violations = find_violations(tmp_path, answers=[build_answer(10, 2), later], faults=faults)
-    assert len(violations) == is_violation
+    assert len([violation for violation in violations if "was returned as" in violation]) == is_violation
+    assert bool(violations) == is_violation
 
 
 def test_a_count_that_was_missing_during_faults_must_return(tmp_path):
     answers = [build_answer(10, 2), build_answer(15, 1), build_answer(60, 1, is_final=True)]
-    (violation,) = find_violations(tmp_path, answers=answers, faults=[WIPE, EDGE_KILL])
+    violation, loss = find_violations(tmp_path, answers=answers, faults=[WIPE, EDGE_KILL])
     assert "at 60.0 s" in violation
+    assert "lacks 1 crossings" in loss
+
+
+@pytest.mark.parametrize(
+    ("faults", "is_violation"),
+    [
+        ([], True),
+        ([EDGE_KILL], True),
+        ([EDGE_WIPE], True),
+        ([WIPE], True),
+        ([FaultRecord("kill", "edge", ["edge-1"], 1, 2)], True),
+        ([FaultRecord("kill", "feed", ["feed-0"], 0, 20), EDGE_KILL], True),
+        ([FaultRecord("kill", "edge", ["edge-0"], 1, 2)], False),
+        ([FaultRecord("fill_disk", "edge", ["edge-0"], 0, 20), EDGE_KILL], False),
+        ([FaultRecord("kill", "feed", ["feed-0"], 0, 20), EDGE_WIPE], False),
+    ],
+)
+def test_crossing_that_is_lost_before_any_query_is_a_violation(tmp_path, faults, is_violation):
+    answers = [build_answer(60, 1, is_final=True)]
+    violations = find_violations(tmp_path, stored=CROSSINGS[:1], answers=answers, faults=faults)
+    expected = ["no service stored 1 crossings of camera", "the final answer of feed-0 lacks 1 crossings of camera"]
+    assert violations == expected * is_violation
+
+
+def test_fault_of_another_edge_excuses_no_falling_count(tmp_path):
+    faults = [WIPE, FaultRecord("kill", "edge", ["edge-1"], 11, 25)]
+    (violation,) = find_violations(tmp_path, answers=[build_answer(10, 2), build_answer(15, 1)], faults=faults)
+    assert "later as 1" in violation

@@ -337,3 +337,39 @@ def test_f1_expects_a_hedged_release_only_if_its_owning_edge_served_it(script, o
         script.time_s = 20
     (script.directory / FILE_NAME).write_bytes(encode_message({"camera": DeviceObservations()}))
     assert build_report(check_history(script.directory))["feed"]["expected_count"] == expected_count
+
+
+@pytest.mark.parametrize(
+    ("fault", "has_commit", "aborted_at_s", "is_met"),
+    [
+        (EDGE_KILL, True, 20, True),
+        (EDGE_KILL, False, 20, False),
+        (EDGE_KILL, True, 10, False),
+        (EDGE_KILL, True, 50, False),
+        (FaultRecord("kill", "feed", ["feed-0"], 15, 20), True, 20, False),
+    ],
+)
+def test_l2_needs_a_commit_and_a_fault_during_each_aborted_round(script, fault, has_commit, aborted_at_s, is_met):
+    script.run_fields["round_interval_s"] = 10
+    script.faults.append(fault)
+    record_devices(script, [()], duration_s=2)
+    checked_run = check_history(script.directory)
+    checked_run.final_state.outcomes.extend([RoundOutcome(1, "committed", 0, 2, 1, 1, 2)] * has_commit)
+    checked_run.final_state.outcomes.append(RoundOutcome(2, "aborted", aborted_at_s, 2, 1, 1, reason="too few"))
+    assert build_report(checked_run)["metrics"]["L2"]["is_met"] is is_met
+
+
+def test_l1_is_missed_by_a_district_that_offloads_half_of_its_frames_throughout(script):
+    script.faults.append(FaultRecord("kill", "store", ["store-0"], 8, 10))
+    assert not record_devices(script, [(), range(30), (), ()])["metrics"]["L1"]["is_met"]
+
+
+@pytest.mark.parametrize(("role", "expected_count"), [("feed", 0), ("edge", 1)])
+def test_f1_is_missed_by_a_refused_query_outside_feed_faults(script, role, expected_count):
+    script.faults.append(FaultRecord("kill", role, [f"{role}-0"], 55, 58))
+    record_devices(script, [()], duration_s=60)
+    refused_at_s = read_run_record(script.directory).start_monotonic_s + 56
+    observations = DeviceObservations([(1, sequence) for sequence in range(61)], refusal_times_s=[refused_at_s])
+    (script.directory / FILE_NAME).write_bytes(encode_message({"camera-0": observations}))
+    report = build_report(check_history(script.directory))
+    assert (report["feed"]["refused_count"], report["metrics"]["F1"]["is_met"]) == (expected_count, not expected_count)

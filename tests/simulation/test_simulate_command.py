@@ -34,12 +34,16 @@ def start_simulation(scenario_path, output_directory, *options):
             process.kill()
 
 
-def read_report(process):
+def read_report(process, expected_status=0):
     stdout, stderr = process.communicate()
     assert stdout, stderr
     report = json.loads(stdout)
-    assert (report["violations"], report["crashes"], process.returncode) == ([], [], 0)
+    assert (report["violations"], report["crashes"], process.returncode) == ([], [], expected_status)
     return report
+
+
+def assert_districts_recover(report):
+    assert min(district["last_offloaded_s"] for district in report["districts"]) >= report["duration_s"] - 10
 
 
 def write_scenario(directory, table):
@@ -123,6 +127,7 @@ def test_promises_hold_under_a_random_fault_schedule(tmp_path, seed):
         report = read_report(process)
     assert report["faults_injected"] >= 5
     assert report["frames"]["offloaded"] > 0
+    assert_districts_recover(report)
 
 
 @pytest.mark.cluster
@@ -153,6 +158,7 @@ def test_promises_hold_under_partial_failures(tmp_path):
     assert report["uninjected_fault_indexes"] == []
     lossy_actions = {fault["action"] for fault in report["faults"] if fault["not_offloaded_count"]}
     assert lossy_actions >= {"pause_worker", "drop_datagrams", "drop_requests", "slow_link"}
+    assert_districts_recover(report)
 
 
 @pytest.mark.cluster
@@ -189,7 +195,7 @@ def test_lost_device_host_is_named_in_the_report_of_the_other_hosts(tmp_path):
     with start_simulation(path, tmp_path / "first", *options, 0) as first:
         with start_simulation(path, tmp_path / "second", *options, 1):
             wait_for_line(first, "committed from")
-        report = read_report(first)
+        report = read_report(first, expected_status=1)
     assert report["lost_hosts"] == {"localhost": 260 - report["device_count"]}
     assert 100 < report["device_count"] < 160
     assert report["evidence_counts"]["M1"] > 0

@@ -12,7 +12,7 @@ def check_recorded_run(
     directory: Annotated[Path, typer.Argument(help="The output directory of a simulation, or its history directory.")],
     as_json: JsonOption = False,
 ) -> None:
-    """Check a recorded history again. The exit status is 1 if a promise is violated."""
+    """Check a recorded history again. The exit status is 1 if a promise is violated, or a host was lost."""
     from dpsplit.simulation.checker import check_history
     from dpsplit.simulation.history import RUN_FILE_NAME
     from dpsplit.simulation.layout import HISTORY_DIRECTORY_NAME
@@ -27,4 +27,4 @@ def check_recorded_run(
         stdout_console.print(build_promise_table(report))
         for violation in report["violations"]:
             stdout_console.print(f"{violation['condition']}: {violation['detail']}")
-    raise typer.Exit(1 if report["violations"] else 0)
+    raise typer.Exit(1 if report["violations"] or report["lost_hosts"] else 0)

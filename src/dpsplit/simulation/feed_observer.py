@@ -50,6 +50,7 @@ class DeviceObservations(Struct):
     frames: list[tuple[int, int]] = []  # (incarnation, sequence) of each frame that the service returned
     answers: list[Answer] = []  # in time order, all for the same minutes
     tracks: list[tuple[int, int, bytes]] = []  # the same keys, and float32 rows of (x0, y0, x1, y1, score, class index)
+    refusal_times_s: list[float] = []  # monotonic, of the queries that no service answered
 
     def add_frame(self, frame: TrackedFrame) -> None:
         self.frames.append((frame.incarnation, frame.sequence))
@@ -107,8 +108,10 @@ class FeedObserver:
     async def _follow_counts(self, device_id: str) -> None:
         while True:
             await asyncio.sleep(max(_QUERY_INTERVAL_S, self._duration_s / _MAX_QUERY_COUNT))
-            with contextlib.suppress(UnavailableError):
+            try:
                 await self._query_counts(device_id)
+            except UnavailableError:
+                self._observations[device_id].refusal_times_s.append(time.monotonic())
 
     async def _query_counts(self, device_id: str) -> None:
         request = CountsRequest(self._boundaries, device_id)

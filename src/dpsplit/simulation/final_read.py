@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from dpsplit.accountant.ledger import Account
+from dpsplit.accountant.records import get_account_key
 from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
@@ -17,6 +18,10 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import Empty, ModelVersion
 from dpsplit.protocol.round_messages import GET_COORDINATOR_STATUS, Manifest, RoundOutcome
 from dpsplit.simulation.history import read_run_record
+from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
+from dpsplit.store.interface import LATEST_VERSION_KEY, ROUND_KEY
+from dpsplit.store.remote_backend import GET_ENTRIES
+from dpsplit.store.rollback import UPTIME_KEY
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
@@ -48,6 +53,7 @@ class FinalState(msgspec.Struct, frozen=True):
     outcomes: list[RoundOutcome]
     installed_digests: list[bytes]  # of the models that are installed on the devices
     approval_key: bytes  # the public key in the devices' configuration
+    diverged_keys: list[str] = []  # on whose value or revision the store's members disagree
 
 
 async def record_final_state(history_directory: Path, runtime: Runtime) -> None:
@@ -101,7 +107,21 @@ async def _read_final_state(runtime: Runtime, device_ids: list[str], history_dir
     configuration = runtime.configuration
     installed_digests = [load_initial_model(path).digest for path in {None, configuration.model.path}]
     approval_key = bytes.fromhex(configuration.approval.public_key) if configuration.approval else b""
-    return FinalState(read_at_s, own_accounts, versions, outcomes, installed_digests, approval_key)
+    keys = [UPTIME_KEY, LATEST_VERSION_KEY, ROUND_KEY, *map(get_account_key, device_ids)]
+    diverged_keys = await find_diverged_keys(runtime, keys)
+    return FinalState(read_at_s, own_accounts, versions, outcomes, installed_digests, approval_key, diverged_keys)
+
+
+async def find_diverged_keys(runtime: Runtime, keys: list[str]) -> list[str]:
+    """Read from each member, and from the first again. A key that has not changed meanwhile must be equal on all."""
+    members, diverged_keys = runtime.configuration.store.members, []
+    for start in range(0, len(keys), MAX_BATCH_ITEM_COUNT):
+        batch = keys[start : start + MAX_BATCH_ITEM_COUNT]
+        replies = [await runtime.client.call_method(member, GET_ENTRIES, batch) for member in (*members, members[0])]
+        for key, *entries in zip(batch, *replies, strict=True):
+            if entries[0] == entries[-1] and len(set(entries)) > 1:
+                diverged_keys.append(key)
+    return diverged_keys
 
 
 async def wait_for_due_round(operator: Runtime, duration_s: float) -> None:

@@ -44,8 +44,8 @@ def run_simulation(
 
 
 def has_failed(report: dict[str, Any]) -> bool:
-    """A process that ends without an injected fault fails the run, even if every promise held."""
-    return bool(report["violations"] or report["crashes"])
+    """A process that ends without an injected fault fails the run, and so does a host that nobody could check."""
+    return bool(report["violations"] or report["crashes"] or report["lost_hosts"])
 
 
 async def _run_host(scenario: Scenario, layout: Layout, display: Display, placement: Placement, secret: str) -> bool:

@@ -1,9 +1,8 @@
-"""F1 and F2: releases enter the feed once, and counts are never doubled, lost or invented."""
+"""F1 and F2: releases enter the feed once, and each crossing that an edge finds is stored once and kept."""
 
 import collections
 import functools
-import zlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import cast
 
 import numpy as np
@@ -13,14 +12,14 @@ from dpsplit.edge.reporting.edge_feed import CrossingsFound
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, CountReport, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status
-from dpsplit.simulation.checker.device_history import DeviceHistory, join_records
+from dpsplit.simulation.checker.device_history import DeviceHistory, get_end_s, join_records
+from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S
 from dpsplit.simulation.checker.summary import Subject, Summary
 from dpsplit.simulation.feed_observer import Answer, DeviceObservations
 from dpsplit.simulation.history import RunRecord
 from dpsplit.simulation.history_events import EventLog
-from dpsplit.simulation.scenario import DISK_ACTIONS
+from dpsplit.simulation.scenario import DISK_ACTIONS, Action
 
-_BUCKET_COUNT = 2**16  # crossings are compared across hosts by a hash of the device's name
 _MAX_BRIDGED_GAP_S = 3.0
 _MAX_FEED_DELAY_S = 4.0  # beside the lag
 _MAX_LAG_FRAME_COUNT = 15
@@ -33,7 +32,14 @@ def check_device_feed(history: DeviceHistory, observations: DeviceObservations |
         return
     summary = history.summary
     send_times_s = np.concatenate([[], *(run.transmissions["time_s"] for run in history.runs)])
-    check_counts(history.device.device_id, observations, send_times_s, history.fps, history.run_record, summary)
+    edge_names = {event.edge_name for run in history.runs for _, event in run.channels}
+    check_counts(
+        history.device.device_id, observations, send_times_s, history.fps, history.run_record, summary, edge_names
+    )
+    refusal_times_s = np.array(observations.refusal_times_s)
+    server_faults = [fault for fault in history.run_record.faults if fault.role == "feed"]
+    is_excused = history.is_during(refusal_times_s, server_faults, margin_s=RECOVERY_LIMIT_S)
+    summary.add_total("feed/refused_count", int((~is_excused).sum()))
     summary.add_evidence("F1", len(observations.frames))
     summary.add_total("feed/repeated_count", len(observations.frames) - len(set(observations.frames)))
     if len(history.runs) == 1:  # sequences identify releases
@@ -59,7 +65,9 @@ def check_counts(
     fps: float,
     record: RunRecord,
     summary: Summary,
+    edge_names: Collection[str],
 ) -> None:
+    """`edge_names` are the edges at which the device had a session."""
     gaps_s, max_gap_s = np.diff(np.sort(send_times_s), prepend=-np.inf), _MAX_BRIDGED_GAP_S * max(1, 1 / fps)
     max_observed_s = np.where(gaps_s <= max_gap_s, gaps_s, max_gap_s + _MAX_FEED_DELAY_S).sum()
     returned: dict[tuple[object, ...], tuple[float, Answer]] = {}  # the highest value so far, and its latest answer
@@ -79,10 +87,13 @@ def check_counts(
             later = current.get(entry, 0)
             summary.check_item(
                 "F2",
-                later >= value or _may_lack_counts(earlier, answer, record),
+                later >= value or _may_lack_counts(earlier, answer, record, edge_names, 60 * cast("int", entry[-1])),
                 f"{device_id}: {entry} was returned as {value} by {earlier.service_name}, and later as {later} by "
                 f"{answer.service_name} at {answer.time_s - record.start_monotonic_s:.1f} s",
             )
+        if answer.is_final:
+            final_count = sum(value for key, value in current.items() if key[0] == "count")
+            summary.add_fact("feed/final", f"{answer.service_name}/{device_id}", final_count)
         returned |= {
             entry: (value, answer) for entry, value in current.items() if value >= returned.get(entry, (0,))[0]
         }
@@ -90,8 +101,10 @@ def check_counts(
     _add_crossings(summary, "feed/returned", {device_id: count})
 
 
-def _may_lack_counts(earlier: Answer, later: Answer, record: RunRecord) -> bool:
-    """Return whether `later` may report as missing what `earlier` returned.
+def _may_lack_counts(
+    earlier: Answer, later: Answer, record: RunRecord, edge_names: Collection[str], interval_start_s: float
+) -> bool:
+    """Return whether `later` may report as missing what `earlier` returned for the minute at `interval_start_s`.
 
     That takes two faults: one that cuts off the copy of the service that returned it, and one that cuts off the edge's.
     """
@@ -104,7 +117,8 @@ def _may_lack_counts(earlier: Answer, later: Answer, record: RunRecord) -> bool:
     if later.service_name == earlier.service_name:
         lacks_service_copy = any(earlier.service_name in fault.names for fault in recent_losses)
     # A feed service's own kill or lost disk keeps no edge from it once it answers.
-    lacks_edge_copy = any(fault.role == "edge" for fault in active + losses) or any(
+    later_losses = [fault for fault in losses if get_end_s(fault) + _FAULT_MARGIN_S >= interval_start_s]
+    lacks_edge_copy = any(name in edge_names for fault in active + later_losses for name in fault.names) or any(
         later.service_name in fault.names and fault.action not in ("kill", *DISK_ACTIONS) for fault in active
     )
     return lacks_service_copy and lacks_edge_copy
@@ -112,12 +126,39 @@ def _may_lack_counts(earlier: Answer, later: Answer, record: RunRecord) -> bool:
 
 def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, summary: Summary) -> None:
     """A service that has lost its disk stores its crossings again, so each of its runs is then checked alone."""
-    reports = (report for events in runs for _, report in events.iterate_events(CrossingsFound))
-    found_counts = collections.Counter(device_id for report in reports for device_id in report.device_ids)
-    _add_crossings(summary, "feed/found", found_counts)
+    for time_s, report in (item for events in runs for item in events.iterate_events(CrossingsFound)):
+        _add_crossings(summary, "feed/found", counts := collections.Counter(report.device_ids))
+        if not _may_lose_crossing(name, time_s - record.start_monotonic_s, record):
+            _add_crossings(summary, "feed/due", counts)
     has_lost_disk = any(fault.action in DISK_ACTIONS and name in fault.names for fault in record.faults)
     for group in [[events] for events in runs] if has_lost_disk else [runs]:
         _check_stored_crossings(group, Subject(name, summary))
+
+
+def _may_lose_crossing(edge_name: str, found_at_s: float, record: RunRecord) -> bool:
+    """Return whether the run ended, or faults destroyed each copy, before every service had to have the crossing."""
+    durable_at_s = found_at_s + _FAULT_MARGIN_S
+    faults = [fault for fault in record.faults if fault.action not in _HARMLESS_ACTIONS]
+    for loss in faults:
+        if edge_name not in loss.names or loss.action not in (Action.KILL, *DISK_ACTIONS):
+            continue
+        # Each of these delays the edge's own write, or else the services' copies.
+        delays = [
+            fault
+            for fault in faults
+            if (edge_name in fault.names or (fault.role == "feed" and loss.action in DISK_ACTIONS))
+            and fault.start_s <= loss.start_s
+        ]
+        safe_at_s = durable_at_s
+        for delay in sorted(delays, key=lambda fault: fault.start_s):
+            if delay.start_s <= safe_at_s and delay is not loss:
+                safe_at_s = max(safe_at_s, get_end_s(delay) + RECOVERY_LIMIT_S)
+        has_lost_service_copy = loss.action in DISK_ACTIONS and any(
+            fault.role == "feed" and fault.action in DISK_ACTIONS and get_end_s(fault) >= found_at_s for fault in faults
+        )
+        if found_at_s <= get_end_s(loss) and (loss.start_s <= safe_at_s or has_lost_service_copy):
+            return True
+    return durable_at_s > record.duration_s
 
 
 def _check_stored_crossings(runs: list[EventLog], service: Subject) -> None:
@@ -144,6 +185,8 @@ def _check_stored_crossings(runs: list[EventLog], service: Subject) -> None:
     columns = np.hstack([np.zeros((9, 0), np.int64), *(build_columns(batch.report) for batch in batches)])
     if not columns.size:
         return
+    stored_counts = np.bincount(columns[0], minlength=len(device_indexes)).tolist()
+    _add_crossings(service.summary, "feed/stored", dict(zip(device_indexes, stored_counts, strict=True)))
     columns = columns[:, np.lexsort(columns[::-1])]
     # Each crossing is compared with the previous one in that order.
     is_changed, (devices, _, _, _, sequences, first_sequences, *_) = columns[:, 1:] != columns[:, :-1], columns
@@ -155,11 +198,24 @@ def _check_stored_crossings(runs: list[EventLog], service: Subject) -> None:
 
 
 def check_fleet_feed(summary: Summary) -> None:
-    if (returned := summary.totals.get("feed/returned")) is not None:
-        count = int(np.maximum(returned - summary.totals.get("feed/found", 0), 0).sum())
-        summary.check_item("F2", not count, f"queries returned {count} more crossings than the edges found")
+    """Queries cover a sample of the devices. The services' own events cover all, but omit what a peer supplied."""
+    totals = summary.totals
+    for key, count in totals.items():
+        name, _, device_id = key.rpartition("/")
+        if name == "feed/returned":
+            excess = count - totals.get(f"feed/found/{device_id}", 0)
+            detail = f"queries for {device_id} returned {excess:g} more crossings than the edges found"
+            summary.check_item("F2", excess <= 0, detail)
+        elif name == "feed/due":
+            lost_count = count - totals.get(f"feed/stored/{device_id}", 0)
+            summary.check_item("F2", lost_count <= 0, f"no service stored {lost_count} crossings of {device_id}")
+    for key, count in summary.facts.get("feed/final", {}).items():
+        service_name, _, device_id = key.partition("/")
+        lost_count = totals.get(f"feed/due/{device_id}", 0) - count
+        detail = f"the final answer of {service_name} lacks {lost_count:g} crossings of {device_id}"
+        summary.check_item("F2", lost_count <= 0, detail)
 
 
 def _add_crossings(summary: Summary, name: str, counts: Mapping[str, float]) -> None:
-    buckets = np.array([zlib.crc32(device_id.encode()) % _BUCKET_COUNT for device_id in counts], np.intp)
-    summary.add_total(name, np.bincount(buckets, list(counts.values()), _BUCKET_COUNT).astype(np.int32))
+    for device_id, count in counts.items():
+        summary.add_total(f"{name}/{device_id}", count)

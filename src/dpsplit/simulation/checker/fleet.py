@@ -54,6 +54,8 @@ def check_history(history_directory: Path) -> CheckedRun:
     samples = summary.get_samples("share_signs")
     uploads.check_independence([label for label, _ in samples], [signs for _, signs in samples], summary)
     store.check_shared_keys(summary)
+    for key in state.diverged_keys:
+        summary.add_violation("S1", f"the store's members disagree on {key}")
     _check_ignored_releases(summary)
     feed.check_fleet_feed(summary)
     return CheckedRun(run_record, state, summary, round_noise)

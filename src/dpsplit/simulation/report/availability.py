@@ -7,10 +7,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
+from dpsplit.protocol.round_messages import RoundOutcome
 from dpsplit.simulation.checker import CheckedRun
+from dpsplit.simulation.checker.device_history import get_end_s
 from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S, get_fault_key
 from dpsplit.simulation.checker.metrics import RECOVERY_BIN_COUNT, RECOVERY_BIN_S
-from dpsplit.simulation.history import FaultRecord
+from dpsplit.simulation.history import FaultRecord, RunRecord
 
 MIN_OFFLOADED_FRACTION = 0.99
 MIN_RATE_FRACTION = 0.95
@@ -36,8 +39,11 @@ class Timeline:
         self.is_fault_free = np.ones(self._second_count, bool)
         for fault in self._faults:
             self.is_fault_free[self.get_seconds(fault, extra_s=RECOVERY_LIMIT_S)] = False
-        # A run that offloads nothing outside faults is compared with a share of 100%.
-        self._baselines = [self.compute_offloaded_fraction(district, self.is_fault_free) or 1 for district in districts]
+        # A share below D5's goal is raised to it, or a run that collapsed throughout would meet L1 and L3.
+        self._baselines = [
+            max(self.compute_offloaded_fraction(district, self.is_fault_free) or 1, MIN_OFFLOADED_FRACTION)
+            for district in districts
+        ]
 
     def get_counts(self, name: str) -> NDArray[np.int64]:
         return self._totals.get(name, np.zeros(self._second_count, np.int64))
@@ -67,9 +73,8 @@ class Timeline:
             is_measured = bin_index < RECOVERY_BIN_COUNT
             description["failover_p95_s"] = round((bin_index + 1) * RECOVERY_BIN_S, 1) if is_measured else None
         if fault.district is not None:
-            # A baseline below D5's goal is raised to it, or a run that collapsed throughout would meet L3.
             ratios = [
-                during / max(self._baselines[district], MIN_OFFLOADED_FRACTION)
+                during / self._baselines[district]
                 for district in range(len(self.eligible))
                 if district != fault.district
                 and (during := self._compute_unaffected_fraction(district, seconds)) is not None
@@ -119,6 +124,17 @@ def _find_recovery_s(end_s: float, is_recovered: NDArray[np.bool_], is_measured:
     return round(second - end_s, 2) if is_decided else None
 
 
+def _is_abort_excused(outcome: RoundOutcome, record: RunRecord) -> bool:
+    """Return whether a fault of a role that takes part in rounds overlaps the round."""
+    opened_at_s = (outcome.ended_at_s // record.round_interval_s - 1) * record.round_interval_s
+    return bool(outcome.reason) and any(
+        fault.role != "feed"
+        and fault.start_s <= outcome.ended_at_s
+        and opened_at_s <= get_end_s(fault) + RECOVERY_LIMIT_S
+        for fault in record.faults
+    )
+
+
 def build_metrics(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, dict[str, Any]]:
     """Return the value of each condition that is a metric, if the run has anything to measure for it."""
     metrics = {}
@@ -134,15 +150,20 @@ def build_metrics(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, 
     if (feed := report["feed"])["expected_count"]:
         value = feed["entered_count"] / feed["expected_count"]
         description = f"{value:.2%} entered, {feed['repeated_count']} twice"
-        add_metric("F1", value, value == 1 and not feed["repeated_count"], description)
+        description += f", {feed['refused_count']} queries refused" * bool(feed["refused_count"])
+        add_metric("F1", value, value == 1 and not (feed["repeated_count"] or feed["refused_count"]), description)
     if values := collect_values("faults", "recovery_s"):
         add_metric("L1", max(values), max(values) <= RECOVERY_LIMIT_S, f"{max(values):.1f} s at most")
-    if outcomes := checked_run.final_state.outcomes:
+    outcomes, record = checked_run.final_state.outcomes, checked_run.run_record
+    if outcomes or (
+        report["device_count"] >= MIN_CONTRIBUTOR_COUNT and record.duration_s > 2 * record.round_interval_s
+    ):
         values = collect_values("versions", "propagation_s")
         value = max([0.0, *values])
-        is_met = value <= checked_run.run_record.round_interval_s and not any(
-            outcome.state == "aborted" and not (outcome.reason and checked_run.run_record.faults)
-            for outcome in outcomes
+        is_met = (
+            value <= record.round_interval_s
+            and any(outcome.state == "committed" for outcome in outcomes)
+            and all(outcome.state == "committed" or _is_abort_excused(outcome, record) for outcome in outcomes)
         )
         description = f"{len(report['versions'])} committed, {report['aborted_round_count']} aborted"
         add_metric("L2", value, is_met, description + f", {value:.1f} s to reach the devices" * bool(values))

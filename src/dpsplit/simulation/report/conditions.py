@@ -41,7 +41,7 @@ CONDITION_TITLES = {
     "D4": "Results are labelled truthfully",
     "D5": "99% of frames are offloaded on time",
     "F1": "A release enters the feed once",
-    "F2": "Counts are never doubled, lost or invented",
+    "F2": "Found crossings are stored once and kept",
     "L1": "Offloading recovers within 10 s",
     "L2": "Rounds commit, or abort explicitly",
     "L3": "Other districts keep 95% of their rate",
@@ -95,6 +95,8 @@ def describe_verdict(report: dict[str, Any]) -> list[str]:
         ]
     elif crashes := report.get("crashes"):
         sentences = [f"The run failed: {len(crashes)} of its processes crashed. No safety condition was violated."]
+    elif report["lost_hosts"]:
+        sentences = ["The run failed: without a lost host's history, M1, M2 and M7 cannot be checked in full."]
     else:
         sentences = [f"The run passed: it violated none of the {passed_count} safety conditions that it checked."]
     for address, device_count in report["lost_hosts"].items():

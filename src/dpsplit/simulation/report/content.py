@@ -35,6 +35,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "device_count": totals.get(f"device_count/{district}", 0),
             "offloaded_fraction": timeline.compute_offloaded_fraction(district, slice(None)),
             "fault_free_offloaded_fraction": timeline.compute_offloaded_fraction(district, timeline.is_fault_free),
+            "last_offloaded_s": int(np.flatnonzero(timeline.offloaded[district]).max(initial=-1)),
         }
         for district in range(run_record.district_count)
     ]
@@ -74,8 +75,11 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         "edge_queue_time_ms": _describe_edge_latencies(summary),
         "versions": [_describe_version(version, summary) for version in checked_run.final_state.versions[1:]],
         "rounds": msgspec.to_builtins(outcomes),
-        "feed": {name: totals.get(f"feed/{name}", 0) for name in ("expected_count", "entered_count", "repeated_count")}
-        | {"crossing_count": int(np.sum(totals.get("feed/found", 0)))},
+        "feed": {
+            name: totals.get(f"feed/{name}", 0)
+            for name in ("expected_count", "entered_count", "repeated_count", "refused_count")
+        }
+        | {"crossing_count": sum(_select_by_prefix(totals, "feed/found").values())},
         "round_noise": checked_run.round_noise,
         "aborted_round_count": sum(outcome.state == "aborted" for outcome in outcomes),
         "exhausted_device_count": totals.get("exhausted_device_count", 0),
