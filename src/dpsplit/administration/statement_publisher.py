@@ -48,6 +48,7 @@ class StatementChange(NamedTuple):
     is_offloading_stopped: bool | None = None
     is_training_paused: bool | None = None
     min_approval_serial: int = 0
+    unsigned: SignedFleetStatement | None = None  # from `find_unsigned_changes`, once the operator has seen them
     is_forced: bool = False  # sign a new statement even if it changes nothing
     credential_number: int = 0
     key_set_id: bytes = b""
@@ -136,12 +137,48 @@ async def _has_store_adopted_later_statement(runtime: Runtime) -> bool:
     return max(numbers) > runtime.fleet.statement.number
 
 
+def find_unsigned_changes(runtime: Runtime, stored: StoredStatement) -> SignedFleetStatement | None:
+    """Return the records of an earlier release, if they revoke or stop what the servers' signed statement does not.
+
+    That release ran again after an upgrade, or else the store has invented them, so only an operator can accept them.
+    """
+    if (unsigned := stored.signed) is None or stored.revision != ABSENT_REVISION:
+        return None
+    fleet, statement = runtime.fleet, unsigned.decode_body()
+    is_covered = (
+        fleet.revoked_device_keys.issuperset(unsigned.decode_device_keys())
+        and fleet.revoked_credential_keys.issuperset(statement.revoked_credential_keys)
+        and fleet.statement.is_offloading_stopped >= statement.is_offloading_stopped
+        and fleet.statement.is_training_paused >= statement.is_training_paused
+    )
+    return None if is_covered else unsigned
+
+
+def _include_unsigned_changes(runtime: Runtime, stored: StoredStatement, change: StatementChange) -> StatementChange:
+    """The first stored statement hides the unsigned records for good, so it must include them."""
+    if (unsigned := find_unsigned_changes(runtime, stored)) is None:
+        return change
+    if unsigned != change.unsigned:
+        raise ConflictError(
+            "the store holds revocations or switches of an earlier release that the servers' fleet statement lacks; "
+            "run `dpsplit fleet publish`, which signs them, then repeat this command"
+        )
+    statement = unsigned.decode_body()
+    return change._replace(
+        revoked_device_keys={*change.revoked_device_keys, *unsigned.decode_device_keys()},
+        revoked_credential_keys={*change.revoked_credential_keys, *statement.revoked_credential_keys},
+        is_offloading_stopped=statement.is_offloading_stopped or change.is_offloading_stopped,
+        is_training_paused=statement.is_training_paused or change.is_training_paused,
+    )
+
+
 def sign_successor(
     runtime: Runtime, stored: StoredStatement, change: StatementChange, *, restore_version: int
 ) -> SignedFleetStatement | None:
     """Return the statement that applies `change` to `runtime.fleet`, or None if the stored one says that already."""
     fleet, credentials, previous = runtime.fleet, runtime.credentials, runtime.fleet.statement
     change.check_previous()
+    change = _include_unsigned_changes(runtime, stored, change)
     credential_number = max(previous.credential_number, change.credential_number)
     # Only hosts at adjacent steps of a rotation can verify each other's signatures.
     if (own_number := _get_credential_number(credentials.trust)) < credential_number - 1:

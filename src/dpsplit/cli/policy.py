@@ -88,12 +88,12 @@ def publish_servers(
     reason: ReasonOption = "",
 ) -> Result:
     """Tell every server and camera to use the servers of this machine's configuration."""
-    from dpsplit.administration.statement_publisher import list_configured_addresses
+    from dpsplit.administration.statement_publisher import find_unsigned_changes, list_configured_addresses
 
     fleet, servers = runtime.fleet, list_configured_addresses(runtime.configuration)
 
     async def publish_statement(client: "OperatorClient") -> None:
-        await client.read_statement(accepts_unverified=accepts_unverified)
+        stored = await client.read_statement(accepts_unverified=accepts_unverified)
         published = fleet.statement.servers or servers
         changes = [f"remove {_describe_server(server)}" for server in published if server not in servers]
         changes += [f"add {_describe_server(server)}" for server in servers if server not in published]
@@ -101,6 +101,13 @@ def publish_servers(
             changes.append(
                 f"sign statement {fleet.statement.number} again without verifying it: it revokes "
                 f"{len(fleet.revoked_device_keys)} devices and {len(fleet.revoked_credential_keys)} other keys"
+            )
+        if unsigned := find_unsigned_changes(runtime, stored):
+            body = unsigned.decode_body()
+            changes.append(
+                f"sign the store's records of an earlier release: they revoke {len(unsigned.decode_device_keys())} "
+                f"devices and {len(body.revoked_credential_keys)} other keys"
+                f"{', stop offloading' * body.is_offloading_stopped}{', pause rounds' * body.is_training_paused}"
             )
         if changes:
             confirm_changes("Every server and camera will apply these changes:", changes, is_confirmed=is_confirmed)
@@ -112,7 +119,9 @@ def publish_servers(
                 )
 
         action = client.build_action("publish_servers", reason)
-        await client.change_statement(action, servers=servers, check_previous=check_listed_servers, is_forced=True)
+        await client.change_statement(
+            action, servers=servers, unsigned=unsigned, check_previous=check_listed_servers, is_forced=True
+        )
 
     run_with_client(runtime, publish_statement)
     number = fleet.statement.number

@@ -14,7 +14,7 @@ from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import AlertKind, ChangeRequest
-from dpsplit.store.interface import ABSENT_REVISION, Entry, Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, MAX_VALUE_BYTES, Entry, Store, Transaction
 from dpsplit.store.records import decode_record, read_record
 
 CAMERA_PREFIX = "feed/cameras/"
@@ -107,10 +107,25 @@ def _build_change_put() -> dict[str, bytes]:
     return {f"{CHANGE_PREFIX}{secrets.randbelow(_CHANGE_KEY_COUNT)}": secrets.token_bytes(16)}
 
 
+def _split_large_action(key: str, content: bytes) -> dict[str, bytes]:
+    """Release 0.2 logged a request of any size as one entry. Return parts that fit the store, which readers merge."""
+    if len(content) <= MAX_VALUE_BYTES or not key.startswith(_ACTION_PREFIX):
+        return {key: content}
+    action, size = decode_record(key, content, OperatorAction), _TRANSACTION_CAMERA_COUNT
+    changes = list(action.changes.items())
+    return {
+        f"{key}-{start:06d}": encode_message(
+            msgspec.structs.replace(action, changes=dict(changes[start : start + size]))
+        )
+        for start in range(0, len(changes), size)
+    }
+
+
 async def restore_entries(
     store: Store, copies: Mapping[str, bytes], entries: Mapping[str, Entry], service_name: str, now_s: float
 ) -> bool:
     """Write the `copies` that the store's `entries` lack or have in an older state. Return whether there were any."""
+    copies = dict(part for key, content in copies.items() for part in _split_large_action(key, content).items())
     lost: dict[str, CameraSetup] = {}
     for key, content in copies.items():
         if (entry := entries.get(key)) is None or entry.value != content:

@@ -143,6 +143,8 @@ class _FeedService:
     async def _check_health(self) -> None:
         if self._thread.write_error:
             raise UnavailableError(str(self._thread.write_error))
+        if self._setups.problem:
+            raise UnavailableError(self._setups.problem)
         await self._catch_up.wait_for_start()
 
     async def _report_liveness(self, caller: Identity, report: LivenessReport) -> LivenessResponse:

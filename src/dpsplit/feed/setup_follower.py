@@ -31,13 +31,17 @@ class SetupFollower:
         self._setups: dict[str, CameraSetup] = {}  # by device
         self._unsaved_setups: dict[str, CameraSetup] = {}
         self.layouts, self.is_current = LayoutTable(), False
+        self.problem = ""  # an error that no retry ends
 
     async def run_forever(self) -> NoReturn:
         while True:
             try:
                 await self.read_setups()
-            except DpsplitError:  # the store's own health reports it
+                self.problem = ""
+            except UnavailableError:  # the store's own health reports it
                 self.is_current = False
+            except DpsplitError as error:
+                self.is_current, self.problem = False, f"the lines and zones reach no edge: {error}"
             with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
                 while self._unsaved_setups:
                     await self._save_setups()
