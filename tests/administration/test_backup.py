@@ -20,8 +20,6 @@ from dpsplit.administration.change_log import append_change
 from dpsplit.administration.fenced_writer import FENCE_KEY
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
-from dpsplit.administration.restore import restore_backup
-from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
 from dpsplit.administration.round_restoration import compute_max_planned_cost
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import (
@@ -51,6 +49,7 @@ from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
 from tests.support.approval import build_trained_model
+from tests.support.backups import create_backup, replace_store, run_restore
 from tests.support.command import run_command_async, start_command, wait_for_text
 from tests.support.deployment import Deployment, run_role
 from tests.support.detection import DetectionCluster
@@ -64,33 +63,6 @@ MAX_RATE_PER_S = CAP * MAX_FPS
 @pytest.fixture
 def deployment_options():
     return {"overrides": {"rounds": {"enabled": False}}}
-
-
-async def create_backup(deployment, path):
-    async with open_store(deployment) as store:
-        await write_backup(deployment.build_runtime(Role.OPERATOR), store, path)
-    return path
-
-
-async def run_restore(deployment, path, *, delay_s=0, stopped_at_s=None, is_change_log_lost=False, **runtime_options):
-    runtime = deployment.build_runtime(Role.OPERATOR, get_wall_time_s=lambda: time.time() + delay_s, **runtime_options)
-    return await restore_backup(
-        runtime,
-        plan_restore(runtime, path, RestoreOptions(stopped_at_s=stopped_at_s, is_change_log_lost=is_change_log_lost)),
-    )
-
-
-async def replace_store(deployment, path, **options):
-    reset_store(deployment.configuration, "store-0")
-    async with serve_store(deployment):
-        return await run_restore(deployment, path, **options)
-
-
-@pytest.fixture
-async def backup_path(deployment, tmp_path):
-    async with serve_account_roles(deployment):
-        await enroll_devices(deployment, ["a", "b"])
-        return await create_backup(deployment, tmp_path / "backup")
 
 
 async def test_backup_under_load_is_one_snapshot(deployment, tmp_path):
@@ -315,12 +287,13 @@ async def test_restore_repeats_timed_out_writes_and_their_late_delivery_changes_
             return await send()
 
     reset_store(deployment.configuration, "store-0")
-    async with serve_store(deployment), open_operator(deployment) as operator:
+    async with serve_store(deployment):
         await run_restore(deployment, backup_path, network=DelayingNetwork())
-        await operator.revoke_devices(["a"])
-        [send_request] = delayed_sends
-        await send_request()
-        assert (await operator.read_accounts())["a"].is_revoked
+        async with open_operator(deployment) as operator:
+            await operator.revoke_devices(["a"])
+            [send_request] = delayed_sends
+            await send_request()
+            assert (await operator.read_accounts())["a"].is_revoked
 
 
 @pytest.mark.parametrize(("key", "paused_index"), [(FENCE_KEY, 0), (FENCE_KEY, 1), (ACTION_PREFIX, 1)])

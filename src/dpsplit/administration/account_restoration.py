@@ -11,14 +11,16 @@ from dpsplit.accountant import ledger, records
 from dpsplit.accountant.frozen_ledger import charge_frozen_ledger, list_default_profiles
 from dpsplit.accountant.ledger import Account
 from dpsplit.administration.change_log import Change
+from dpsplit.administration.logged_changes import decode_actions
+from dpsplit.administration.round_restoration import advance_number
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.statement_records import list_statements, select_highest_statement
 
-# Several times the rate at which one account can commit.
-_INCARNATIONS_PER_S = 10_000
+# A restore's first version grows by at least 1 a second. This is several times the rate at which one account commits.
+_INCARNATIONS_PER_VERSION = 10_000
 _COUNTER_NAMES = (
     *ledger.PLAN_TOTAL_NAMES,
     "feature_spend",
@@ -40,6 +42,7 @@ class LostPeriod:
     round_count: int
     max_update_cost: int  # that a coordinator can have planned for one round
     last_round_number: int
+    first_version: int = 0  # after the restore
 
 
 @dataclass(frozen=True)
@@ -81,9 +84,12 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
     ]
     revoked_device_keys = set().union(*(signed.decode_device_keys() for signed in statements))
     for change in changes:
+        is_enrollment = any(action.action == "enroll" for action in decode_actions(change.puts).values())
         for key, value in change.puts.items():
             if key.startswith(records.ACCOUNT_PREFIX) and key in merged:
                 earlier, later = (records.decode_record(key, item, Account) for item in (merged[key], value))
+                if is_enrollment:  # by a store that lacked the account; only a raise increases a budget
+                    later = replace(later, usage=None, **dict.fromkeys(ledger.PLAN_TOTAL_NAMES, 0))
                 value = encode_message(_merge_accounts(earlier, later, revoked_device_keys))
             if key.startswith(records.MODEL_ACTION_PREFIX) or not key.startswith("models/"):
                 merged[key] = value
@@ -125,7 +131,8 @@ def _compute_charges(period: LostPeriod | None, account: Account, profile: Profi
     """Return the largest feature spend and training spend of `account` in `period`."""
     if period is None:
         return 0, 0
-    max_fps = max(period.max_fps, account.weakest_settings.fps if account.weakest_settings else 0)
+    # A file reports its own rate, but a device takes at most `MAX_FPS` of its frames in a second.
+    max_fps = max(period.max_fps, min(account.weakest_settings.fps, MAX_FPS) if account.weakest_settings else 0)
     if account.frame_limits:  # `fleet.fps` does not limit a file
         max_fps = max(max_fps, MAX_FPS)
     # A file's frames can arrive faster than its timestamps advance, and only those fill the token bucket.
@@ -143,8 +150,13 @@ def _restore_account(
         training_spend = max(
             training_spend, snapshot.account.training_spend + training_charge - covered_training_charge
         )
+    incarnation = advance_number(
+        account.incarnation + 1,
+        min_number=_INCARNATIONS_PER_VERSION * period.first_version,
+        max_lost_count=_INCARNATIONS_PER_VERSION * period.elapsed_s,
+    )
     return replace(
-        ledger.fence_incarnation(account, increment=math.ceil(_INCARNATIONS_PER_S * period.elapsed_s)),
+        ledger.fence_incarnation(account, increment=incarnation - account.incarnation),
         feature_spend=min(account.feature_budget, feature_spend),
         training_spend=min(account.training_budget, training_spend),
         frame_limits=dict.fromkeys(account.frame_limits, ledger.MAX_COUNT),

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import logging
 import zipfile
 from collections.abc import AsyncIterator, Iterable, Iterator
 from pathlib import Path
@@ -12,6 +13,7 @@ from dpsplit.accountant.records import ACCOUNT_PREFIX
 from dpsplit.administration.counts import merge_count_pages, read_count_pages
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.files import open_file_atomically
+from dpsplit.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX
 from dpsplit.protocol.count_messages import HourPage
@@ -24,6 +26,8 @@ _HEADER_NAME = "header.json"
 _STORE_DIRECTORY = "pages"
 _COUNTS_DIRECTORY = "counts"
 _MAX_MEMBER_BYTES = 2**23
+
+_logger = logging.getLogger(__name__)
 
 
 class _Versioned(msgspec.Struct, frozen=True):
@@ -48,9 +52,10 @@ async def write_backup(runtime: Runtime, store: Store, path: Path, *, includes_c
     if path.exists():
         raise InvalidInputError(f"{path} exists; a backup never replaces a file")
     started_at_s = runtime.get_wall_time_s()
-    for key in [] if await store.get_entry(ROLLBACK_KEY) else [COMPLETE_KEY, LATEST_VERSION_KEY]:
-        if await store.get_entry(key) is None:
-            raise ConflictError(f"the store has no key {key}: complete its restore, or start a coordinator once")
+    if (completion := await store.get_entry(COMPLETE_KEY)) is None:
+        raise ConflictError("the store is incomplete: complete its restore first")
+    if not (await store.get_entry(LATEST_VERSION_KEY) or await store.get_entry(ROLLBACK_KEY)):
+        raise ConflictError(f"the store has no key {LATEST_VERSION_KEY}: start a coordinator once")
     digest, key_count, page_count = hashlib.sha256(), 0, 0
     with open_file_atomically(path, is_exclusive=True) as file, zipfile.ZipFile(file, "w") as archive:
         async for entries in _iterate_pages(store):
@@ -60,19 +65,24 @@ async def write_backup(runtime: Runtime, store: Store, path: Path, *, includes_c
             archive.writestr(_get_page_name(_STORE_DIRECTORY, page_count), page)
             digest.update(page)
             key_count, page_count = key_count + len(entries), page_count + 1
+        if await store.get_entry(COMPLETE_KEY) != completion:
+            raise ConflictError("the store was reset or reconciled during the backup; repeat the backup")
         deployment_id = runtime.credentials.trust.deployment_id
         header = BackupHeader(FORMAT_VERSION, started_at_s, deployment_id, key_count, page_count, digest.hexdigest())
         if includes_counts:
-            header = await _write_counts(runtime, archive, header)
+            setups, _ = await store.read_page(CAMERA_PREFIX, "")
+            header = await _write_counts(runtime, archive, header, has_layouts=bool(setups))
         archive.writestr(_HEADER_NAME, msgspec.json.encode(header))
     return header
 
 
-async def _write_counts(runtime: Runtime, archive: zipfile.ZipFile, header: BackupHeader) -> BackupHeader:
+async def _write_counts(
+    runtime: Runtime, archive: zipfile.ZipFile, header: BackupHeader, *, has_layouts: bool
+) -> BackupHeader:
     """The accounts are worth a backup also while no feed service answers."""
     digest, page_count, problem = hashlib.sha256(), 0, None
     try:
-        async for page in read_count_pages(runtime):
+        async for page in read_count_pages(runtime, has_layouts=has_layouts):
             archive.writestr(_get_page_name(_COUNTS_DIRECTORY, page_count), content := encode_message(page))
             digest.update(content)
             page_count += 1
@@ -117,6 +127,11 @@ async def restore_counts(runtime: Runtime, path: Path) -> str:
     header = read_header(path)
     if header.deployment_id != runtime.credentials.trust.deployment_id:
         raise InvalidInputError(f"{path} is a backup of another deployment")
+    if not header.count_page_count:
+        cause = header.counts_problem or "nothing had been counted, or it was written with --without-counts"
+        raise InvalidInputError(f"{path} holds no counts: {cause}")
+    if header.counts_problem:
+        _logger.warning("%s holds only a part of the counts: %s", path, header.counts_problem)
     _verify_pages(path, _COUNTS_DIRECTORY, header.count_page_count, header.counts_sha256)
 
     def read_hour_pages() -> Iterator[HourPage]:

@@ -33,21 +33,27 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     time_s: float
     puts: dict[str, bytes]
     confirmation: Confirmation | None = None  # of an earlier line
+    awaits_confirmation: bool = False  # a later line confirms its commit; up to release 0.3.0 that line could be lost
 
 
-def append_change(runtime: Runtime, puts: Mapping[str, bytes], confirmation: Confirmation | None = None) -> None:
+def append_change(
+    runtime: Runtime,
+    puts: Mapping[str, bytes],
+    confirmation: Confirmation | None = None,
+    *,
+    awaits_confirmation: bool = False,
+) -> None:
     path = runtime.data_directory / CHANGE_LOG_FILE_NAME
     if not path.exists():
         create_private_directory(path.parent)
         path.touch(mode=0o600)
         synchronize_directory(path.parent)
-    change = Change(FORMAT_VERSION, runtime.get_wall_time_s(), dict(puts), confirmation)
+    change = Change(FORMAT_VERSION, runtime.get_wall_time_s(), dict(puts), confirmation, awaits_confirmation)
     with path.open("ab") as file:
         # The leading newline ends a line that a crash left incomplete.
         file.write(b"\n" + msgspec.json.encode(change))
-        if puts:
-            file.flush()
-            os.fsync(file.fileno())
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def list_change_logs(configuration: Configuration) -> list[Path]:
@@ -55,8 +61,13 @@ def list_change_logs(configuration: Configuration) -> list[Path]:
 
 
 def read_last_confirmation(path: Path) -> Confirmation | None:
-    changes = list(read_changes(path, offset=max(0, path.stat().st_size - _TAIL_BYTES)))
-    return next((change.confirmation for change in reversed(changes) if change.confirmation), None)
+    """Failed commands can fill any tail with unconfirmed changes, so the whole file is the fallback."""
+    for offset in max(0, path.stat().st_size - _TAIL_BYTES), 0:
+        if confirmations := [
+            change.confirmation for change in read_changes(path, offset=offset) if change.confirmation
+        ]:
+            return confirmations[-1]
+    return None
 
 
 def read_changes(path: Path, *, offset: int = 0) -> Iterator[Change]:

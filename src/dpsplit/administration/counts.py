@@ -31,8 +31,11 @@ _FILE_READERS: dict[str, Callable[..., HourPage]] = {
 }
 
 
-async def read_count_pages(runtime: Runtime) -> AsyncIterator[HourPage]:
-    """Yield all counts and ended incidents of one service, or raise UnavailableError."""
+async def read_count_pages(runtime: Runtime, *, has_layouts: bool = True) -> AsyncIterator[HourPage]:
+    """Yield all counts and ended incidents of one service, or raise UnavailableError.
+
+    A stopped service's file is complete only if it has no peer. Without `has_layouts`, no file need exist yet.
+    """
     if not (endpoints := runtime.fleet.get_endpoints(Role.FEED)):
         return
     with contextlib.ExitStack() as stack:
@@ -40,10 +43,11 @@ async def read_count_pages(runtime: Runtime) -> AsyncIterator[HourPage]:
             endpoint, response = await call_any_service(runtime, READ_COVERAGE, CoverageRequest())
             coverage, connection = response.items, None
         except UnavailableError as error:
-            if not (error.__cause__ and (path := _find_local_path(runtime, endpoints[0]))):
-                raise
-            if not path.exists():
+            path, *peer_paths = paths = [_find_local_path(runtime, endpoint) for endpoint in endpoints]
+            if error.__cause__ and not has_layouts and all(item and not item.exists() for item in paths):
                 return
+            if peer_paths or not (error.__cause__ and path and path.exists()):
+                raise
             connection = stack.enter_context(database.open_reader(path))
             coverage = count_copies.read_coverage(connection, 0)[1]
 

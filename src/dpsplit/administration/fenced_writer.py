@@ -6,10 +6,13 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from dpsplit.common.errors import ConflictError
-from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, Store, Transaction
+from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, ROLLBACK_KEY, Store, Transaction
 from dpsplit.transport.rpc_client import retry_unavailable
 
 FENCE_KEY = "store/fence"
+# Holds the path of the only complete copy of the store, from before a reconcile's first deletion to its last write.
+SOURCE_PATH_KEY = "store/reconcile_source"
+_CONTROL_KEYS = (FENCE_KEY, SOURCE_PATH_KEY, ROLLBACK_KEY)  # only the last write deletes these
 _TRANSACTION_KEY_COUNT = 16
 _BATCH_TRANSACTION_COUNT = 64
 _FENCED_MESSAGE = "another restore has started to write this store"
@@ -24,7 +27,7 @@ class FencedWriter:
 
     async def write_values(self, values: Mapping[str, bytes | None]) -> None:
         """Write the keys in no particular order, and delete those whose value is None."""
-        keys, transactions = [key for key in values if key != FENCE_KEY], []
+        keys, transactions = [key for key in values if key not in _CONTROL_KEYS], []
         for start in range(0, len(keys), _TRANSACTION_KEY_COUNT):
             group = keys[start : start + _TRANSACTION_KEY_COUNT]
             puts = {key: value for key in group if (value := values[key]) is not None}
@@ -39,7 +42,7 @@ class FencedWriter:
 
         A retry fails its comparison if the first attempt took effect, so only that key shows the outcome.
         """
-        await retry_unavailable(lambda: self.store.commit_transaction(Transaction(self.fence, puts, [FENCE_KEY])))
+        await retry_unavailable(lambda: self.store.commit_transaction(Transaction(self.fence, puts, _CONTROL_KEYS)))
         if not await retry_unavailable(lambda: self.store.get_entry(unique_key)):
             raise ConflictError(_FENCED_MESSAGE)
 

@@ -32,7 +32,15 @@ from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.client import connect_store
-from dpsplit.store.interface import COMPLETE_KEY, MAX_TRANSACTION_KEY_COUNT, ROLLBACK_KEY, Entry, Store, Transaction
+from dpsplit.store.interface import (
+    ABSENT_REVISION,
+    COMPLETE_KEY,
+    MAX_TRANSACTION_KEY_COUNT,
+    ROLLBACK_KEY,
+    Entry,
+    Store,
+    Transaction,
+)
 from dpsplit.store.rollback import describe_rollback
 from dpsplit.store.statement_records import HEADER_KEY, encode_statement
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -43,8 +51,10 @@ _CONFLICT_TIMEOUT_S = 60
 _CONCURRENT_BATCH_COUNT = 32
 _MIN_SCAN_DEVICE_COUNT = 500
 _MAX_SHOWN_ERROR_COUNT = 5
-_BATCH_DEVICE_COUNT = MAX_TRANSACTION_KEY_COUNT - 1  # the log entry takes one key
+_BATCH_DEVICE_COUNT = MAX_TRANSACTION_KEY_COUNT - 2  # the log entry and `COMPLETE_KEY` take one key each
 _LOGGED_FIELDS = ("key_digest", "is_revoked", "training_budget", "planned_frame_count")
+
+_INCOMPLETE_MESSAGE = "the store was reset, and takes this command once `dpsplit restore` has completed"
 
 _Transition = Callable[[str, Account | None], Account]
 
@@ -64,6 +74,8 @@ async def open_operator_client(runtime: Runtime, *, allows_rollback: bool = Fals
             client = OperatorClient(runtime, store)
             if (evidence := await retry_unavailable(client.detect_rollback)) and not allows_rollback:
                 raise ConflictError(describe_rollback(evidence))
+            if not (client.completion_revision or allows_rollback):
+                raise ConflictError(_INCOMPLETE_MESSAGE)
             yield client
     finally:
         await runtime.client.close()
@@ -76,13 +88,14 @@ class OperatorClient:
         self.runtime = runtime
         self.store = store
         self.restore_version = 0
+        self.completion_revision: int | None = None  # of `COMPLETE_KEY`; None until `detect_rollback` has read it
 
     async def detect_rollback(self) -> str | None:
         """Compare the store with this machine's change logs. Return the evidence if it was rolled back."""
         mark, completion, versions = await asyncio.gather(
             self.store.get_entry(ROLLBACK_KEY), self.store.get_entry(COMPLETE_KEY), records.read_versions(self.store)
         )
-        self.restore_version = versions.restore_version
+        self.restore_version, self.completion_revision = versions.restore_version, records.get_revision(completion)
         if mark or not completion:
             return mark.value.decode() if mark else None
         for path in list_change_logs(self.runtime.configuration):
@@ -208,12 +221,28 @@ class OperatorClient:
         )
 
     async def _commit_change(self, transaction: Transaction) -> bool:
-        """A repeat of a commit that took effect fails its comparison. The caller then finds nothing to change."""
-        await asyncio.to_thread(append_change, self.runtime, transaction.puts)
-        revision = await retry_unavailable(lambda: self.store.commit_transaction(transaction))
-        if revision:
-            self.confirm_change(next(key for key in transaction.puts if key.startswith(records.ACTION_PREFIX)))
-        return bool(revision)
+        """Return whether the comparisons held. They include that the store is the one that this client has read.
+
+        A store that awaits its restore takes only log entries, such as that of the operator who is to restore it.
+        """
+        if not self.completion_revision:
+            await retry_unavailable(self.detect_rollback)
+        puts, completion_revision = transaction.puts, self.completion_revision or ABSENT_REVISION
+        [log_key] = (key for key in puts if key.startswith(records.ACTION_PREFIX))
+        if not completion_revision and len(puts) > 1:
+            raise ConflictError(_INCOMPLETE_MESSAGE)
+        transaction = Transaction({**transaction.expected_revisions, COMPLETE_KEY: completion_revision}, puts)
+        await asyncio.to_thread(append_change, self.runtime, puts, awaits_confirmation=True)
+        if await retry_unavailable(lambda: self.store.commit_transaction(transaction)):
+            await asyncio.to_thread(self.confirm_change, log_key)
+            return True
+        # A repeat of a commit that took effect fails its comparison. The caller then finds nothing to change.
+        if await retry_unavailable(lambda: self.store.get_entry(log_key)):
+            await asyncio.to_thread(self.confirm_change, log_key)
+        await retry_unavailable(self.detect_rollback)
+        if self.completion_revision != completion_revision:
+            raise ConflictError("the store was reset or restored during this command; repeat the command")
+        return False
 
     async def _commit_statement(self, action: OperatorAction, change: StatementChange) -> list[Endpoint]:
         """Return the servers before the change. The store's comparison gives each number to one statement."""

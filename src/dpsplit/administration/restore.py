@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import secrets
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -17,18 +18,23 @@ from dpsplit.administration.account_restoration import (
 )
 from dpsplit.administration.backup_file import read_pages, write_backup
 from dpsplit.administration.change_log import append_change
-from dpsplit.administration.fenced_writer import start_fenced_writer
+from dpsplit.administration.fenced_writer import SOURCE_PATH_KEY, start_fenced_writer
+from dpsplit.administration.logged_changes import RESTORE_ACTION
 from dpsplit.administration.model_changes import merge_model_changes
 from dpsplit.administration.operator_client import OperatorClient, build_log_put, open_operator_client
 from dpsplit.administration.restore_plan import (
     CLOCK_MARGIN_S,
-    RESTORE_ACTION,
     RestoreOptions,
     RestorePlan,
     is_copied_key,
     plan_restore,
 )
-from dpsplit.administration.round_restoration import build_restore_marker, compute_max_planned_cost, count_rounds
+from dpsplit.administration.round_restoration import (
+    build_restore_marker,
+    compute_max_planned_cost,
+    compute_min_number,
+    count_rounds,
+)
 from dpsplit.common.errors import ConflictError
 from dpsplit.common.events import Event
 from dpsplit.common.files import create_private_directory
@@ -39,7 +45,8 @@ from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
 from dpsplit.store.records import iterate_current_pages
-from dpsplit.store.statement_records import decode_statement, list_statements
+from dpsplit.store.service import STATE_LIFETIME_S
+from dpsplit.store.statement_records import HEADER_KEY, decode_statement, list_statements
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
@@ -62,6 +69,7 @@ class RestoreResult:
     lost_model_count: int  # those of them whose weights an earlier release did not log
     first_version: int
     first_round_number: int
+    unconfirmed_actions: list[str]  # logged, but not known to have committed
 
 
 async def restore_backup(runtime: Runtime, plan: RestorePlan) -> RestoreResult:
@@ -77,18 +85,43 @@ def choose_reconciliation_path(runtime: Runtime) -> Path:
 async def reconcile_store(
     runtime: Runtime, path: Path, options: RestoreOptions, *, is_forced: bool = False
 ) -> RestoreResult:
-    """Write a backup of a rolled-back store to `path`, and restore it. After an interruption, restore `path`."""
+    """Write a backup of a rolled-back store to `path`, and restore it. A repeat continues from the first backup."""
     async with open_operator_client(runtime, allows_rollback=True) as client:
-        if is_forced:
-            await retry_unavailable(lambda: client.store.report_rollback(f"operator {runtime.name} reported it"))
-        if (mark := await retry_unavailable(lambda: client.store.get_entry(ROLLBACK_KEY))) is None:
-            raise ConflictError("the store has detected no rollback, so there is nothing to reconcile without --force")
-        create_private_directory(path.parent)
-        await retry_unavailable(lambda: write_backup(runtime, client.store, path, includes_counts=False))
-        plan = await asyncio.to_thread(plan_restore, runtime, path, options)
-        closure = Transaction({ROLLBACK_KEY: mark.revision}, deletes=[COMPLETE_KEY])
-        await retry_unavailable(lambda: client.store.commit_transaction(closure))
-        return await _load_backup(client, plan)
+        if client.completion_revision:
+            return await _load_backup(client, await _begin_reconcile(client, path, options, is_forced=is_forced))
+        if (source := await retry_unavailable(lambda: client.store.get_entry(SOURCE_PATH_KEY))) is None:
+            raise ConflictError("the store is incomplete, so it cannot be reconciled; run `dpsplit restore FILE`")
+        if not (path := Path(os.fsdecode(source.value))).exists():
+            raise ConflictError(
+                f"an interrupted reconcile has saved the store in {path}, which this machine lacks; repeat "
+                "`dpsplit reconcile` on the machine that has it, or run `dpsplit restore` with a copy of it"
+            )
+        return await _load_backup(client, await asyncio.to_thread(plan_restore, runtime, path, options))
+
+
+async def _begin_reconcile(
+    client: OperatorClient, path: Path, options: RestoreOptions, *, is_forced: bool
+) -> RestorePlan:
+    """Save the store in `path`. One transaction then marks the store as incomplete, and records that path."""
+    runtime, store = client.runtime, client.store
+    if is_forced:
+        await retry_unavailable(lambda: store.report_rollback(f"operator {runtime.name} reported it"))
+    keys = (ROLLBACK_KEY, COMPLETE_KEY, HEADER_KEY)
+    entries = await retry_unavailable(lambda: asyncio.gather(*map(store.get_entry, keys)))
+    revisions = dict(zip(keys, map(records.get_revision, entries), strict=True))
+    if not revisions[ROLLBACK_KEY]:
+        raise ConflictError("the store has detected no rollback, so there is nothing to reconcile without --force")
+    if len(runtime.configuration.store.members) > 1:
+        await asyncio.sleep(1.1 * STATE_LIFETIME_S)  # until no member serves another role
+    create_private_directory(path.parent)
+    await retry_unavailable(lambda: write_backup(runtime, store, path, includes_counts=False))
+    plan = await asyncio.to_thread(plan_restore, runtime, path, options)
+    closure = Transaction(revisions, {SOURCE_PATH_KEY: os.fsencode(path.absolute())}, [COMPLETE_KEY])
+    await retry_unavailable(lambda: store.commit_transaction(closure))
+    source = await retry_unavailable(lambda: store.get_entry(SOURCE_PATH_KEY))
+    if source is None or source.value != closure.puts[SOURCE_PATH_KEY]:
+        raise ConflictError("another command has changed the store meanwhile; repeat `dpsplit reconcile`")
+    return plan
 
 
 async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResult:
@@ -109,7 +142,12 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     end_s = plan.options.stopped_at_s or now_s
     intervals = [*plan.earlier_intervals, (plan.header.started_at_s - CLOCK_MARGIN_S, now_s)]
     elapsed_s = sum(end_s - start_s for start_s, end_s in intervals)
-    marker, marker_values = await build_restore_marker(store, earlier_accounts, elapsed_s=elapsed_s)
+    marker, marker_values = await build_restore_marker(
+        store,
+        earlier_accounts,
+        elapsed_s=elapsed_s,
+        min_number=compute_min_number(plan.restore_times_s, now_s),
+    )
     stored_round = await RoundLog(store).read_round()
     has_round, ordinal = stored_round is not None, stored_round.record.ordinal if stored_round else 0
     # The stored round may still be open, and was planned from the budgets before its own charge.
@@ -136,6 +174,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
             round_count=count_rounds(active_s, configuration.rounds.interval_s) if could_open_rounds else has_round,
             max_update_cost=max_update_cost,
             last_round_number=marker.min_round_number - 1,
+            first_version=marker.min_version,
         )
 
     for change in plan.changes:
@@ -164,6 +203,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         lost_model_count=sum(len(change.puts) == 1 for change in new_model_changes),
         first_version=marker.min_version,
         first_round_number=marker.min_round_number,
+        unconfirmed_actions=plan.unconfirmed_actions,
     )
     action = client.build_action(RESTORE_ACTION, plan.options.reason)
     action.changes["store"] = {

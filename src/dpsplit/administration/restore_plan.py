@@ -6,20 +6,24 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from dpsplit.accountant import records
 from dpsplit.administration.backup_file import BackupHeader, read_header, read_verified_pages
-from dpsplit.administration.change_log import Change, list_change_logs, read_changes
+from dpsplit.administration.change_log import CHANGE_LOG_FILE_NAME, Change, list_change_logs, read_changes
+from dpsplit.administration.logged_changes import decode_actions, find_unlogged_operators, select_changes
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.store.interface import ROLLBACK_KEY
 from dpsplit.store.records import RESTORE_KEY, decode_record
 from dpsplit.store.rollback import UPTIME_KEY, Uptime, record_heartbeat
+from dpsplit.store.statement_records import decode_statement
 from dpsplit.transport.runtime import Runtime
 
 # The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
 CLOCK_MARGIN_S = 60
-RESTORE_ACTION = "restore"
+_FEED_ACTION_PREFIX = "feed/actions/"
 _REWRITTEN_PREFIXES = (records.ACCOUNT_PREFIX, *records.LOG_PREFIXES, "policy/", "store/", RESTORE_KEY)
 _OBSOLETE_PREFIX = "answers/"  # release 0.1 let the aggregation helper use the fleet's store
 
@@ -44,6 +48,8 @@ class RestorePlan:
     earlier_intervals: list[Interval]  # in which a rolled-back store may have lost writes, before its backup
     change_log_paths: list[Path]
     changes: list[Change]
+    unconfirmed_actions: list[str]  # a description of each
+    restore_times_s: dict[int, float]  # of the logged restores, by their first version
 
 
 def is_copied_key(key: str) -> bool:
@@ -54,31 +60,47 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
     header = read_header(path)
     _check_options(runtime, path, header, options)
     values: dict[str, bytes] = {}
-    copied_page_indexes = []
+    copied_page_indexes, feed_actions = [], {}
     for index, page in enumerate(read_verified_pages(path, header)):
         values.update(item for item in page.items() if item[0].startswith(_REWRITTEN_PREFIXES))
+        for key, action in decode_actions(page, _FEED_ACTION_PREFIX).items():
+            feed_actions[key] = replace(action, changes={})
         if any(map(is_copied_key, page)):
             copied_page_indexes.append(index)
-    actions = {
-        key: records.decode_record(key, value, OperatorAction)
-        for key, value in values.items()
-        if key.startswith(records.ACTION_PREFIX)
-    }
+    actions = decode_actions(values)
     log_paths = list_change_logs(runtime.configuration)
     earlier_intervals = _list_gaps(values, actions, log_paths, header.started_at_s) if ROLLBACK_KEY in values else []
     intervals = [*earlier_intervals, (header.started_at_s - CLOCK_MARGIN_S, math.inf)]
-    logged_keys: set[str] = set()
-    changes = []
+    logged_actions: dict[str, OperatorAction] = {}
+    restore_times_s = {
+        int(action.changes["store"]["first_version"]): action.time_s
+        for action in actions.values()
+        if "first_version" in action.changes.get("store", {})
+    }
+    changes, committed_keys = [], set(actions)
     for change in itertools.chain.from_iterable(map(read_changes, log_paths)):
-        logged_keys.update(key for key in change.puts if key in actions)
+        logged_actions |= decode_actions(change.puts, records.LOG_PREFIXES)
         if change.puts and any(start_s <= change.time_s <= end_s + CLOCK_MARGIN_S for start_s, end_s in intervals):
             changes.append(change)
-    unlogged_operators = _find_unlogged_operators(actions, logged_keys)
+        if change.confirmation:
+            committed_keys.add(change.confirmation.key)
+            if version := change.confirmation.restore_version:
+                restore_times_s[version] = min(change.time_s, restore_times_s.get(version, math.inf))
+    changes, unconfirmed_actions = select_changes(changes, committed_keys)
+    statement = decode_statement(values)
+    unlogged_operators = find_unlogged_operators(
+        runtime.configuration,
+        stored_actions=decode_actions(values, records.MODEL_ACTION_PREFIX) | actions | feed_actions,
+        logged_actions=logged_actions,
+        log_paths=log_paths,
+        revoked_keys=statement.decode_body().revoked_credential_keys if statement else (),
+    )
     if (unlogged_operators or not log_paths) and not options.is_change_log_lost:
         raise InvalidInputError(
             f"{runtime.data_directory.parent} holds no change log of {unlogged_operators or 'any operator'} that "
-            "reaches back to the backup, so a device that was revoked later would be accepted again; copy the logs "
-            "there, or pass --change-log-lost and repeat the lost actions"
+            "reaches back to the backup, so a device that was revoked later would be accepted again; copy each "
+            f"NAME/{CHANGE_LOG_FILE_NAME} there (an empty file if that operator's machine has never written one), or "
+            "pass --change-log-lost and repeat the lost actions"
         )
     return RestorePlan(
         path=path,
@@ -89,6 +111,8 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
         earlier_intervals=earlier_intervals,
         change_log_paths=log_paths,
         changes=sorted(changes, key=lambda change: change.time_s),
+        unconfirmed_actions=unconfirmed_actions,
+        restore_times_s=restore_times_s,
     )
 
 
@@ -124,13 +148,3 @@ def _list_gaps(
         start_s = max(start_s - CLOCK_MARGIN_S, min(start_s, intervals[-1][1]))
         intervals.append((start_s, max(start_s, end_s)))
     return intervals
-
-
-def _find_unlogged_operators(actions: Mapping[str, OperatorAction], logged_keys: set[str]) -> list[str]:
-    """Return the operators whose change logs are lost, or began after their last action in the backup."""
-    last_keys = {
-        action.operator: key
-        for key, action in sorted(actions.items(), key=lambda item: item[1].time_s)
-        if action.action != RESTORE_ACTION  # release 0.1 wrote no restore to a change log
-    }
-    return sorted(operator for operator, key in last_keys.items() if key not in logged_keys)

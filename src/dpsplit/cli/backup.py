@@ -105,7 +105,10 @@ def restore_store(
         print_note(f"Repeating the operator's changes since the backup from {log_path}")
     result = _run_restore(runtime, configuration_path, lambda: restore_backup(runtime, plan), resets_data=True)
     result.print_output(as_json=as_json)
+    if plan.header.counts_problem and not plan.header.count_page_count:
+        print_note(f"{path} holds no counts: {plan.header.counts_problem}")
     if plan.header.count_page_count:
+        print_note(f"Merging the counts. If this is interrupted, run `dpsplit feed restore {path}`.")
         try:
             print_note(f"The counts are merged into those of {run_calls(runtime, restore_counts(runtime, path))}.")
         except DpsplitError as error:
@@ -125,7 +128,6 @@ def reconcile_store(
     from dpsplit.administration import restore
 
     path = restore.choose_reconciliation_path(runtime)
-    print_note(f"If this is interrupted after {path} exists, restore that file.")
     reconcile = functools.partial(restore.reconcile_store, runtime, path, options, is_forced=is_forced)
     return _run_restore(runtime, configuration_path, reconcile, resets_data=False)
 
@@ -175,6 +177,8 @@ def _describe_restore(result: "RestoreResult") -> Iterator[str]:
             f"{name} budgets were charged up to {charge} for "
             f"{result.charged_duration_s:,.0f} s; {exhausted_count:,} are exhausted."
         )
+    for description in result.unconfirmed_actions:
+        yield f"The action {description}; repeat its command if it should apply."
     if result.closed_count:
         yield f"{result.closed_count:,} cameras of an earlier release give local results until `dpsplit budget open`."
     model = "latest imported model" if result.repeated_model_count > result.lost_model_count else "backup's model"

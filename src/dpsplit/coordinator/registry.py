@@ -35,6 +35,7 @@ from dpsplit.transport.credentials import Credentials
 RECENT_VERSION_COUNT = 16
 VERSION_PREFIX = "models/versions/"
 BLOB_PREFIX = "models/blobs/"
+_PAGE_VERSION_COUNT = 1000
 
 
 class VersionRecord(Struct, frozen=True):
@@ -126,16 +127,11 @@ class Registry:
                     )
 
     async def list_versions(self, first_version: int) -> list[VersionSummary]:
-        """Return one page. The scan reads 1,000 numbers at a time, which crosses the gap of a restore quickly."""
+        """Return one page. One scan crosses the numbers that a restore has skipped."""
+        entries, _ = await self._store.read_page(VERSION_PREFIX, build_key(VERSION_PREFIX, first_version).rstrip("/"))
+        page_keys = list(entries)[:_PAGE_VERSION_COUNT]
+        records = [decode_record(key, entries[key].value, VersionRecord) for key in page_keys]
         latest_version = await self.read_latest_version()
-        records: list[VersionRecord] = []
-        while not records and first_version <= latest_version:
-            entries = await self._store.scan_prefix(build_key(VERSION_PREFIX, first_version)[:-4])
-            first_key = build_key(VERSION_PREFIX, first_version)
-            records = [
-                decode_record(key, entry.value, VersionRecord) for key, entry in entries.items() if key >= first_key
-            ]
-            first_version += 1000 - first_version % 1000
         superseded_versions = {record.statement.parent_version for record in records}
         serving_version = (await self.read_serving_version()).version
 

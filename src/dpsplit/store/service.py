@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 from dpsplit.common.errors import CallerRefusedError, DpsplitError, UnavailableError
 from dpsplit.protocol.codec import encode_message
@@ -22,7 +22,7 @@ from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import serve_statement
 
-_STATE_LIFETIME_S = 1.0
+STATE_LIFETIME_S = 1.0  # for which a member may still serve after another has closed the store
 _HEARTBEAT_INTERVAL_S = 5.0
 
 _logger = logging.getLogger(__name__)
@@ -37,6 +37,8 @@ class StoreService:
         self._runtime = runtime
         self._witness = witness
         self._restore_version = 0
+        # An earlier release can have revoked these after the statement on this member's disk was signed.
+        self._unsigned_revocations: Sequence[bytes] = ()
         self._refusal = ""
         self.space_problem = ""  # while it is set, only operators add values
         self._state_expires_at_s = 0.0
@@ -74,7 +76,7 @@ class StoreService:
                     revisions = {UPTIME_KEY: entry.revision if entry else ABSENT_REVISION}
                     if await self._backend.commit_transactions([Transaction(revisions, {UPTIME_KEY: value})]) != [None]:
                         is_start = False
-            await asyncio.sleep(_STATE_LIFETIME_S if is_start else _HEARTBEAT_INTERVAL_S)
+            await asyncio.sleep(STATE_LIFETIME_S if is_start else _HEARTBEAT_INTERVAL_S)
 
     async def check_health(self) -> None:
         await self._backend.check_health()
@@ -96,15 +98,18 @@ class StoreService:
             if change_count == self._state_change_count:
                 self._refusal = _describe_refusal(completion, rollback)
                 self._restore_version = decode_record(MIN_VERSION_KEY, version.value, int) if version else 0
-                self._state_expires_at_s = now_s + _STATE_LIFETIME_S
+                self._state_expires_at_s = now_s + STATE_LIFETIME_S
                 return
 
     async def _load_statement(self, revision: int, *, is_current: bool) -> None:
         fleet = self._runtime.fleet
         if revision != self._statement_revision:
             entries = await StoreClient(self._backend, Role.OPERATOR).scan_prefix(POLICY_PREFIX)
+            self._unsigned_revocations = ()
             try:
                 if signed := decode_statement({key: entry.value for key, entry in entries.items()}):
+                    if HEADER_KEY not in entries:
+                        self._unsigned_revocations = signed.decode_body().revoked_credential_keys
                     await fleet.adopt_statement(signed, admits_unsigned=True)
             except DpsplitError as error:
                 _logger.error("the stored fleet statement is ignored: %s", error)
@@ -124,16 +129,26 @@ class StoreService:
 
     async def _check_caller(self, caller: Identity) -> None:
         await self.refresh_state()
-        if self._runtime.fleet.is_revoked(caller):
+        if self._runtime.fleet.is_revoked(caller) or caller.key_digest in self._unsigned_revocations:
             raise CallerRefusedError(f"the certificate of {caller.role} {caller.name} is revoked")
         if self._refusal and caller.role is not Role.OPERATOR:
             raise UnavailableError(self._refusal)
 
+    @contextlib.asynccontextmanager
+    async def _guard_read(self, caller: Identity) -> AsyncIterator[None]:
+        """A slow read can overlap a reconcile, and the keys that it misses would look like another rollback."""
+        await self._check_caller(caller)
+        restore_version, was_serving = self._restore_version, not self._refusal
+        yield
+        await self._check_caller(caller)
+        if was_serving and restore_version != self._restore_version:
+            raise UnavailableError("the store was reconciled during the read")
+
     async def _get_entries(self, caller: Identity, keys: list[str]) -> Sequence[Entry | None]:
         for key in keys:
             access.check_key(caller.role, key)
-        await self._check_caller(caller)
-        return await self._backend.get_entries(keys)
+        async with self._guard_read(caller):
+            return await self._backend.get_entries(keys)
 
     async def _commit_transactions(self, caller: Identity, transactions: list[Transaction]) -> Sequence[int | None]:
         for transaction in transactions:
@@ -151,8 +166,8 @@ class StoreService:
 
     async def _scan_page(self, caller: Identity, request: remote_backend.ScanRequest) -> Page:
         access.check_prefix(caller.role, request.prefix)
-        await self._check_caller(caller)
-        return await self._backend.scan_page(*request)
+        async with self._guard_read(caller):
+            return await self._backend.scan_page(*request)
 
     async def _report_rollback(self, caller: Identity, evidence: str) -> Empty:
         """The first evidence stays."""

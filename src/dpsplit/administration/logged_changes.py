@@ -1,0 +1,93 @@
+"""Decides whose change logs a restore needs, and which of their changes it repeats."""
+
+from collections.abc import Collection, Container, Mapping, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from dpsplit.accountant import records
+from dpsplit.administration.change_log import Change
+from dpsplit.configuration.deployment import Configuration
+from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.identity import Role
+from dpsplit.store.statement_records import HEADER_KEY
+from dpsplit.transport.credentials import KEY_FILE_NAME
+
+RESTORE_ACTION = "restore"
+# These weaken a guarantee or move servers, so they are repeated only if they are known to have committed. Any other
+# action may have revoked a key or opened a budget that was then spent, which a restore must not forget.
+_CONFIRMED_ONLY_ACTIONS = ("raise_budget", "resume_offloading", "resume_rounds", "publish_servers")
+
+
+def decode_actions(
+    values: Mapping[str, bytes], prefixes: str | tuple[str, ...] = records.ACTION_PREFIX
+) -> dict[str, OperatorAction]:
+    return {key: records.decode_record(key, values[key], OperatorAction) for key in values if key.startswith(prefixes)}
+
+
+def select_changes(changes: Sequence[Change], committed_keys: Container[str]) -> tuple[list[Change], list[str]]:
+    """Return the changes to repeat, and a description of each action whose log entry is not in `committed_keys`."""
+    committed_actions = [
+        action for change in changes for key, action in decode_actions(change.puts).items() if key in committed_keys
+    ]
+    # An account is enrolled and opened once, so any other attempt than the confirmed one has failed.
+    settled_keys = {
+        (action.action, records.get_account_key(device_id))
+        for action in committed_actions
+        if action.action in ("enroll", "open_budget")
+        for device_id in action.changes
+    }
+    selected_changes, descriptions = [], {}
+    for change in changes:
+        puts = change.puts
+        for log_key, action in decode_actions(puts if change.awaits_confirmation else {}).items():
+            if log_key in committed_keys:
+                continue
+            puts = {key: value for key, value in puts.items() if (action.action, key) not in settled_keys}
+            if len(puts) == 1 < len(change.puts):
+                puts = {}
+                continue
+            outcome = "is applied"
+            if action.action in _CONFIRMED_ONLY_ACTIONS:
+                puts, outcome = {}, "is left out"
+            elif HEADER_KEY in puts:
+                outcome = "is applied unless a later statement replaces it"
+            descriptions[action.action_id] = f"{action.action} by {action.operator} was never confirmed, and {outcome}"
+        if puts:
+            selected_changes.append(replace(change, puts=puts))
+    return selected_changes, list(descriptions.values())
+
+
+def find_unlogged_operators(
+    configuration: Configuration,
+    *,
+    stored_actions: Mapping[str, OperatorAction],
+    logged_actions: Mapping[str, OperatorAction],
+    log_paths: Collection[Path],
+    revoked_keys: Container[bytes],
+) -> list[str]:
+    """Return the operators who can have acted after the backup, and whose logs are absent or began too late.
+
+    An operator without a logged action needs at least an empty log, unless its key is on this machine.
+    """
+    last_keys = {
+        action.operator: key
+        for key, action in sorted(stored_actions.items(), key=lambda item: item[1].time_s)
+        # Release 0.1 wrote no restore to a change log.
+        if key.startswith(records.ACTION_PREFIX) and action.action != RESTORE_ACTION
+    }
+    actions = [*stored_actions.values(), *logged_actions.values()]
+    names = {action.operator for action in actions if action.action != "restore_lines_and_zones"}
+    names.update(
+        name
+        for action in actions
+        for name, fields in action.changes.items()
+        if fields.get("role") == Role.OPERATOR and bytes.fromhex(str(fields["key_digest"])) not in revoked_keys
+    )
+    names -= {action.operator for action in logged_actions.values()} | {path.parent.name for path in log_paths}
+    remote_names = {
+        name
+        for name in names
+        if not (configuration.get_credentials_directory(Role.OPERATOR, name) / KEY_FILE_NAME).exists()
+    }
+    return sorted(remote_names.union(operator for operator, key in last_keys.items() if key not in logged_actions))

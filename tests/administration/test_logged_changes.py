@@ -1,0 +1,80 @@
+"""A restore needs the log of every operator who can have acted, and tells confirmed changes from attempts."""
+
+import pytest
+from msgspec.structs import replace
+
+from dpsplit.accountant.ledger import BudgetPlan
+from dpsplit.administration.change_log import append_change, read_last_confirmation
+from dpsplit.administration.operator_client import Enrollment
+from dpsplit.common.errors import InvalidInputError
+from dpsplit.pki.enrollment import log_certificates
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.identity import Role, read_identity
+from dpsplit.store.interface import Transaction
+from tests.support.accountant import SMALL_PLAN, open_operator
+from tests.support.backups import create_backup, replace_store
+from tests.support.store import serve_store
+
+LARGE_PLAN = BudgetPlan(feature_budget=10**16, training_budget=10**7, planned_frame_count=10**10)
+
+
+async def fail_commit(transaction):
+    raise InterruptedError
+
+
+@pytest.mark.parametrize(
+    ("prefix", "name"),
+    [("models/actions/", "import_model"), ("feed/actions/", "set_lines_and_zones"), ("actions/", "restore")],
+)
+async def test_restore_needs_the_log_of_an_operator_with_any_stored_action(deployment, backup_path, prefix, name):
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        action = replace(operator.build_action(name, ""), operator="second")
+        await operator.store.commit_transaction(Transaction({}, {f"{prefix}1": encode_message(action)}))
+        path = await create_backup(deployment, backup_path.with_name("later"))
+    with pytest.raises(InvalidInputError, match=r"no change log of \['second'\]"):
+        await replace_store(deployment, path)
+
+
+async def test_restore_needs_the_log_of_an_operator_who_was_certified_after_the_backup(deployment, backup_path):
+    certificate = deployment.authority.issue_credentials(backup_path.with_name("laptop"), Role.OPERATOR, "second")
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        await log_certificates(operator, [read_identity(certificate)], "")
+    with pytest.raises(InvalidInputError, match=r"no change log of \['second'\]"):
+        await replace_store(deployment, backup_path)
+    (directory := operator.runtime.data_directory.with_name("second")).mkdir()
+    (directory / "changes.jsonl").touch()
+    assert (await replace_store(deployment, backup_path)).device_count == 2
+
+
+async def test_unconfirmed_raise_and_resume_are_left_out_and_named(deployment, backup_path, monkeypatch):
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        expected_budget = (await operator.read_accounts())["a"].feature_budget
+        await operator.set_offloading_stopped(True)
+        monkeypatch.setattr(operator.store, "commit_transaction", fail_commit)
+        for command in operator.raise_budgets({"a": LARGE_PLAN}), operator.set_offloading_stopped(False):
+            with pytest.raises(InterruptedError):
+                await command
+    result = await replace_store(deployment, backup_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_accounts())["a"].feature_budget == expected_budget
+        assert (await operator.read_statement()).signed.decode_body().is_offloading_stopped
+    assert [text.split()[0] for text in result.unconfirmed_actions] == ["raise_budget", "resume_offloading"]
+
+
+async def test_unconfirmed_enrollment_is_kept_unless_another_was_confirmed(deployment, backup_path, monkeypatch):
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(operator.store, "commit_transaction", fail_commit)
+            await operator.enroll_devices({name: Enrollment(name.encode() * 32, LARGE_PLAN) for name in "cd"})
+        await operator.enroll_devices({"c": Enrollment(b"c" * 32, SMALL_PLAN)})
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        accounts = await operator.read_accounts()
+    assert [accounts[name].feature_budget for name in "cd"] == [SMALL_PLAN.feature_budget, LARGE_PLAN.feature_budget]
+
+
+async def test_large_unconfirmed_change_hides_no_confirmation(deployment, backup_path):
+    runtime = deployment.build_runtime(Role.OPERATOR)
+    expected = read_last_confirmation(path := runtime.data_directory / "changes.jsonl")
+    append_change(runtime, {"models/blobs/1": bytes(2**20)})
+    assert expected and read_last_confirmation(path) == expected
