@@ -2,6 +2,7 @@ import functools
 
 import numpy as np
 import pytest
+from PIL import Image, ImageDraw
 
 from dpsplit.detector.frames import INPUT_SHAPE, Letterbox
 from dpsplit.detector.view import CameraView, expand_frame
@@ -68,6 +69,18 @@ def test_covered_camera_is_reported_for_as_long_as_it_is_covered_and_is_not_move
     _, covered, uncovered = observe_stages((20, keep_frame), (100, cover_lens), (10, keep_frame))
     assert (covered[20:] == (1, 0)).all() and not uncovered.any()
     assert (observe_stages((10, cover_lens))[0][20:] == (1, 0)).all()
+
+
+def test_date_overlay_does_not_hide_a_cover_at_the_start_or_after_a_slow_fade():
+    def draw_overlay(frame, brightness):
+        image = Image.fromarray((frame * brightness).astype(np.uint8))
+        ImageDraw.Draw(image).text((10, 10), "2027-01-09 Sat 17:20:31", "white", font_size=20)
+        ImageDraw.Draw(image).text((380, 330), "Camera 01", "white", font_size=20)
+        return np.asarray(image)
+
+    assert (observe_stages((30, lambda frame, _: draw_overlay(frame, 0)))[0][20:, 0] == 1).all()
+    (faded,) = observe_stages((120, lambda frame, index: draw_overlay(frame, max(0, 1 - index / 350))))
+    assert not faded[:200, 0].any() and (faded[-50:, 0] == 1).all()
 
 
 def test_turned_camera_is_reported_for_a_minute_and_its_new_view_then_counts():

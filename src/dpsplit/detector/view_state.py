@@ -29,6 +29,7 @@ _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this 
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
 _STEADY_RANGE_S = (5.0, 10.0)  # a camera is fixed once it has kept one view for this long
 _MIN_USUAL_DETAIL = 0.08
+_MIN_INNER_TILE_COUNT = 10
 _RECENT_TIME_CONSTANT_S, _REFERENCE_TIME_CONSTANT_S, _MOTION_TIME_CONSTANT_S = 1.0, 20.0, 4 * 3600.0
 # A new view is reported for this long, which gives a slow camera several status cells, and is then the reference.
 _MOVED_DURATION_RANGE_S = (60.0, 70.0)
@@ -42,6 +43,11 @@ class ViewMonitor:
         self._content = np.s_[tuple(map(_select_whole_blocks, (top, left), (height, width)))]
         hidden_counts = _sum_blocks(~view.find_visible_pixels()[self._content])
         self._is_tile_visible = _split_into_tiles(np.sum(_list_neighbors(hidden_counts), 0)).max(1) == 0
+        # Cameras draw their date and name into the first and last rows of tiles, also when they are covered.
+        is_inner = np.zeros([max(0, size - 2) // _TILE_SIZE for size in hidden_counts.shape], np.bool_)
+        is_inner[1:-1] = True
+        is_inner = is_inner.ravel()[self._is_tile_visible]
+        self._shows_cover = is_inner | (is_inner.sum() < _MIN_INNER_TILE_COUNT)
         self._checked_at_s = -math.inf
         self._reference = self._recent = np.zeros((self._is_tile_visible.sum(), _TILE_SIZE**2), np.float32)
         self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
@@ -55,7 +61,7 @@ class ViewMonitor:
         self._checked_at_s, step_s = timestamp_s, min(elapsed_s, _MAX_STEP_S if self._age_s else _CHECK_INTERVAL_S)
         self._age_s += step_s
         tiles = _measure_edges(pixels[self._content][..., 1])[self._is_tile_visible]
-        detail = float(_measure_detail(tiles).mean())
+        detail = float(_measure_detail(tiles[self._shows_cover]).mean())
         is_open = _step(detail / max(self._usual_detail, _MIN_USUAL_DETAIL), _DETAIL_RATIO_RANGE)
         is_displaced = is_open * (1 - _step(_measure_match(tiles, self._reference), _MATCH_RANGE))
         recent_match = _measure_match(tiles, self._recent)
