@@ -1,10 +1,12 @@
 import time
+from unittest import mock
 
 import numpy as np
 import psutil
 import pytest
 
 from dpsplit.api import Calibration, Detector, DpsplitError, InvalidInputError
+from dpsplit.device.camera_device import CameraDevice
 
 CALIBRATION = Calibration(source_width=640, source_height=360)
 
@@ -69,3 +71,15 @@ def test_spending_limits_count_in_the_given_timestamps():
         assert any(detector.detect_frame(image, timestamp_s=1 + index).source == "offloaded" for index in range(100))
     assert [result.timestamp for result in results] == timestamps_s
     assert sum(result.source == "offloaded" for result in results) <= 1
+
+
+@pytest.mark.parametrize(
+    ("age_s", "options", "expected_values"),
+    [(3 * 86400, {}, [False, True]), (2, {}, [False]), (2, {"is_recording": True}, [True])],
+)
+def test_frames_of_an_earlier_time_run_as_a_recording(monkeypatch, age_s, options, expected_values):
+    monkeypatch.setattr("dpsplit.api.CameraDevice", create_device := mock.Mock(wraps=CameraDevice))
+    with Detector(CALIBRATION, **options) as detector:
+        result = detector.detect_frame(np.zeros((360, 640, 3), np.uint8), timestamp_s=time.time() - age_s)
+    assert result.reason not in ("starting", "offloading_stopped")
+    assert [call.args[1].is_recording for call in create_device.call_args_list] == expected_values

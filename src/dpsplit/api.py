@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import logging
 import math
 import os
 import threading
@@ -32,7 +33,12 @@ __all__ = [
     "load_calibration",
 ]
 
+_MIN_UNIX_TIME_S = 10**9  # a smaller `timestamp_s` is on another clock
+_MAX_LIVE_AGE_S = 300
+
 ResultT = TypeVar("ResultT")
+
+_logger = logging.getLogger(__name__)
 
 
 class Detector:
@@ -44,6 +50,9 @@ class Detector:
 
     `calibration` defaults to `calibration.toml` beside the configuration. Without either, the first image sets the
     size, and the first call waits for the device instead of entry.
+
+    A deployment stores no counts of a recording. The images are one if `is_recording` is true, or by default if the
+    first `timestamp_s` is a Unix time of more than five minutes ago.
     """
 
     def __init__(
@@ -57,7 +66,10 @@ class Detector:
         model_path: str | os.PathLike[str] | None = None,
         min_score: float = 0.25,
         fps: float | None = None,
+        is_recording: bool | None = None,
     ) -> None:
+        self._is_recording = is_recording
+        self._restarted: concurrent.futures.Future[None] = concurrent.futures.Future()
         self._requested_fps = fps
         self._edge_name, self._min_score = edge_name, min_score
         configuration_path = None if configuration_path is None else Path(configuration_path)
@@ -119,6 +131,13 @@ class Detector:
             pixels = calibration.letterbox.resize_image(image, INPUT_SCALE)
             self._check_timestamp(timestamp_s)
             self._timestamp_s = timestamp_s
+            if self._is_recording is None:
+                self._is_recording = bool(_MIN_UNIX_TIME_S < (timestamp_s or 0) < time.time() - _MAX_LIVE_AGE_S)
+                if self._is_recording:  # an edge learns this when a run opens its session
+                    _logger.warning("timestamp_s = %s is in the past, so these images are not counted", timestamp_s)
+                    self._started = concurrent.futures.Future()
+                    self._restarted.set_result(None)
+                    self._wait_for_result(self._started)
             return self._wait_for_result(asyncio.run_coroutine_threadsafe(self._detect_frame(pixels), self._loop))
 
     def _check_timestamp(self, timestamp_s: float | None) -> None:
@@ -141,10 +160,10 @@ class Detector:
         return future.result(0)
 
     async def _run_device(self) -> None:
-        async def serve_calls() -> None:
+        async def serve_calls(*end_futures: concurrent.futures.Future[None]) -> None:
             await self._device.wait_until_online()
             self._started.set_result(None)
-            await asyncio.shield(asyncio.wrap_future(self._stopped))
+            await asyncio.wait(list(map(asyncio.wrap_future, end_futures)), return_when=asyncio.FIRST_COMPLETED)
 
         async with self._runtime_context as (runtime, warp_secret):
             fleet_fps = runtime.configuration.fleet.fps
@@ -158,8 +177,11 @@ class Detector:
             view = self._calibrated.result().build_view(fps=self._fps, warp_secret=warp_secret)
             self._loop = asyncio.get_running_loop()
             self._format = ResultFormat(runtime.name, view.letterbox, self._min_score)
-            self._device = CameraDevice(runtime, Camera(view=view, awaits_results=True), self._edge_name)
-            await self._device.run_with_producer(serve_calls())
+            for end_futures in ([self._stopped, self._restarted], [self._stopped]):
+                if not self._stopped.done():
+                    camera = Camera(view=view, awaits_results=True, is_recording=bool(self._is_recording))
+                    self._device = CameraDevice(runtime, camera, self._edge_name)
+                    await self._device.run_with_producer(serve_calls(*end_futures))
 
     async def _detect_frame(self, pixels: Pixels) -> FrameResult:
         now_s = time.monotonic()
