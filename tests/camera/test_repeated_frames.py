@@ -89,3 +89,18 @@ def test_recording_behind_an_rtsp_url_ends_and_is_recognised_in_the_next_run(tmp
     new_images = [frame.image.tobytes() for frame in runs[0] + runs[1] if not frame.is_repeated]
     assert 0 < len(new_images) == len(set(new_images))
     assert 0 < len(runs[1]) < 200
+
+
+def test_segment_that_a_file_holds_twice_is_repeated_and_another_with_its_timestamps_is_not(tmp_path):
+    first, other = (write_test_pattern(tmp_path / f"{name}.ts", options=("-vf", name)) for name in ("null", "hflip"))
+    first.write_bytes(2 * first.read_bytes() + other.read_bytes())
+    frames = read_frames(parse_source(str(first)), None, threading.Event())
+    assert [frame.is_repeated for frame in frames] == [False] * 30 + [True] * 30 + [False] * 30
+
+
+def test_file_is_read_beyond_a_long_run_of_zeros(tmp_path):
+    path = write_test_pattern(tmp_path / "damaged.ts", duration_s=20)
+    content = path.read_bytes()
+    path.write_bytes(content[: len(content) // 2] + bytes(2**22) + content[len(content) // 2 :])
+    *_, last_frame = read_frames(parse_source(str(path)), None, threading.Event())
+    assert last_frame.timestamp_s > 19

@@ -97,6 +97,14 @@ async def test_copy_without_the_edit_list_releases_no_frame_again(cluster, tmp_p
     assert [result.reason for result in await detect_file(cluster, remuxed_path)] == [Reason.REPEATED_FRAME] * 45
 
 
+async def test_segment_that_is_added_later_moves_no_released_frame_above_the_limit(cluster, tmp_path):
+    path = write_test_pattern(tmp_path / "complete.mkv", fps=1, duration_s=60, options=("-g", 5))
+    run_ffmpeg("-i", path, "-c", "copy", "-bsf:v", r"noise=drop=between(n\,5\,54)", gap_path := tmp_path / "gap.mkv")
+    results = await detect_file(cluster, gap_path)
+    assert len(results) == 10 and any(result.sequence for result in results)
+    assert [result.reason for result in await detect_file(cluster, path)][55:] == [Reason.REPEATED_FRAME] * 5
+
+
 async def test_recording_that_release_0_3_has_charged_is_not_released_again(cluster, tmp_path, monkeypatch):
     path = write_test_pattern(tmp_path / "street.mp4")
     code = "import sys, dpsplit.camera.video as v; print(v.compute_recording_digest(v.parse_source(sys.argv[1])).hex())"

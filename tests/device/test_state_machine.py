@@ -19,10 +19,12 @@ from dpsplit.device.budget import FIRST_GRANT_S, STEADY_AGE_S
 from dpsplit.device.edge_session import MAX_UNSERVED_S
 from dpsplit.device.events import ReleaseCreated, StatusObserved
 from dpsplit.device.frames import Reason
+from dpsplit.device.link_messages import StartTicks
 from dpsplit.device.link_process import _LinkProcess
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.session_pair import MAX_TRANSMISSION_COUNT
 from dpsplit.device.state_machine import DeviceStateMachine
+from dpsplit.device.ticker import Ticker
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.levels import MAX_CELL_COUNT
@@ -405,3 +407,17 @@ def test_renewal_reserves_one_grant_beyond_the_releases_that_have_left(is_record
     assert world.machine.budget.spent_total > sent_total
     grant_s = FIRST_GRANT_S if is_recorded else MAX_GRANT_S
     assert world.reserve_budget().granted_total == sent_total + grant_s * FPS * LIMITS.cap
+
+
+@pytest.mark.parametrize("step_s", [21_600, -21_600])
+def test_header_follows_a_corrected_wall_clock_and_the_token_bucket_does_not(step_s):
+    world, ticker = World().go_online(), Ticker(None, wall_offset_s=50_000)
+    ticker.start_ticks(StartTicks(world.now_s, 1 / FPS, 0))
+    for offset_s in (0, 0.5, step_s, step_s):
+        ticker.observe_wall_offset(50_000 + offset_s)
+        world.ticks.append(ticker.take_tick(world.now_s))
+        world.give_input(world.ticks[-1])
+        world.advance_clock(1 / FPS)
+    times_ms = {header.sequence: header.timestamp_ms for _, header, _ in world.requests if header.kind == Kind.RELEASE}
+    assert np.diff(list(times_ms.values())) - 1000 / FPS == pytest.approx([0, 1000 * step_s, 0], abs=1)
+    assert np.diff([tick.timestamp_s for tick in world.ticks]) == pytest.approx(1 / FPS)

@@ -1,5 +1,7 @@
 """Recognises the frames that an RTSP server sends again in a later connection, from its cache or from a recording.
 
+In a file, each step back in time counts as a new connection.
+
 The verdict derives from pixels, so it may change only the clean value of a release, and never its time or size.
 """
 
@@ -35,6 +37,7 @@ class FrameHistory:
             self._writer.start()
         self._next_index = int(self._entries.argmin())
         self.start_connection(is_recording=False)
+        self._is_searching = False
 
     def start_connection(self, *, is_recording: bool) -> None:
         self._is_recording, self._is_searching = is_recording, True

@@ -1,6 +1,7 @@
 """Decodes video files, RTSP streams and V4L2 devices. No message names an RTSP address, which may hold a password."""
 
 import contextlib
+import errno
 import hashlib
 import itertools
 import logging
@@ -34,7 +35,7 @@ MAX_PIXEL_COUNT = 8192 * 4352  # the largest frame of H.264 and H.265
 KEYFRAME_TIMEOUT_S = 600
 _KEYFRAME_MESSAGE_DELAY_S = 3
 _MAX_DIGEST_FRAME_COUNT = 300
-_LIVE_DIGEST_ROW_COUNT = 64
+_SPARSE_DIGEST_ROW_COUNT = 64
 _FILE_PREFIX_BYTES = 2**16
 _DURATION_TOLERANCE_S = 2
 _OPEN_TIMEOUT_S = 10
@@ -93,7 +94,7 @@ class SourceFrame(NamedTuple):
     source_time_s: float  # on the source's own time axis, which no network delay changes
     image: Pixels
     letterbox: Letterbox
-    is_repeated: bool = False  # an earlier connection has delivered it; this derives from pixels
+    is_repeated: bool = False  # an earlier connection or segment has delivered it; this derives from pixels
     fps: float = 0  # the present rate of a live source's schedule
 
 
@@ -217,6 +218,10 @@ def _combine_first_digests(image_digests: Iterable[bytes]) -> bytes:
     return hashlib.sha256(b"".join(distinct_digests)).digest()
 
 
+def _compute_sparse_digest(frame: av.VideoFrame) -> bytes:
+    return _compute_picture_digest(frame, math.ceil(frame.height / _SPARSE_DIGEST_ROW_COUNT))
+
+
 def _compute_picture_digest(frame: av.VideoFrame, row_step: int = 1) -> bytes:
     """Read the first plane, without the padding of its rows."""
     plane, pixel_format = frame.planes[0], frame.format
@@ -234,7 +239,7 @@ def _read_recorded_frames(
 ) -> Iterator[SourceFrame]:
     with _open_file(source) as file, _open_stream(source, file) as stream:
         period_s, reformatter, checked_prefix = 1 / _get_fps(stream), VideoReformatter(), None
-        orientation = source.orientation
+        orientation, history, previous_time_s = source.orientation, FrameHistory(None), -math.inf
         for frame_index, frame in enumerate(_decode_frames(source, stream)):
             if stop.is_set():
                 return
@@ -243,9 +248,15 @@ def _read_recorded_frames(
             if source.identity and (prefix := os.pread(file.fileno(), _FILE_PREFIX_BYTES, 0)) != checked_prefix:
                 _check_identity(source, file)
                 checked_prefix = prefix
-            if (timestamp_s := schedule.admit_frame(_get_recorded_time_s(frame), period_s)) is not None:
+            time_s, is_repeated = _get_recorded_time_s(frame), False
+            if time_s is not None:  # joined segments may overlap
+                if time_s < previous_time_s:
+                    history.start_connection(is_recording=True)
+                digest, previous_time_s = _compute_sparse_digest(frame) + b"%f" % time_s, time_s
+                is_repeated = history.record_frame(digest, is_keyframe=frame.key_frame)
+            if (timestamp_s := schedule.admit_frame(time_s, period_s)) is not None:
                 image, letterbox = _convert_frame(stream, frame, reformatter, orientation)
-                yield SourceFrame(frame_index, timestamp_s, timestamp_s, image, letterbox)
+                yield SourceFrame(frame_index, timestamp_s, timestamp_s, image, letterbox, is_repeated)
 
 
 def _check_identity(source: VideoSource, file: BinaryIO) -> None:
@@ -277,7 +288,7 @@ def _read_connection(
         for frame in _decode_frames(source, stream, read_packets()):
             orientation = _choose_orientation(frame, orientation)
             if source.kind == "rtsp":
-                digest = _compute_picture_digest(frame, math.ceil(frame.height / _LIVE_DIGEST_ROW_COUNT))
+                digest = _compute_sparse_digest(frame)
                 was_repeated, is_repeated = is_repeated, history.record_frame(digest, is_keyframe=frame.key_frame)
                 if is_repeated and not was_repeated:
                     _logger.warning("%s repeats frames of an earlier connection, which are not released again", source)
@@ -365,16 +376,19 @@ def _build_options(source: VideoSource) -> dict[str, str]:
 
 
 def _demux_packets(stream: av.VideoStream) -> Iterator["av.Packet[av.VideoStream]"]:
-    """Poll a V4L2 device, whose reads do not block, and end when it has stalled."""
-    read_at_s = time.monotonic()
-    while time.monotonic() < read_at_s + STALL_TIMEOUT_S:
+    """Repeat a read after EAGAIN, which a V4L2 device returns between its frames, and a file within damaged data."""
+    container, read_at_s = stream.container, time.monotonic()
+    while True:
         try:
-            for packet in stream.container.demux(stream):  # type: ignore[attr-defined]
+            for packet in container.demux(stream):  # type: ignore[attr-defined]
                 yield packet
                 read_at_s = time.monotonic()
             return
         except BlockingIOError:
-            time.sleep(_POLL_INTERVAL_S)
+            if time.monotonic() > read_at_s + STALL_TIMEOUT_S:
+                raise TimeoutError(errno.ETIMEDOUT, "its data has stalled") from None
+            if "v4l2" in container.format.name:
+                time.sleep(_POLL_INTERVAL_S)
 
 
 def _decode_frames(

@@ -15,6 +15,7 @@ STALL_TIMEOUT_S = 5.0
 WARM_UP_S = 1.0
 _MAX_BACKLOG_S = 2.0
 _MAX_REORDERING_S = 1.0
+_MIN_GAP_S = 0.9  # a missing segment is at least this long
 _RATE_WINDOW_S, _RATE_TOLERANCE = 5.0, 1.1
 _TIMESTAMP_TOLERANCE_S = 0.002  # Matroska rounds timestamps to milliseconds
 # The first frame lies this far inside its frame period, so that rounded timestamps do not cross a period's boundary.
@@ -82,6 +83,12 @@ def compute_peak_fps(frame_times_s: Sequence[float | None], nominal_fps: float) 
     times_s = np.sort(plan_frames(frame_times_s, nominal_fps=nominal_fps, max_fps=None).timestamps_s)
     end_indexes = np.searchsorted(times_s, times_s + APPEARANCE_DURATION_S - _TIMESTAMP_TOLERANCE_S)
     return max(nominal_fps, int((end_indexes - np.arange(len(times_s))).max(initial=0)) / APPEARANCE_DURATION_S)
+
+
+def count_absent_frames(frame_times_s: Sequence[float | None], fps: float) -> NDArray[np.int64]:
+    """Return, for each frame of a file, how many frames fit into the gaps in time before it."""
+    gaps_s = np.diff(np.array(frame_times_s, float), prepend=np.nan) - 1 / fps
+    return np.cumsum(np.where(gaps_s > _MIN_GAP_S, np.ceil(np.minimum(gaps_s * fps, 2**32)), 0), dtype=np.int64)
 
 
 class LiveSchedule:

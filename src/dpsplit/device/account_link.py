@@ -78,7 +78,6 @@ class AccountLink:
         self._handle_input = handle_input
         self._accountant_index = random.randrange(2**16)
         self._problems = ProblemLog(_logger)
-        self._hidden_frame_count = camera.hidden_frame_count
         self._source_id, self._file_id, self._rgb_source_id = (
             digest and runtime.credentials.compute_keyed_digest(digest)
             for digest in (camera.source_digest, camera.file_digest, camera.rgb_digest)
@@ -195,8 +194,7 @@ class AccountLink:
             if (grant.device_id, grant.incarnation) != (self._runtime.name, request.incarnation):
                 raise PermissionDeniedError(f"the accountant returned another run's grant: {grant}")
 
-        # The stored limit also covers a remuxed copy, in which the hidden frames raise every index.
-        frame_limit = request.frame_limit + self._hidden_frame_count
+        frame_limit = self._camera.extend_frame_limit(request.frame_limit)
         response, sent_at_s = await self._call_accountants(
             budget_messages.RESERVE_BUDGET, replace(request, frame_limit=frame_limit), verify_grant
         )

@@ -29,10 +29,16 @@ class Camera:
     file_digest: bytes | None = None  # of the whole file, by which ledgers of format version 1 identify a recording
     rgb_digest: bytes | None = None  # of the first images in RGB, by which releases 0.2 and 0.3 identify a recording
     hidden_frame_count: int = 0  # frames that the file's edit list hides, and that a remuxed copy can show
+    absent_frame_counts: NDArray[np.int64] | None = None  # see `count_absent_frames`
     is_recording: bool = False  # a file that is not paced like a camera
     plan: FramePlan | None = None  # None for a live source
     awaits_results: bool = False  # the source gives a frame only after the previous frame's result
     label_directory: Path | None = None
+
+    def extend_frame_limit(self, frame_limit: int) -> int:
+        """Return a limit that covers the same frames in a copy that also has the hidden and the absent frames."""
+        absent_count = 0 if self.absent_frame_counts is None else self.absent_frame_counts[:frame_limit][-1:].sum()
+        return frame_limit + self.hidden_frame_count + int(absent_count)
 
     def build_description(self, privacy: PrivacySettings) -> CameraDescription:
         """Return what an edge needs to open a session."""
@@ -59,7 +65,7 @@ class Frame(NamedTuple):
     pixels: NDArray[np.uint8]
     labels: NDArray[np.float32] | None = None
     has_source_time: bool = True  # if False, the time of the frame's tick replaces `timestamp_s`
-    is_repeated: bool = False  # an earlier connection has delivered it, so its release holds decoys only
+    is_repeated: bool = False  # the source has delivered it before, so its release holds decoys only
 
 
 class Reason(enum.StrEnum):

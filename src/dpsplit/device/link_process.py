@@ -213,6 +213,7 @@ class _LinkProcess:
                 continue
             if self._options.camera.plan is not None:
                 await self._wait_for_capacity(ticker.next_frame_index)
+            ticker.observe_wall_offset(time.time() - time.monotonic())
             if (tick := ticker.take_tick(time.monotonic())) is None:
                 self._writer.send_message(link_messages.TicksPaused())
                 continue

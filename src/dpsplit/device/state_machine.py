@@ -167,7 +167,7 @@ class DeviceStateMachine:
             self._sequence += 1
             self._released_at_s = self._now_s
             digest_prefix, cumulative_spend = get_digest_prefix(self._model.digest), budget.spend_cost(cost)
-            timestamp_ms = round(frame.timestamp_s * 1000) % TIMESTAMP_MODULUS
+            timestamp_ms = round((frame.timestamp_s + frame.clock_step_s) * 1000) % TIMESTAMP_MODULUS
             tick.header = RequestHeader(
                 Kind.RELEASE, self._sequence, digest_prefix, cost, cumulative_spend, timestamp_ms
             )

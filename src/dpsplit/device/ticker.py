@@ -14,6 +14,7 @@ MIN_PERIOD_S = 1 / MAX_FPS
 IDLE_TIMEOUT_S = 2.0
 _MAX_MISS_COUNT, _MISS_WINDOW_TICK_COUNT = 8, 128
 _MAX_SLOWDOWN_FACTOR = 64
+_MIN_CLOCK_STEP_S = 5.0  # a step of the timestamps ends the edge's tracks
 _MAX_REAL_TIME_GAP_S = 30.0  # a longer gap between a file's timestamps is shortened to this
 
 
@@ -25,6 +26,7 @@ class Ticker:
         self._lag_s = 0.0  # of the ticks behind those timestamps
         self._plan = plan
         self._wall_offset_s = wall_offset_s
+        self._clock_step_s = 0.0
         self._tick_count = 0
         self._period_s = self._lead_s = self._encoded_at_s = 0.0
         self._previous_capture_s = -math.inf
@@ -75,6 +77,12 @@ class Ticker:
             self._capture_s += delay_s
             self._encoded_at_s += delay_s
 
+    def observe_wall_offset(self, wall_offset_s: float) -> None:
+        """Follow a correction of the wall clock, as after the boot of a board without a real-time clock."""
+        step_s = wall_offset_s - self._wall_offset_s
+        if self._plan is None and abs(step_s - self._clock_step_s) > _MIN_CLOCK_STEP_S:
+            self._clock_step_s = step_s
+
     def record_encoded_frame(self, now_s: float) -> None:
         self._encoded_at_s = max(self._encoded_at_s, now_s)
 
@@ -93,7 +101,7 @@ class Ticker:
             timestamp_s = capture_s + self._wall_offset_s
         else:
             timestamp_s = float(self._plan.timestamps_s[self._tick_count])
-        tick = FrameDue(self.next_frame_index, timestamp_s, capture_s)
+        tick = FrameDue(self.next_frame_index, timestamp_s, capture_s, self._clock_step_s)
         self._tick_count += 1
         self._previous_capture_s, self._capture_s = capture_s, capture_s + self._period_s
         if self._is_real_time and self._plan is not None and not self.is_finished:

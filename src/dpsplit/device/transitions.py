@@ -28,6 +28,7 @@ class FrameDue(Input, frozen=True):
     frame_index: int
     timestamp_s: float
     captured_at_s: float
+    clock_step_s: float = 0.0  # of the wall clock since the run's start; only the header's timestamp includes it
 
 
 class FrameExpected(Input, frozen=True):

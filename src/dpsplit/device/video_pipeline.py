@@ -16,7 +16,7 @@ from queue import SimpleQueue
 
 from dpsplit.camera import video
 from dpsplit.camera.calibration import Calibration, build_calibration, load_calibration
-from dpsplit.camera.video_schedule import FramePlan, plan_frames
+from dpsplit.camera.video_schedule import FramePlan, count_absent_frames, plan_frames
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
@@ -132,6 +132,7 @@ class VideoPipeline:
             view=job.calibration.build_view(fps=self._fps, warp_secret=warp_secret),
             source_digest=identity.digest if identity else None,
             hidden_frame_count=identity.hidden_frame_count if identity else 0,
+            absent_frame_counts=count_absent_frames(job.properties.frame_times_s, job.properties.fps),
             rgb_digest=None if source.is_live else video.compute_rgb_digest(source),
             file_digest=None if source.is_live else video.compute_file_digest(source),
             is_recording=not (source.is_live or job.is_service),
