@@ -1,15 +1,21 @@
 import asyncio
+import contextlib
 import shutil
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
+from dpsplit.aggregation.field import ELEMENT_SIZE_BYTES, decode_elements
+from dpsplit.aggregation.masking import sum_masks, unmask_sum
 from dpsplit.aggregation_helper.server import open_helper_store, run_aggregation_helper
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError
+from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import GET_ANSWERED_ROUND, GET_MASK_SUM, GET_VERIFIER_SHARES, HeaderList
 from tests.support.deployment import run_role
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.rounds import UploadFactory, list_device_ids
 
 
@@ -164,3 +170,37 @@ async def test_other_roles_and_malformed_requests_are_refused(client, deployment
             await client.call_method(
                 GET_MASK_SUM, replace(request, headers=[replace(request.headers[0], sealed_seed=b"")])
             )
+
+
+@pytest.mark.xfail(reason="bug 515: a helper with an older disk answers a round again", raises=OpenBugError)
+async def test_store_that_lost_its_answer_answers_no_second_set_of_devices(client, deployment, tmp_path):
+    request, data_directory = (
+        client.build_request(201),
+        deployment.build_runtime(Role.AGGREGATION_HELPER).data_directory,
+    )
+    shutil.copytree(data_directory, tmp_path / "copy")
+    async with client.serve_helper():
+        answers = [await client.call_method(GET_MASK_SUM, request)]
+    await client.runtime.client.close()
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "copy", data_directory)
+    async with client.serve_helper():
+        with contextlib.suppress(ConflictError):
+            answers.append(await client.call_method(GET_MASK_SUM, replace(request, headers=request.headers[1:])))
+    with expect_open_bug():
+        assert len(answers) == 1
+
+
+@pytest.mark.xfail(reason="bug 516: an upload has little noise under its mask", raises=OpenBugError)
+def test_upload_has_the_charged_noise_for_a_party_that_holds_an_edge_and_the_helpers_key(client, deployment):
+    verified_round = client.factory.build_round(value_count=(value_count := 3000))
+    upload = client.factory.build_upload(verified_round, "camera")
+    helper_key = X25519PrivateKey.from_private_bytes(
+        deployment.build_runtime(Role.AGGREGATION_HELPER).credentials.role_key
+    )
+    seed, _ = verified_round.open_seed(upload.header, helper_key)
+    masked_values = decode_elements(upload.values[: value_count * ELEMENT_SIZE_BYTES], value_count)
+    noise = unmask_sum(masked_values, sum_masks([seed], value_count))  # The update is zero.
+    assert 0 < noise.std() < 2 * FULL_SIGMA_STEPS
+    with expect_open_bug():
+        assert noise.std() > 0.9 * FULL_SIGMA_STEPS

@@ -69,7 +69,9 @@ class HostileEdge:
         self.runtime, self.loaded_digests, self.response = deployment.build_runtime(Role.DEVICE, "camera"), [], None
         self._signer = Signer(deployment.build_runtime(Role.COORDINATOR).credentials)
         self.runtime.client.call_method = self._answer_download
-        link = types.SimpleNamespace(edge=deployment.configuration.edges[0], leave_edge=lambda reason: None)
+        link = types.SimpleNamespace(
+            edge=deployment.configuration.edges[0], leave_edge=lambda reason: None, require_version=lambda version: None
+        )
         self.updater = ModelUpdater(
             self.runtime, HeldModel(PACKAGED), link=link, load_model=self._load_model, on_change=lambda *_: None
         )

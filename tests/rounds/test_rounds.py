@@ -16,6 +16,8 @@ from dpsplit.store.client import StoreClient
 from tests.support.accountant import open_operator
 from tests.support.approval import sign_model
 from tests.support.deployment import wait_until
+from tests.support.edge_cluster import poll_until
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.round_cluster import run_round_cluster
 from tests.support.rounds import build_wrapped_vector
 
@@ -227,3 +229,16 @@ async def test_round_aborts_after_a_long_outage_of_the_helper(cluster, monkeypat
     outcome = await cluster.close_round(1)
     assert outcome.state == "aborted"
     assert "the aggregation helper is unavailable" in outcome.reason
+
+
+@pytest.mark.xfail(reason="bug 518: rounds that must abort keep inviting devices, which pay", raises=OpenBugError)
+async def test_no_device_is_invited_after_three_rounds_had_the_same_few_uploads(cluster):
+    device_ids = await cluster.connect_devices(200)
+    for round_number in (1, 2, 3):
+        await cluster.fill_round(round_number, device_ids[:2])
+        assert (await cluster.close_round(round_number)).reason.startswith("2 valid uploads")
+    status = await poll_until(
+        cluster.registry.get_status, lambda status: status.open_round or "abort" in status.idle_reason
+    )
+    with expect_open_bug():
+        assert status.open_round is None

@@ -93,7 +93,7 @@ class EdgeLink:
         self._fault: str | None = None
         self._absence_s = _MIN_ABSENCE_S
         self._return_at_s = -math.inf
-        self._minimum_version = 0
+        self._minimum_version = self._required_version = 0
 
     @property
     def edge(self) -> Endpoint | None:
@@ -131,10 +131,9 @@ class EdgeLink:
         if session := self._find_session(datagram.session_number):
             session.channel.send_message(datagram.plaintext)
 
-    def close_session(self, session_number: int) -> None:
-        """End a session whose edge does not answer."""
+    def close_session(self, session_number: int, fault: str = "it answers no datagram") -> None:
         if session := self._find_session(session_number):
-            self._problems.log_problem(f"the session with {session.edge.name} has ended: it answers no datagram")
+            self._problems.log_problem(f"the session with {session.edge.name} has ended: {fault}")
             self._failure_times_s[session.edge.name] = time.monotonic()
             self._close_channel(session)
 
@@ -153,6 +152,12 @@ class EdgeLink:
         """Move to another edge, if one answers. Without a `fault`, only to one that has spare capacity."""
         self._fault = fault or self._fault
         self._should_leave.set()
+
+    def require_version(self, version: int) -> None:
+        """Use no edge that lacks `version`. It would label releases with an earlier version of the same weights."""
+        self._required_version = version
+        if self._standby:
+            self._standby.channel.send_message(_PROBE_MESSAGE)
 
     def close_revoked_sessions(self) -> None:
         for session in filter(None, (self._standby, self._primary)):
@@ -317,7 +322,7 @@ class EdgeLink:
             grant=self._budget.grant,
             home_edge=self._home_edge.name,
             camera=self.camera,
-            minimum_version=self._minimum_version,
+            minimum_version=max(self._minimum_version, self._required_version),
             is_optional=is_optional,
             protocol_version=datagrams.PROTOCOL_VERSION,
             is_standby=is_standby,
@@ -333,6 +338,9 @@ class EdgeLink:
             if len(plaintext) == _HEARTBEAT_REPLY_BYTES and plaintext[0] == datagrams.Kind.HEARTBEAT:
                 (number,) = datagrams.HEARTBEAT_REPLY_STRUCT.unpack_from(plaintext, datagrams.REPLY_STRUCT.size)
                 self._runtime.fleet.report_number(number)
+                header = datagrams.ReplyHeader._make(datagrams.REPLY_STRUCT.unpack_from(plaintext))
+                if header.latest_version < self._required_version:
+                    loop.call_soon(self.close_session, session_number, f"it lacks version {self._required_version}")
             self._handle_input(transitions.DatagramReceived(session_number, plaintext))
 
         def report_broken_channel() -> None:

@@ -22,6 +22,7 @@ from dpsplit.device.edge_link import EdgeLink
 from dpsplit.device.events import ModelActivated, ModelFileWritten
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import messages
+from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.signatures import Signed, verify_statement
 from dpsplit.transport.rpc_client import generate_backoff_delays
@@ -268,6 +269,11 @@ class ModelUpdater:
         needs_signature = self.held.serial and self.held.signed_version is None
         if is_changed := (held.model.digest, held.serial) != (self.held.model.digest, self.held.serial):
             await self._load_model(held.model)
+        is_from_round = decode_message(response.version.body, messages.ModelVersion).origin == "round"
+        if held.version > 1 and (
+            not is_from_round or held.model == self.held.model
+        ):  # its digest may be an earlier one
+            self._link.require_version(held.version)
         self._newest_model = held.model
         self._activate_model(held)
         if is_changed or needs_signature:
