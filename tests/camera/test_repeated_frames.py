@@ -61,15 +61,16 @@ def test_file_may_grow_and_be_renamed_while_it_is_read_but_not_overwritten(tmp_p
 
 def test_cached_frames_are_recognised_after_a_reconnection_and_a_restart(tmp_path, monkeypatch):
     monkeypatch.setattr("dpsplit.camera.frame_history.MAX_FRAME_COUNT", 64)
-    with contextlib.closing(FrameHistory(tmp_path / "history")) as history:
+    with contextlib.closing(FrameHistory(tmp_path / "data/history")) as history:
         assert list_repeated_numbers(history, range(125)) == []
         assert list_repeated_numbers(history, range(110, 137)) == list(range(110, 125))
-    with contextlib.closing(FrameHistory(tmp_path / "history")) as history:
+    with contextlib.closing(FrameHistory(tmp_path / "data/history")) as history:
         assert list_repeated_numbers(history, range(120, 300)) == list(range(120, 137))
 
 
 def test_overlapping_parts_of_a_recording_are_recognised_without_a_writable_disk(tmp_path, caplog):
-    with contextlib.closing(FrameHistory(tmp_path / "absent/history")) as history:
+    (tmp_path / "file").touch()
+    with contextlib.closing(FrameHistory(tmp_path / "file/history")) as history:
         for numbers in (range(50, 70), range(10, 25)):
             assert list_repeated_numbers(history, numbers, is_recording=True) == []
         assert list_repeated_numbers(history, range(99), is_recording=True) == [*range(10, 25), *range(50, 70)]

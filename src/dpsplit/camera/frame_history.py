@@ -74,6 +74,8 @@ class FrameHistory:
     def _write_entries(self, path: Path) -> None:
         """Run in a thread, so that a stalled disk delays no frame."""
         has_failed = False
+        with contextlib.suppress(OSError):  # the first write reports it
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         while write := self._writes.get():
             index, entry = write
             try:
