@@ -18,6 +18,7 @@ from dpsplit.protocol.budget_messages import (
 from dpsplit.protocol.identity import Role
 from tests.support.accountant import DeviceRun
 from tests.support.detection import DetectionCluster, RecordingNetwork
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 FIRST_BOARD, SECOND_BOARD = b"1" * 32, b"2" * 32
 
@@ -117,3 +118,13 @@ async def test_copied_key_releases_nothing_until_the_first_board_stops(tmp_path)
             await first_run.__aexit__(None, None, None)
             await first.device.driver.close_incarnation()
             await second.detect_until_offloaded()
+
+
+@pytest.mark.xfail(reason="bug 320: a board without a serial number waits for its own lease", raises=OpenBugError)
+async def test_board_without_a_serial_number_offloads_again_after_a_power_loss(device_run):
+    """The board's identifier includes the kernel's boot ID."""
+    run = await open_run(device_run.runtime, FIRST_BOARD)
+    await run.reserve_budget(10, lease_s=1200)
+    is_locked_out = await is_refused(run, SECOND_BOARD)
+    with expect_open_bug():
+        assert not is_locked_out

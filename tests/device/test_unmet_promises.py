@@ -1,0 +1,168 @@
+"""Promises that a camera does not keep yet."""
+
+import time
+
+import numpy as np
+import pytest
+
+from dpsplit.api import Detector
+from dpsplit.audit.appearances import render_appearance
+from dpsplit.audit.copies import AuditTarget, detect_entries
+from dpsplit.audit.galleries import render_faces
+from dpsplit.camera.video import identify_recording, parse_source
+from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.metrics import compute_accuracy
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.view import CameraView
+from dpsplit.device.camera_state import SourceKind
+from dpsplit.device.pacing import Pacing
+from dpsplit.device.transitions import DeliverResult
+from dpsplit.device.warp_secret import derive_warp_secret
+from dpsplit.evaluation.pipeline import release_observations
+from dpsplit.privacy.profiles import get_profile
+from dpsplit.protocol.identity import Role
+from dpsplit.scenes.clips import SceneSettings, render_clip
+from dpsplit.scenes.street.scene import StreetScene
+from tests.audit.test_attacks import attack_candidates
+from tests.device.test_camera_state import Camera
+from tests.device.test_failover import FPS, PRIMARY, TwoEdges, get_throttled_delay_s
+from tests.support.noise import seed_noise
+from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.support.video import run_ffmpeg, write_test_pattern
+from tests.tracking.test_head import send_releases, start_head
+
+
+def build_detector():
+    return CameraDetector(load_graphs(None), load_packaged_model(), CameraView(fps=15, warp_secret=b"secret"))
+
+
+@pytest.mark.xfail(reason="bug 313: only the memory controller keeps frames out of swap", raises=OpenBugError)
+def test_unit_keeps_frames_off_the_disk_without_the_memory_controller(pytestconfig):
+    lines = (pytestconfig.rootpath / "deploy/dpsplit-device.service").read_text().splitlines()
+    assert {"CoredumpFilter=0", "OOMPolicy=continue"} <= set(lines)
+    with expect_open_bug():
+        assert "LimitMEMLOCK=infinity" in lines  # without it, the process cannot lock its memory
+
+
+@pytest.mark.xfail(reason="bug 314: a re-encoded file gets fresh noise", raises=OpenBugError)
+def test_reencoded_file_is_recognised(tmp_path):
+    run_ffmpeg("-i", path := write_test_pattern(tmp_path / "street.mp4"), copy_path := tmp_path / "copy.mp4")
+    original, copy = (identify_recording(parse_source(str(each))) for each in (path, copy_path))
+    with expect_open_bug():
+        assert copy == original
+
+
+@pytest.mark.xfail(reason="bug 315: a slow decoder changes the ticks, outside any epsilon", raises=OpenBugError)
+def test_ticks_do_not_depend_on_the_decoding_time():
+    def list_schedules(decoding_s):
+        pacing, interval_s = Pacing(period_s=1 / 15, lead_s=0.04), max(decoding_s, 1 / 15)
+        return [
+            pacing.observe_live_frame(index / 15, index * interval_s, follows_empty_tick=decoding_s > 1 / 15)
+            for index in range(150)
+        ]
+
+    plain_schedules, detailed_schedules = list_schedules(0.01), list_schedules(0.08)
+    with expect_open_bug():
+        assert detailed_schedules == plain_schedules
+
+
+@pytest.mark.xfail(reason="bug 316: the video and the secret identify a head in 5 minutes", raises=OpenBugError)
+def test_head_cannot_be_identified_from_five_minutes_of_releases():
+    target = AuditTarget(
+        load_graphs(None), load_packaged_model(), get_profile("balanced"), {"face": render_faces(4)}, 0
+    )
+    candidates = detect_entries(target, render_appearance(0, "walking", 0, 60), "camera", range(4))
+    with seed_noise("heads"):
+        success_rate = attack_candidates(candidates, repeat_count=300 * 15 / 60)
+    with expect_open_bug():
+        assert success_rate < 0.25 + 0.1
+
+
+@pytest.mark.xfail(reason="bug 317: a copy of the key and the machine ID give the warp's secret", raises=OpenBugError)
+def test_operator_cannot_compute_the_secret_of_a_board_from_its_image(deployment, tmp_path):
+    key_path = deployment.build_runtime(Role.DEVICE, "bus").credentials.key_path
+    (copy_path := tmp_path / "operator-copy.pem").write_bytes(key_path.read_bytes())
+    board_secret, operator_secret = map(derive_warp_secret, (key_path, copy_path))
+    with expect_open_bug():
+        assert operator_secret != board_secret
+
+
+@pytest.mark.xfail(reason="bug 318: the deadline counts from the tick, and not from the capture", raises=OpenBugError)
+def test_reply_later_than_the_deadline_after_the_capture_is_not_offloaded(monkeypatch):
+    camera = Camera(SourceKind.LIVE)
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: camera.now_s)
+        camera.submit_frame()
+        camera.issue_request()
+        camera.now_s += 0.17
+        camera.machine.handle_message(DeliverResult(1, None, b"", 1, 1, 1))
+    (result,) = camera.results
+    with expect_open_bug():
+        assert result.source == "local"
+
+
+@pytest.mark.xfail(reason="bug 319: a device without hedges stays on a late edge", raises=OpenBugError)
+def test_device_without_hedges_leaves_a_late_edge_within_ten_seconds():
+    edges = TwoEdges(0.06)
+    edges.run_frames(35 * FPS, lambda _, time_s: get_throttled_delay_s(time_s))
+    edges.move_times_s.clear()
+    edges.run_frames(10 * FPS, lambda number, time_s: get_throttled_delay_s(time_s) if number == PRIMARY else 0.06)
+    with expect_open_bug():
+        assert edges.takeover_times_s or edges.move_times_s
+
+
+@pytest.mark.xfail(reason="bug 321: the camera runs the heavy layers", raises=OpenBugError)
+def test_edge_does_most_of_the_work_of_a_frame():
+    detector, head, frames = build_detector(), start_head(), render_clip(SceneSettings(seed=3, frame_count=60)).frames
+    start_s = time.thread_time()
+    observations = [detector.observe_frame(frame, timestamp_s=index / 15) for index, frame in enumerate(frames)]
+    camera_s = time.thread_time() - start_s
+    payloads = release_observations(observations, layout=detector.model.spec.layout, cost=32000)
+    send_releases(head, payloads, np.arange(1))  # compiles the head
+    start_s = time.thread_time()
+    send_releases(head, payloads, np.arange(1, 60))
+    edge_s = time.thread_time() - start_s
+    with expect_open_bug():
+        assert edge_s > camera_s
+
+
+@pytest.mark.xfail(reason="bug 323: a burst of one cap wastes releases of a faster camera", raises=OpenBugError)
+def test_burst_of_one_cap_pays_for_15_of_a_cameras_25_frames_per_second(monkeypatch):
+    monkeypatch.setattr("tests.device.test_camera_state.PROFILE", get_profile("balanced", burst_frame_count=1))
+    camera = Camera(SourceKind.LIVE)
+    for index in range(60):
+        camera.issue_request(32000)
+        camera.frame_count = index * 25 // 15
+        camera.submit_frame(fps=25)
+    empty_count = sum(answer.clean_cells is None for answer in camera.list_answers()[1:])
+    with expect_open_bug():
+        assert empty_count == 0
+
+
+@pytest.mark.xfail(reason="bug 745: an undeclared recording that starts at time 0 is counted", raises=OpenBugError)
+def test_images_that_pass_faster_than_real_time_run_as_a_recording():
+    with Detector() as detector:
+        for index in range(20):
+            detector.detect_frame(np.zeros((90, 160, 3), np.uint8), timestamp_s=60 * index)
+        is_recording = detector._device._camera.is_recording
+    with expect_open_bug():
+        assert is_recording
+
+
+@pytest.mark.xfail(reason="bug 326: the detector misses many cyclists", raises=OpenBugError)
+def test_detector_finds_nine_of_ten_large_cyclists_in_streets_with_perspective():
+    detections, labels = [], []
+    for seed in range(40):
+        scene, detector = StreetScene(seed, 20), build_detector()
+        for time_s in (1, 4, 7, 9.9, 10):
+            frame = scene.render_frame(time_s)
+            observation = detector.observe_frame(frame.pixels, timestamp_s=time_s)
+        detections.append(detector.decode_result(observation, None)[:, :6])
+        labels.append((frame.labels, frame.ignore_regions))
+    recall = compute_accuracy(
+        detections, *zip(*labels, strict=True), detector.model.class_names, min_height=19
+    ).cyclist_recall
+    assert recall > 0.1
+    with expect_open_bug():
+        assert recall >= 0.9
