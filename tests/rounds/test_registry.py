@@ -13,6 +13,7 @@ from dpsplit.protocol.round_messages import Contribution, Manifest
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store, serve_store
 
 
@@ -80,6 +81,17 @@ async def test_serving_version_keeps_its_weights_and_an_expired_one_cannot_serve
     assert await registry.read_content((await registry.read_version(3)).statement) == b"weights 3"
     with pytest.raises(NotFoundError, match="weights of version 5"):
         await registry.replace_serving_version(ServingVersion(3), ServingVersion(5))
+    await registry.replace_serving_version(ServingVersion(3), ServingVersion(24))
+    assert [summary.has_content for summary in await registry.list_versions(3)][:3] == [True, True, False]
+
+
+@pytest.mark.xfail(reason="bug 517: the weights of acknowledged versions are deleted", raises=OpenBugError)
+async def test_every_version_keeps_its_weights(registry):
+    for version in range(1, 25):
+        await registry.commit_version(build_candidate(version), 0)
+    flags = [summary.has_content for summary in await registry.list_versions(1)]
+    with expect_open_bug():
+        assert flags == [True] * 24
 
 
 async def test_version_number_has_one_digest_and_no_gap(registry):

@@ -36,6 +36,7 @@ RECENT_VERSION_COUNT = 16
 VERSION_PREFIX = "models/versions/"
 BLOB_PREFIX = "models/blobs/"
 _PAGE_VERSION_COUNT = 1000
+_CONCURRENT_SCAN_COUNT = 8
 
 
 class VersionRecord(Struct, frozen=True):
@@ -80,6 +81,7 @@ class Registry:
     def __init__(self, store: Store, credentials: Credentials) -> None:
         self._store = store
         self._signer, self._trust = Signer(credentials), credentials.trust
+        self._deleted_versions: dict[int, set[int]] = {}  # by the last restore, which can bring weights back
 
     async def read_latest_version(self) -> int:
         return (await read_latest_entry(self._store))[0]
@@ -132,7 +134,10 @@ class Registry:
         page_keys = list(entries)[:_PAGE_VERSION_COUNT]
         records = [decode_record(key, entries[key].value, VersionRecord) for key in page_keys]
         latest_version = await self.read_latest_version()
-        superseded_versions = {record.statement.parent_version for record in records}
+        deleted_versions = self._deleted_versions.setdefault(
+            (await read_restore_marker(self._store)).min_version, set()
+        )
+        scan_semaphore = asyncio.Semaphore(_CONCURRENT_SCAN_COUNT)
         serving_version = (await self.read_serving_version()).version
 
         async def build_summary(record: VersionRecord) -> VersionSummary:
@@ -141,16 +146,19 @@ class Registry:
             has_content = (
                 statement.origin == "base" or statement.version == serving_version or latest_version < expiry_version
             )
-            if not has_content and expiry_version not in superseded_versions:  # the deletion may not have run
-                with contextlib.suppress(NotFoundError):
-                    has_content = bool(await self.read_content(statement))
+            if not has_content and statement.version not in deleted_versions:  # it may have served at its expiry
+                try:
+                    async with scan_semaphore:
+                        has_content = bool(await self.read_content(statement))
+                except NotFoundError:
+                    deleted_versions.add(statement.version)
             summary = VersionSummary(record.signed_statement, record.committed_at_s, has_content, record.source_version)
             try:
                 return replace(summary, statement=self._verify_record(record, statement.version).signed_statement)
             except PermissionDeniedError:
                 return replace(summary, is_verified=False)
 
-        return [await build_summary(record) for record in records]
+        return await asyncio.gather(*map(build_summary, records))
 
     async def read_unverified_versions(self, versions: range | list[int]) -> list[VersionRecord]:
         """Return the records of those `versions` that exist."""
