@@ -6,13 +6,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
+from dpsplit.common.files import synchronize_directory
 
-# The checkpoint makes durable what a killed process had written but not synchronised.
 _WRITER_SETTINGS = f"""
-    PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA journal_size_limit = {64 * 2**20};
-    PRAGMA wal_checkpoint(FULL);
 """
 
 
@@ -62,4 +60,18 @@ def connect_file(path: Path, application_id: int, max_version: int) -> tuple[sql
 
 
 def prepare_writes(connection: sqlite3.Connection) -> None:
+    """Also make durable what a killed process had written but not synchronised.
+
+    SQLite reports a refused journal mode and a blocked checkpoint in a result row, and not as an error.
+    """
+    [(journal_mode,)] = connection.execute("PRAGMA journal_mode = WAL")
+    if journal_mode != "wal":
+        raise sqlite3.OperationalError(f"journal_mode must be wal, got {journal_mode}; use a local file system")
     connection.executescript(_WRITER_SETTINGS)
+    [(is_blocked, _, _)] = connection.execute("PRAGMA wal_checkpoint(FULL)")
+    if (
+        is_blocked
+    ):  # by another process, such as a backup; closing the log releases no lock, since SQLite has none on it
+        _, _, path = connection.execute("PRAGMA database_list").fetchone()
+        synchronize_directory(Path(f"{path}-wal"))
+        synchronize_directory(Path(path).parent)

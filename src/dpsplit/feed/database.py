@@ -121,8 +121,12 @@ def restore_backup(path: Path, backup_path: Path) -> None:
 def _copy_database(source_path: Path, target_path: Path) -> None:
     if not (source_path.is_file() and source_path.stat().st_size):
         raise InvalidInputError(f"{source_path}: expected a feed service's database, got no file or an empty one")
-    with contextlib.closing(_connect(source_path)[0]) as source, files.open_file_atomically(target_path):
-        temporary_path = files.get_temporary_path(target_path)
+    with (
+        contextlib.closing(_connect(source_path)[0]) as source,
+        files.open_file_atomically(target_path, is_exclusive=True),
+    ):
+        temporary_path = files.get_temporary_path(target_path.resolve())
         with sqlite_files.translate_errors(target_path):
-            source.execute("VACUUM INTO ?", [temporary_path.resolve().as_uri()])
+            # The file is locked already, and on NFS that lock would exclude SQLite's own.
+            source.execute("VACUUM INTO ?", [f"{temporary_path.as_uri()}?nolock=1"])
         files.inherit_directory_owner(temporary_path)
