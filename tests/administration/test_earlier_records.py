@@ -1,7 +1,10 @@
-"""Records that release 0.2 wrote reach the store and the fleet statement, whatever their size or order."""
+"""Records that release 0.2 wrote stop no upgrade, and none of them is lost."""
 
 import pytest
 
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.device.models import load_first_model
 from dpsplit.feed import camera_setups
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.codec import encode_message
@@ -12,6 +15,7 @@ from dpsplit.store.server import run_store
 from dpsplit.transport.runtime import Runtime
 from tests.support.command import run_command_async
 from tests.support.deployment import run_role
+from tests.support.releases import SECOND_RELEASE_COMMIT, extract_release
 from tests.support.store import open_store, serve_store
 
 
@@ -49,3 +53,12 @@ async def test_revocation_and_stop_after_a_return_to_the_second_release_outlast_
         statement = await run_command_async(tmp_path, "fleet", "show", "--json")
     assert statement["is_offloading_stopped"]
     assert (statement["revoked_device_count"], statement["revoked_credential_count"]) == (1, 1)
+
+
+def test_camera_runs_the_packaged_model_in_place_of_an_earlier_format(deployment, tmp_path):
+    extract_release(SECOND_RELEASE_COMMIT, tmp_path)
+    path = min((tmp_path / "src/dpsplit/detector/packaged").rglob("*.safetensors"))
+    settings = deployment.configuration.model.model_copy(update={"path": path})
+    deployment.configuration = deployment.configuration.model_copy(update={"model": settings})
+    held, _ = load_first_model(deployment.build_runtime(Role.DEVICE, "camera"), load_graphs().check_model)
+    assert held.model == load_packaged_model()

@@ -6,6 +6,7 @@ from pathlib import Path
 
 FIRST_RELEASE_COMMIT = "8cda94c"
 SECOND_RELEASE_COMMIT = "8aa761b"
+THIRD_RELEASE_COMMIT = "bbe796b"
 
 
 def extract_release(commit, directory):

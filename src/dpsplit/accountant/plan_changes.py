@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
 from dpsplit.accountant.budget_options import BudgetOptions, compute_planned_budget, convert_to_cost, get_cached_profile
-from dpsplit.accountant.frozen_ledger import FROZEN_CAPS, is_frozen_exhausted, list_default_profiles
+from dpsplit.accountant.frozen_ledger import FROZEN_CAPS, has_default_budget, is_frozen_exhausted, list_default_profiles
 from dpsplit.accountant.ledger import Account, BudgetPlan, Usage
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.deployment import Configuration
@@ -111,7 +111,8 @@ def infer_usage(configuration: Configuration, account: Account) -> Usage:
         max(account.planned_frame_count, 1) / (DAYS_PER_YEAR * fleet.lifetime_years),
         (fps or fleet.fps) * 3600 * fleet.hours_per_day,
     )
-    return Usage(profile_name, fps, frames_per_day, is_custom=not default_names)
+    is_custom = frozen is not None and not has_default_budget(frozen, privacy, fleet)
+    return Usage(profile_name, fps, frames_per_day, is_custom=is_custom)
 
 
 def _find_skip_reason(account: Account, options: BudgetOptions, *, raises_features: bool) -> str | None:

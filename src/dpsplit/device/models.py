@@ -16,7 +16,7 @@ from dpsplit.clients.model_file import MODEL_FILE_NAME, StoredModel, read_model_
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.detector.model import Model, load_initial_model, parse_model
+from dpsplit.detector.model import FORMAT_VERSION, Model, load_initial_model, parse_model
 from dpsplit.detector.model_delta import apply_delta
 from dpsplit.device.edge_link import EdgeLink
 from dpsplit.device.events import ModelActivated, ModelFileWritten
@@ -69,6 +69,9 @@ def load_first_model(runtime: Runtime, load_model: Callable[[Model], LoadedT]) -
         path = runtime.data_directory / MODEL_FILE_NAME
         _logger.warning("%s is ignored, and the model is downloaded again: %s", path, error)
     model = load_initial_model(model_path := runtime.configuration.model.path)
+    if model.format_version < FORMAT_VERSION:
+        _logger.warning("%s is a model of an earlier release, so the packaged model runs in its place", model_path)
+        model = load_initial_model(model_path := None)
     try:
         return HeldModel(model), load_model(model)
     except InvalidInputError as error:
