@@ -11,14 +11,25 @@ import msgspec
 
 from dpsplit.accountant.records import ACCOUNT_PREFIX
 from dpsplit.administration.counts import merge_count_pages, read_count_pages
-from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.files import open_file_atomically
+from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX
 from dpsplit.protocol.count_messages import HourPage
-from dpsplit.store.interface import COMPLETE_KEY, LATEST_VERSION_KEY, ROLLBACK_KEY, Entry, Store
-from dpsplit.store.records import iterate_current_pages
+from dpsplit.protocol.messages import ServingVersion
+from dpsplit.store.blobs import get_blob
+from dpsplit.store.interface import (
+    COMPLETE_KEY,
+    LATEST_VERSION_KEY,
+    MODEL_BLOB_PREFIX,
+    ROLLBACK_KEY,
+    SERVING_VERSION_KEY,
+    Entry,
+    Store,
+)
+from dpsplit.store.records import build_key, decode_record, iterate_current_pages, read_record, read_serving_entry
 from dpsplit.transport.runtime import Runtime
 
 FORMAT_VERSION = 2  # version 1 has no counts
@@ -94,14 +105,30 @@ async def _write_counts(
 
 
 async def _iterate_pages(store: Store) -> AsyncIterator[dict[str, Entry]]:
-    """Yield one snapshot of everything but the accounts, then the accounts, which can outlast etcd's history.
+    """Yield one snapshot of everything but the models' blobs and the accounts, which can outlast etcd's history.
 
     Each account therefore includes every change in the snapshot's log. Repeating a later change is harmless.
     """
-    async for entries in store.iterate_pages("", excluded_prefix=ACCOUNT_PREFIX):
+    serving_version = 0
+    async for entries in store.iterate_pages("", excluded_prefixes=(ACCOUNT_PREFIX, MODEL_BLOB_PREFIX)):
+        if entry := entries.get(SERVING_VERSION_KEY):
+            serving_version = decode_record(SERVING_VERSION_KEY, entry.value, ServingVersion).version
         yield entries
+    async for entries in iterate_current_pages(store, MODEL_BLOB_PREFIX):
+        yield entries
+    await _check_serving_weights(store, serving_version)
     async for entries in iterate_current_pages(store, ACCOUNT_PREFIX):
         yield entries
+
+
+async def _check_serving_weights(store: Store, version: int) -> None:
+    """Raise UnavailableError if `version` no longer serves, and its weights may have expired before they were read."""
+    record, _ = await read_record(store, build_key(VERSION_PREFIX, version), VersionRecord)
+    if record and (await read_serving_entry(store))[0].version != version:
+        try:
+            await get_blob(store, build_key(MODEL_BLOB_PREFIX, version), record.statement.digest)
+        except NotFoundError as error:
+            raise UnavailableError(f"the weights of version {version} expired during the backup") from error
 
 
 def read_header(path: Path) -> BackupHeader:

@@ -7,6 +7,7 @@ from dpsplit.administration.change_log import Change, append_change
 from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.coordinator.registry import BLOB_PREFIX, VERSION_PREFIX, VersionRecord
 from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.approval import Approval
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.store.blobs import get_blob_prefix
@@ -39,14 +40,19 @@ async def log_model_change(client: OperatorClient, version: int) -> None:
             client.confirm_change(key)
 
 
+async def log_serving_version(client: OperatorClient) -> None:
+    """Copy the serving version's approval to the change log. A restore repeats it if it has that version."""
+    serving, _ = await retry_unavailable(lambda: read_serving_entry(client.store))
+    append_change(client.runtime, {SERVING_VERSION_KEY: encode_message(serving)})
+
+
 async def merge_model_changes(store: Store, changes: Iterable[Change]) -> dict[str, bytes]:
     """Return the writes that add the logged versions to `store`. The latest and the serving version only increase."""
     (latest_version, _), (serving, _) = await read_latest_entry(store), await read_serving_entry(store)
-    values = {}
+    values, logged_servings = {}, []
     for key, value in (item for change in changes for item in change.puts.items()):
         if key == SERVING_VERSION_KEY:
-            if (logged := decode_record(key, value, ServingVersion)).version > serving.version:
-                values[key], serving = value, logged
+            logged_servings.append(decode_record(key, value, ServingVersion))
         elif key.startswith((BLOB_PREFIX, VERSION_PREFIX)) and not await store.get_entry(key):
             values[key] = value
             if key.startswith(VERSION_PREFIX):
@@ -54,4 +60,14 @@ async def merge_model_changes(store: Store, changes: Iterable[Change]) -> dict[s
                 if record.statement.version > latest_version:
                     values[LATEST_VERSION_KEY] = encode_message(record.signed_statement)
                     latest_version = record.statement.version
+    for logged in sorted(logged_servings, key=_get_approval_order, reverse=True):
+        if _get_approval_order(logged) <= _get_approval_order(serving):
+            break
+        if (key := build_key(VERSION_PREFIX, logged.version)) in values or await store.get_entry(key):
+            return values | {SERVING_VERSION_KEY: encode_message(logged)}
     return values
+
+
+def _get_approval_order(serving: ServingVersion) -> tuple[int, int]:
+    serial = decode_record(SERVING_VERSION_KEY, serving.approval.body, Approval).serial if serving.approval else 0
+    return serving.version, serial

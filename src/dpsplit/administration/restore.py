@@ -44,7 +44,7 @@ from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
-from dpsplit.store.records import iterate_current_pages
+from dpsplit.store.records import iterate_current_pages, read_latest_entry, read_serving_entry
 from dpsplit.store.service import STATE_LIFETIME_S
 from dpsplit.store.statement_records import HEADER_KEY, decode_statement, list_statements
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -68,6 +68,8 @@ class RestoreResult:
     repeated_model_count: int  # imports and rollbacks after the backup
     lost_model_count: int  # those of them whose weights an earlier release did not log
     first_version: int
+    source_version: int  # whose weights `first_version` gets
+    unapproved_version: int | None  # the latest version, if it is another
     first_round_number: int
     unconfirmed_actions: list[str]  # logged, but not known to have committed
 
@@ -161,17 +163,25 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         configuration.privacy.build_profile().max_update_cost,
     )
     could_open_rounds = _could_open_rounds(configuration, plan, len(earlier_accounts), has_round=has_round)
+    new_model_changes = [
+        change
+        for change in plan.changes
+        if any(key.startswith(records.MODEL_ACTION_PREFIX) and key not in plan.values for key in change.puts)
+    ]
 
     def build_period(until_s: float) -> LostPeriod:
         durations_s = [min(end_s, until_s) - start_s for start_s, end_s in intervals if start_s <= until_s]
         active_s = sum(durations_s)
         breaks_s = [start_s - end_s for (_, end_s), (start_s, _) in itertools.pairwise(intervals) if start_s <= until_s]
+        # An import or a rollback aborts the open round, and another can follow in the same interval.
+        round_count = count_rounds(active_s, configuration.rounds.interval_s)
+        round_count += sum(change.time_s <= until_s for change in new_model_changes)
         return LostPeriod(
             elapsed_s=elapsed_s,
             active_s=active_s,
             grant_s=MAX_GRANT_S + sum(min(MAX_GRANT_S, max(0, break_s)) for break_s in breaks_s),
             max_fps=plan.options.max_fps,
-            round_count=count_rounds(active_s, configuration.rounds.interval_s) if could_open_rounds else has_round,
+            round_count=round_count if could_open_rounds else has_round,
             max_update_cost=max_update_cost,
             last_round_number=marker.min_round_number - 1,
             first_version=marker.min_version,
@@ -184,11 +194,8 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     values |= {records.get_account_key(account.device_id): encode_message(account) for account in accounts}
     await writer.write_values(values | marker_values)
 
-    new_model_changes = [
-        change
-        for change in plan.changes
-        if any(key.startswith(records.MODEL_ACTION_PREFIX) and key not in plan.values for key in change.puts)
-    ]
+    latest_version, _ = await read_latest_entry(store)
+    source_version = (await read_serving_entry(store))[0].version or latest_version
     pairs = list(zip(accounts, earlier_accounts, strict=True))
     result = RestoreResult(
         charged_duration_s=period.active_s,
@@ -202,6 +209,8 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         repeated_model_count=len(new_model_changes),
         lost_model_count=sum(len(change.puts) == 1 for change in new_model_changes),
         first_version=marker.min_version,
+        source_version=source_version,
+        unapproved_version=latest_version if latest_version != source_version else None,
         first_round_number=marker.min_round_number,
         unconfirmed_actions=plan.unconfirmed_actions,
     )

@@ -28,6 +28,9 @@ from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
 
 STATE_FILE_NAME = "state.msgpack"
+# Only a restore gives such numbers, which follow the clock. They exceed any serial number that it and an old copy of
+# the key directory have lost. The upper limit keeps a server from using up the serial numbers.
+_RESTORED_VERSIONS = range(10**7, 2**32)
 _MAX_POLL_INTERVAL_S = 10
 # Coefficients of norm 1,275 passed every measurement, and revealed real faces (journal/decoy-release-review.md).
 _MAX_ATTENDED_NORM = 2 * DEFAULT_MAX_NORM
@@ -243,6 +246,8 @@ class Approver:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             state = read_state(self._key_directory)
             state.serial = max(state.serial + 1, serial + 1, self._runtime.fleet.statement.min_approval_serial)
+            if statement.version in _RESTORED_VERSIONS:
+                state.serial = max(state.serial, statement.version)
             if new_reference:
                 state.reference_content = new_reference.content
                 state.base_digests |= {new_reference.build_base_model().digest}

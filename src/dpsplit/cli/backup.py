@@ -181,8 +181,10 @@ def _describe_restore(result: "RestoreResult") -> Iterator[str]:
         yield f"The action {description}; repeat its command if it should apply."
     if result.closed_count:
         yield f"{result.closed_count:,} cameras of an earlier release give local results until `dpsplit budget open`."
-    model = "latest imported model" if result.repeated_model_count > result.lost_model_count else "backup's model"
-    yield f"The {model} becomes version {result.first_version}. Start any stopped server."
+    yield f"The model of version {result.source_version} becomes version {result.first_version}."
+    if result.unapproved_version:
+        yield f"The later model of version {result.unapproved_version} serves after `dpsplit models approve`."
+    yield "Start any stopped server."
     yield (
         "Cameras that hold a later approval give local results until `dpsplit models approve`, or its --watch, runs."
     )

@@ -269,6 +269,7 @@ def approve_version(
     as_json: JsonOption = False,
 ) -> None:
     """Measure a version's accuracy and what it reveals of faces and plates, and sign it unless it is worse."""
+    from dpsplit.administration.model_changes import log_serving_version
     from dpsplit.administration.operator_client import open_operator_client
     from dpsplit.approval.approver import Approver
     from dpsplit.detector.model import load_model
@@ -280,6 +281,7 @@ def approve_version(
     approver, inspector = Approver(runtime, options.key_directory), options.inspector
 
     async def log_approval(client: "OperatorClient", verdict: "Verdict") -> None:
+        await log_serving_version(client)
         action = client.build_action("approve_model", reason)
         action.changes["model"] = {"version": verdict.version, "serial": verdict.serial}
         if withdraws_earlier:

@@ -37,7 +37,9 @@ class Serving:
         model_path = self._configuration.model.path
         if latest_version := await self._registry.read_latest_version():
             base_version = (await self._registry.read_unverified_version(latest_version)).base_version
-            digest = (await self._registry.read_unverified_version(base_version)).statement.digest
+            # A restore without an operator's change log can lack the base of a later rollback.
+            bases = await self._registry.read_unverified_versions([base_version])
+            digest = bases[0].statement.digest if bases else b""
             if digest.hex() not in _EARLIER_PACKAGED_DIGESTS or self._configuration.model.graph_directory:
                 return
             model_path = None

@@ -54,16 +54,18 @@ class StoreClient:
         return {key: entry async for entries in self.iterate_pages(prefix) for key, entry in entries.items()}
 
     async def iterate_pages(
-        self, prefix: str, *, excluded_prefix: str = access.PREFIX_END
+        self, prefix: str, *, excluded_prefixes: tuple[str, ...] = ()
     ) -> AsyncIterator[dict[str, Entry]]:
         access.check_prefix(self._role, prefix)
         page = await self.backend.scan_page(prefix, "", NEW_SNAPSHOT)
         while True:
-            yield {key: entry for key, entry in page.entries.items() if not key.startswith(excluded_prefix)}
+            yield {key: entry for key, entry in page.entries.items() if not key.startswith(excluded_prefixes)}
             if page.is_last:
                 return
             last_key = next(reversed(page.entries))
-            after_key = excluded_prefix + access.PREFIX_END if last_key.startswith(excluded_prefix) else last_key
+            after_key = next(
+                (item + access.PREFIX_END for item in excluded_prefixes if last_key.startswith(item)), last_key
+            )
             page = await self.backend.scan_page(prefix, after_key, page.snapshot_id)
 
     async def read_page(self, prefix: str, after_key: str) -> tuple[dict[str, Entry], bool]:

@@ -12,6 +12,8 @@ MAX_TRANSACTION_KEY_COUNT = 32
 LATEST_VERSION_KEY = "models/latest"
 # Holds the `ServingVersion`: the newest version that is approved or installed.
 SERVING_VERSION_KEY = "models/serving"
+# Holds weights and manifests. They are large, never change, and grow with every round.
+MODEL_BLOB_PREFIX = "models/blobs/"
 # Holds the latest `RoundRecord`.
 ROUND_KEY = "rounds/current"
 # Holds the number of the first version after a restore. A device may have seen any lower one, so it waits for this one.
@@ -49,8 +51,10 @@ class Store(Protocol):
     async def scan_prefix(self, prefix: str) -> dict[str, Entry]:
         """Return one consistent snapshot of the keys that start with `prefix`, in key order."""
 
-    def iterate_pages(self, prefix: str, *, excluded_prefix: str = ...) -> AsyncIterator[dict[str, Entry]]:
-        """Yield the result of `scan_prefix` in pages of bounded size, without the keys of `excluded_prefix`."""
+    def iterate_pages(
+        self, prefix: str, *, excluded_prefixes: tuple[str, ...] = ...
+    ) -> AsyncIterator[dict[str, Entry]]:
+        """Yield the result of `scan_prefix` in pages of bounded size, without the keys of `excluded_prefixes`."""
 
     async def read_page(self, prefix: str, after_key: str) -> tuple[dict[str, Entry], bool]:
         """Return the current entries of the first keys above `after_key`, and whether they are the last of `prefix`."""

@@ -17,7 +17,7 @@ from dpsplit.common.errors import UnavailableError
 from dpsplit.store.access import PREFIX_END
 from dpsplit.store.backend import ENTRY_OVERHEAD_BYTES, NEW_SNAPSHOT, NO_SNAPSHOT, TARGET_BATCH_BYTES, Page
 from dpsplit.store.etcd.process import EtcdProcess
-from dpsplit.store.interface import Entry, Transaction
+from dpsplit.store.interface import MODEL_BLOB_PREFIX, Entry, Transaction
 
 # No client can name these keys, and no scan includes them.
 PROBE_KEY = PREFIX_END.encode()
@@ -28,6 +28,8 @@ _RANGE_KEY_COUNTS = (8, 64, 512, 2048, 2048)
 # etcd visits every key of a range, whatever its limit. A scan therefore ends each range at a known key.
 _BOUNDARY_INTERVAL = 2048
 _BOUNDARY_COUNT = 16
+# etcd loads the values of a `keys_only` range too, so no boundaries are read among the blobs.
+_BLOB_RANGE = (MODEL_BLOB_PREFIX.encode(), (MODEL_BLOB_PREFIX + PREFIX_END).encode())
 
 
 class EtcdBackend:
@@ -73,12 +75,13 @@ class EtcdBackend:
         # Stop if the next range, which is up to eight times as long, is likely to overflow the page.
         while start_key < end_key and range_index < len(_RANGE_KEY_COUNTS) and size_bytes < TARGET_BATCH_BYTES / 4:
             boundary_index = bisect.bisect(self._boundary_keys, start_key) + 1
-            range_end = min([end_key, *self._boundary_keys[boundary_index : boundary_index + 1]])
+            blob_boundaries = (key for key in _BLOB_RANGE if key > start_key)
+            range_end = min([end_key, *blob_boundaries, *self._boundary_keys[boundary_index : boundary_index + 1]])
             request = rpc.RangeRequest(
                 key=start_key, range_end=range_end, limit=_RANGE_KEY_COUNTS[range_index], revision=snapshot_id
             )
             response = await process.send_request(request)
-            if response.count > 4 * _BOUNDARY_INTERVAL:
+            if response.count > 4 * _BOUNDARY_INTERVAL and not _BLOB_RANGE[0] <= start_key < _BLOB_RANGE[1]:
                 await self._read_boundaries(process, request, response.count)
             for item in response.kvs:
                 if size_bytes >= TARGET_BATCH_BYTES:

@@ -1,0 +1,137 @@
+"""What a restore must assume about the time after its backup."""
+
+import contextlib
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from dpsplit.accountant import ledger
+from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
+from dpsplit.administration.model_changes import log_model_change
+from dpsplit.administration.operator_client import Enrollment
+from dpsplit.clients.registry_client import RegistryClient
+from dpsplit.common.errors import ConflictError
+from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
+from dpsplit.configuration.rounds import AggregationHelperEndpoint
+from dpsplit.pki.enrollment import build_default_plan
+from dpsplit.pki.helper_keys import HelperKeys
+from dpsplit.privacy.profiles import get_profile
+from dpsplit.protocol.account_messages import CameraSettings
+from dpsplit.protocol.budget_messages import MAX_GRANT_S, OPEN_INCARNATION, OpenIncarnationRequest
+from dpsplit.protocol.identity import Role
+from tests.support.accountant import DeviceRun, open_operator
+from tests.support.approval import build_trained_model
+from tests.support.backups import replace_store
+from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.support.rounds import UploadFactory
+from tests.support.store import serve_account_roles, serve_store
+
+PERIOD = LostPeriod(
+    elapsed_s=3600, active_s=3600, max_fps=MAX_FPS, round_count=0, max_update_cost=0, last_round_number=0
+)
+PLAN = ledger.BudgetPlan(feature_budget=10**16, training_budget=10**7, planned_frame_count=10**10)
+ACCOUNT = ledger.create_account("a", bytes(32), PLAN)
+
+
+def restore_account(account):
+    [restored] = restore_accounts([account], [AccountSnapshot(account)], PERIOD, PrivacySettings())
+    return restored
+
+
+async def read_account(deployment):
+    async with open_operator(deployment) as operator:
+        return (await operator.read_accounts(["a"]))["a"]
+
+
+async def enroll_round_fleet(deployment):
+    plan = build_default_plan(deployment.configuration)
+    async with open_operator(deployment) as operator:
+        await operator.enroll_devices({f"bus-{index}": Enrollment(b"%32d" % index, plan) for index in range(200)})
+
+
+def configure_helper(deployment):
+    helper = AggregationHelperEndpoint(name="helper-0", port=1, public_keys=HelperKeys().format_public_keys())
+    deployment.configuration = deployment.configuration.model_copy(update={"aggregation_helper": helper})
+
+
+def test_frame_rate_of_a_fast_file_raises_no_charge():
+    file_reader = replace(ACCOUNT, weakest_settings=CameraSettings("balanced", 1, 1, 240, "0.3.0"))
+    assert restore_account(file_reader).feature_spend == restore_account(ACCOUNT).feature_spend
+
+
+async def test_each_logged_rollback_adds_the_round_that_it_can_have_aborted(deployment, backup_path):
+    async with serve_account_roles(deployment), open_operator(deployment) as operator:
+        await enroll_round_fleet(deployment)
+        for _ in range(3):
+            statement = await RegistryClient(operator.runtime).commit_model(source_version=1)
+            await log_model_change(operator, statement.version)
+    configure_helper(deployment)
+    result = await replace_store(deployment, backup_path)
+    assert result.max_training_charge == (2 + 3) * 62_500
+
+
+@pytest.mark.xfail(reason="bug 113: a restore charges only the rounds of the present settings", raises=OpenBugError)
+async def test_restore_covers_a_coordinator_that_opened_more_rounds(deployment, backup_path):
+    factory, run = UploadFactory(deployment), DeviceRun(deployment.build_runtime(Role.DEVICE, "a"))
+    async with serve_account_roles(deployment):
+        await enroll_round_fleet(deployment)
+        round_number = 0
+        while (spend := (await read_account(deployment)).training_spend) < 500_000:
+            await run.charge_update(factory.build_round(round_number := round_number + 1).signed_parameters, bytes(32))
+    configure_helper(deployment)
+    result = await replace_store(deployment, backup_path)
+    with expect_open_bug():
+        assert result.max_training_charge >= spend
+
+
+@pytest.mark.xfail(reason="bug 114: a restore forgets a lease that began after the backup", raises=OpenBugError)
+async def test_second_board_waits_for_a_lease_that_the_backup_lacks(deployment, backup_path):
+    run = DeviceRun(deployment.build_runtime(Role.DEVICE, "a"))
+    async with serve_account_roles(deployment):
+        await run.open_incarnation(board_id=b"1" * 32)
+        await run.reserve_budget(10, lease_s=MAX_GRANT_S)
+    await replace_store(deployment, backup_path)
+    async with serve_account_roles(deployment):
+        request = OpenIncarnationRequest((await read_account(deployment)).incarnation, bytes(32), board_id=b"2" * 32)
+        response = await run.call_method(OPEN_INCARNATION, request)
+    with expect_open_bug():
+        assert not response.is_opened
+
+
+@pytest.mark.xfail(reason="bug 126: a store that is rolled back with its witness serves", raises=OpenBugError)
+async def test_copy_of_the_whole_data_directory_returns_no_budget(deployment, backup_path, tmp_path):
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    async with serve_account_roles(deployment):
+        await (run := DeviceRun(deployment.build_runtime(Role.DEVICE, "a"))).open_incarnation()
+        await run.reserve_budget(10)
+    shutil.rmtree(tmp_path / "data")
+    shutil.copytree(tmp_path / "copy", tmp_path / "data")
+    async with serve_store(deployment):
+        with contextlib.suppress(ConflictError), expect_open_bug():
+            assert (await read_account(deployment)).feature_spend >= 10
+
+
+@pytest.mark.xfail(reason="bug 127: a restore drops an import that committed before it was logged", raises=OpenBugError)
+async def test_restore_keeps_or_names_an_import_whose_command_ended_after_the_commit(deployment, backup_path):
+    async with serve_account_roles(deployment):
+        await RegistryClient(deployment.build_runtime(Role.OPERATOR)).commit_model(
+            content=build_trained_model().content
+        )
+    result = await replace_store(deployment, backup_path)
+    with expect_open_bug():
+        assert result.repeated_model_count or result.unconfirmed_actions
+
+
+@pytest.mark.xfail(reason="bug 128: a restore charges a live camera of 15 frames/s for 60", raises=OpenBugError)
+def test_live_camera_is_charged_at_its_own_frame_rate():
+    restored = restore_account(replace(ACCOUNT, weakest_settings=CameraSettings("balanced", 1, 1, 15, "0.3.0")))
+    with expect_open_bug():
+        assert restored.feature_spend <= get_profile("balanced").cap * 15 * (PERIOD.active_s + MAX_GRANT_S)
+
+
+@pytest.mark.xfail(reason="bug 128: a restore makes every known file local for good", raises=OpenBugError)
+def test_known_file_keeps_the_frames_that_the_lost_time_cannot_have_reached():
+    restored = restore_account(replace(ACCOUNT, frame_limits={b"file": 5}))
+    with expect_open_bug():
+        assert restored.frame_limits[b"file"] < ledger.MAX_COUNT
