@@ -40,13 +40,14 @@ from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, GetModelResponse, ModelVersion, RoundParameters, ServingVersion
 from dpsplit.protocol.signatures import Signer
-from dpsplit.store.interface import Transaction
+from dpsplit.store.interface import SERVING_VERSION_KEY, Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from tests.support.accountant import open_operator
 from tests.support.approval import build_trained_model, serve_model, sign_model
 from tests.support.command import run_command, run_command_async
 from tests.support.datasets import write_synthetic_yolo_dataset
 from tests.support.deployment import wait_until
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 PACKAGED, TRAINED = load_packaged_model(), build_trained_model()
 
@@ -469,3 +470,28 @@ async def test_watch_logs_each_approval(cluster, tmp_path):
         await process.wait()
     async with open_operator(cluster.deployment) as operator:
         assert ("approve_model", "unattended") in [(item.action, item.reason) for item in await operator.read_actions()]
+
+
+@pytest.mark.parametrize(("earlier_serial", "expected_serial"), [(300, 301), (2**63 - 1, 2**48 + 1)])
+async def test_replaced_key_continues_the_serial_numbers(cluster, earlier_serial, expected_serial):
+    approval = Approval(earlier_serial, PACKAGED.digest, compute_graph_digest(None))
+    serving = ServingVersion(1, sign_approval(approval, Ed25519PrivateKey.generate()))
+    await cluster.store.commit_transaction(Transaction({}, {SERVING_VERSION_KEY: encode_message(serving)}))
+    approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
+    assert (await approver.approve_version(1, inspector)).serial == expected_serial
+
+
+@pytest.mark.xfail(reason="bug 514: --watch signs withdrawn weights again", raises=OpenBugError)
+async def test_watch_does_not_sign_withdrawn_weights(cluster):
+    approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
+    for serial, model in enumerate((TRAINED, PACKAGED), 1):
+        await cluster.registry.commit_model(content=model.content)
+        assert (await approver.approve_version(0, inspector)).serial == serial
+    async with open_operator(cluster.deployment) as operator:
+        await operator.change_statement(operator.build_action("approve_model", ""), min_approval_serial=2)
+    await cluster.registry.commit_model(content=TRAINED.content)
+    verdict = await approver.approve_version(0, inspector, max_norm=250)
+    with expect_open_bug():
+        assert verdict.faults

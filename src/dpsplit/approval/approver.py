@@ -32,6 +32,7 @@ STATE_FILE_NAME = "state.msgpack"
 # the key directory have lost. The upper limit keeps a server from using up the serial numbers.
 _RESTORED_VERSIONS = range(10**7, 2**32)
 _MAX_POLL_INTERVAL_S = 10
+_MAX_UNVERIFIED_SERIAL = 2**48  # so that no server can use up the serial numbers
 # Coefficients of norm 1,275 passed every measurement, and revealed real faces (journal/decoy-release-review.md).
 _MAX_ATTENDED_NORM = 2 * DEFAULT_MAX_NORM
 
@@ -242,6 +243,9 @@ class Approver:
                 f"version {serving.version} serves, and versions only grow; "
                 f"`dpsplit models rollback {statement.version}` commits these weights again"
             )
+        if serving.approval and not serial:  # Cameras compare an earlier key's serial numbers with a withdrawal too.
+            with contextlib.suppress(InvalidInputError):
+                serial = min(decode_message(serving.approval.body, Approval).serial, _MAX_UNVERIFIED_SERIAL)
         with (self._key_directory / KEY_FILE_NAME).open() as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             state = read_state(self._key_directory)
