@@ -12,13 +12,15 @@ from dpsplit.audit.footage import extract_appearances
 from dpsplit.audit.galleries import render_faces, render_plates
 from dpsplit.audit.likelihood import Sources, compute_cell_probabilities
 from dpsplit.audit.trained_audit import compute_ssim
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.cli.audit import audit_model
+from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.view import expand_frame
 from dpsplit.privacy.emission import Observation, compute_emissions, draw_emitted_indexes, select_cells
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
 from dpsplit.privacy.profiles import get_profile
 from tests.support.command import run_command
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import write_video
 
 LAYOUT = get_layout((-0.7, -0.5, 0.2))
@@ -137,3 +139,30 @@ def test_command_runs_every_attacker_and_its_controls_leak(tmp_path):
         assert np.mean([row["control_rate"] for row in rows.values()]) > 0.5
         assert rows["parked"]["control_rate"] > 4 * rows["parked"]["chance_rate"]
     assert Image.open(tmp_path / "audit.png").width > 0
+
+
+@pytest.mark.parametrize("is_timing", [False, True])
+def test_audit_whose_control_does_not_leak_fails(monkeypatch, is_timing):
+    attackers = {"known_secret": {"walking": {"chance_rate": 0.01, "control_rate": 0.02}}}
+    for name, result in {
+        "footage.collect_appearances": [],
+        "informed_audit.audit_appearances": attackers,
+        "trained_audit.run_trained_attacks": {},
+        "timing.run_timing_audit": {"control_bits_per_s": 0},
+    }.items():
+        monkeypatch.setattr(f"dpsplit.audit.{name}", lambda *_, result=result, **__: result)
+    with pytest.raises(DpsplitError, match=r"shows? nothing"):
+        audit_model(timing=is_timing, as_json=True)
+
+
+@pytest.mark.xfail(reason="bug 605: the audit often pastes a head beside the face", raises=OpenBugError)
+def test_pasted_heads_cover_the_faces_of_other_subjects(tmp_path):
+    covered_fractions = []
+    for index in range(3):
+        appearance = render_appearance(0, "walking", index, 150)
+        write_video(path := tmp_path / f"street-{index}.mkv", np.array(appearance.frames[-150:]))
+        regions = extract_appearances(path, appearance_count=1, duration_s=10)[0].released_regions
+        centers = (appearance.released_regions[:, :2] + appearance.released_regions[:, 2:]) / 2
+        covered_fractions.append(((regions[:, :2] <= centers) & (centers <= regions[:, 2:])).all(1).mean())
+    with expect_open_bug():
+        assert min(covered_fractions) > 0.5

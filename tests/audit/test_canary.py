@@ -11,6 +11,7 @@ from PIL import Image
 
 from dpsplit.audit.canary import find_canary
 from dpsplit.scenes.clips import SceneSettings, render_clip
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 def encode_image(frame, image_format, **options):
@@ -70,3 +71,17 @@ def test_random_bytes_give_no_false_positive(value_count, size_bytes):
     generator = np.random.default_rng(0)
     for _ in range(2**21 // max(size_bytes, 4096)):
         assert find_canary(generator.integers(value_count, size=size_bytes, dtype=np.uint8).tobytes()) is None
+
+
+@pytest.mark.xfail(reason="bug 604: the scan misses a cropped, resized or reordered frame", raises=OpenBugError)
+@pytest.mark.parametrize(
+    "transform",
+    [lambda frame: frame[64:, 64:], lambda frame: frame[::2, ::2], lambda frame: frame.transpose(1, 0, 2)],
+    ids=["cropped", "resized", "column order"],
+)
+def test_transformed_frame_is_reported(transform):
+    (frame,) = render_clip(SceneSettings(seed=3, frame_count=1, has_canary=True)).frames
+    assert find_canary(frame.tobytes())
+    encoding = find_canary(transform(frame).tobytes())
+    with expect_open_bug():
+        assert encoding

@@ -8,9 +8,10 @@ import typer
 from dpsplit.cli import model_options
 from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, print_table, stdout_console
 from dpsplit.cli.source_options import FaceSizesOption
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
+_MIN_CONTROL_GAIN = 0.1  # of the range between chance and certainty
 _ACCESS_TITLES = {
     "released": "10 s of releases",
     "unlimited": "Releases without a time limit",
@@ -47,8 +48,20 @@ def _print_timing(report: dict[str, Any]) -> None:
         for row in report["timing"]["cases"]
     )
     print_table(keys, rows)
-    if not report["timing"]["control_bits_per_s"]:
-        stdout_console.print("No control leaked, so this run shows nothing. Use idle cores or a longer --duration.")
+
+
+def _check_controls(attackers: dict[str, dict[str, dict[str, Any]]]) -> None:
+    """Raise if even the best attacker has missed the planted leak of a scenario."""
+    failed_names = [
+        name
+        for name, row in attackers["known_secret"].items()
+        if row["control_rate"] < row["chance_rate"] + _MIN_CONTROL_GAIN * (1 - row["chance_rate"])
+    ]
+    if failed_names:
+        raise DpsplitError(
+            f"the control stayed near chance for {', '.join(failed_names)}, so those rows show nothing. "
+            "The model may not detect their subjects"
+        )
 
 
 def audit_model(
@@ -78,7 +91,10 @@ def audit_model(
         from dpsplit.audit.timing import TimingSettings, run_timing_audit
 
         settings = TimingSettings(model=loaded_model, duration_s=duration or 60, seed=seed, graph_directory=graphs)
-        (print_json if as_json else _print_timing)({"timing": run_timing_audit(settings)})
+        report = run_timing_audit(settings)
+        (print_json if as_json else _print_timing)({"timing": report})
+        if not report["control_bits_per_s"]:
+            raise DpsplitError("no control leaked, so this run shows nothing. Use idle cores or a longer --duration")
         return
     model_options.require_module("torch")
     if picture and not (picture.suffix.lower() == ".png" and picture.parent.is_dir()):
@@ -109,3 +125,4 @@ def audit_model(
         build_progress_callback=build_progress_printer,
     )
     (print_json if as_json else _print_summary)({"profile": profile, "seed": seed, **trained, "attackers": attackers})
+    _check_controls(attackers)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import ssl
+import time
 from collections.abc import Callable, Iterator
 from typing import Any, Literal, TypeVar
 
@@ -16,6 +17,7 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.role_health import RoleHealth
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import FeedSettings
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack
@@ -25,6 +27,8 @@ _MAX_PACKET_BYTES = 2**24
 _MAX_PUBLISH_HEADER_BYTES = 8  # packet type, remaining length, topic length and property length
 _KEEPALIVE_S = 10
 _RECONNECT_DELAY_S = 1
+_MAX_OUTAGE_S = 10
+_BROKER_LABEL = "the MQTT broker"
 _KEEPALIVE_CHECK_INTERVAL_S = 1
 
 ItemT = TypeVar("ItemT")
@@ -115,17 +119,25 @@ def encode_items(
 
 
 @contextlib.contextmanager
-def connect_broker(settings: FeedSettings, credentials: Credentials) -> Iterator[FeedClient]:
-    """Keep a publisher's connection in a background task."""
+def connect_broker(
+    settings: FeedSettings, credentials: Credentials, health: RoleHealth | None = None, *, is_required: bool = False
+) -> Iterator[FeedClient]:
+    """Keep a publisher's connection in a background task. With `is_required`, a lasting outage is a health problem."""
+    health = health or RoleHealth()
+    failed_at_s = 0.0
     # A broker must accept only identifiers of 1 to 23 letters and digits. Whoever guesses one can end its connection.
     client = FeedClient(CallbackAPIVersion.VERSION2, client_id=secrets.token_hex(11), protocol=mqtt.MQTTv5)
     client.tls_set_context(_build_context(settings, credentials))
     is_failure_logged = False
 
     def log_failure(cause: object) -> None:
-        nonlocal is_failure_logged
+        nonlocal is_failure_logged, failed_at_s
+        message = f"no connection to the feed's broker at {settings.host}:{settings.port}: {cause}"
         if not is_failure_logged:
-            _logger.warning("no connection to the feed's broker at %s:%d: %s", settings.host, settings.port, cause)
+            failed_at_s = time.monotonic()
+            _logger.warning("%s", message)
+        if is_required and time.monotonic() - failed_at_s > _MAX_OUTAGE_S:
+            health.problems[_BROKER_LABEL] = message
         is_failure_logged = True
 
     def handle_connection(_client: Any, _data: Any, _flags: Any, reason_code: Any, properties: Any) -> None:
@@ -134,6 +146,9 @@ def connect_broker(settings: FeedSettings, credentials: Credentials) -> Iterator
             log_failure(reason_code)
             return
         is_failure_logged = False
+        health.problems.pop(_BROKER_LABEL, None)
+        if isinstance(connection := client.socket(), ssl.SSLSocket) and (certificate := connection.getpeercert()):
+            health.peer_expiry_times_s[_BROKER_LABEL] = ssl.cert_time_to_seconds(str(certificate["notAfter"]))
         client.max_packet_bytes = min(getattr(properties, "MaximumPacketSize", _MAX_PACKET_BYTES), _MAX_PACKET_BYTES)
         _logger.info("connected to the feed's broker at %s:%d", settings.host, settings.port)
 
@@ -156,7 +171,7 @@ def connect_broker(settings: FeedSettings, credentials: Credentials) -> Iterator
                 log_failure(error)
             await asyncio.sleep(_RECONNECT_DELAY_S)
 
-    task = asyncio.create_task(maintain_connection())
+    task = health.start_task(maintain_connection())
     try:
         yield client
     finally:

@@ -78,10 +78,10 @@ async def serve_methods(
             udp_sockets += map(stack.enter_context, await asyncio.to_thread(bind_sockets, *address, socket.SOCK_DGRAM))
         coroutines = [accept_connections(item, server.serve_connection) for item in listeners]
         coroutines += [serve_datagram_calls(runtime, item, server.answer_datagram_call) for item in udp_sockets]
-        tasks = [asyncio.create_task(coroutine) for coroutine in (*coroutines, server.log_certificate_expiry())]
+        tasks = [runtime.health.start_task(coroutine) for coroutine in (*coroutines, server.log_certificate_expiry())]
         try:
             await statement_relay.synchronize_server(runtime)
-            tasks.append(asyncio.create_task(statement_relay.follow_statement_on_server(runtime)))
+            tasks.append(runtime.health.start_task(statement_relay.follow_statement_on_server(runtime)))
             yield
         finally:
             for task in tasks:
@@ -101,6 +101,7 @@ class _Server:
         self._context = runtime.credentials.server_context
         self._identity = runtime.credentials.identity
         self._fleet = runtime.fleet
+        self._health = runtime.health
         self._outdated_devices: dict[str, int] = {}
         self._validity = OwnValidity(runtime.credentials)
         self._instance_id = secrets.token_hex(8)
@@ -240,6 +241,8 @@ class _Server:
     async def _find_problem(self) -> str | None:
         if problem := self._validity.find_problem():
             return problem
+        if self._health.problems:
+            return "; ".join(self._health.problems.values())[:MAX_ERROR_BYTES]
         try:
             if self._check_health and not await wait_with_timeout(self._check_health(), HEALTH_CHECK_TIMEOUT_S):
                 return f"the health check did not end within {HEALTH_CHECK_TIMEOUT_S:g} s"
@@ -254,7 +257,8 @@ class _Server:
             uptime_s=time.monotonic() - self._started_at_s,
             software_version=get_software_version(),
             certificate_expires_at_s=self._validity.expires_at_s,
-            caller_expiry_times_s=self._caller_certificates.get_first_expiry_times_s(),
+            caller_expiry_times_s=self._caller_certificates.get_first_expiry_times_s()
+            | self._health.peer_expiry_times_s,
             rejected_handshakes=self._caller_certificates.get_rejections(),
             statement_number=self._fleet.statement.number,
             outdated_device_count=len(self._outdated_devices),

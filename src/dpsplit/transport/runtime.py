@@ -8,6 +8,7 @@ from pathlib import Path
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.events import Event
+from dpsplit.common.role_health import RoleHealth
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.identity import Role
@@ -44,6 +45,10 @@ class Runtime:
                 f"{credentials.certificate_path}: names {identity.role} {identity.name}, not {self.role} {self.name}"
             )
         return credentials
+
+    @functools.cached_property
+    def health(self) -> RoleHealth:
+        return RoleHealth()
 
     @functools.cached_property
     def fleet(self) -> FleetState:

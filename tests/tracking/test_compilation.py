@@ -1,0 +1,37 @@
+import errno
+from unittest import mock
+
+import numba
+import pytest
+from numba.core.caching import IndexDataCacheFile
+
+from dpsplit.tracking.compilation import compile_cached
+
+
+@pytest.fixture(autouse=True)
+def cache_directory(tmp_path, monkeypatch):
+    monkeypatch.setattr(numba.config, "CACHE_DIR", str(tmp_path))
+
+
+def compile_increment():
+    def increment_value(value):
+        return value + 1
+
+    return compile_cached(increment_value)
+
+
+@pytest.mark.parametrize("pattern", ["*.nbc", "*.nbi"])
+@pytest.mark.parametrize("size_bytes", [0, 40])
+def test_truncated_cache_file_is_rebuilt(tmp_path, pattern, size_bytes):
+    compile_increment()(1)
+    [path] = tmp_path.rglob(pattern)
+    path.write_bytes(path.read_bytes()[:size_bytes])
+    assert compile_increment()(1) == 2
+    assert (cached := compile_increment())(1) == 2
+    assert cached.stats.cache_hits.total() == 1
+
+
+def test_function_runs_if_its_cache_is_on_a_full_disk():
+    with mock.patch.object(IndexDataCacheFile, "save", side_effect=OSError(errno.ENOSPC, "full")) as save:
+        assert compile_increment()(1) == 2
+    assert save.called
