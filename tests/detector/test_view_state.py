@@ -83,6 +83,15 @@ def test_date_overlay_does_not_hide_a_cover_at_the_start_or_after_a_slow_fade():
     assert not faded[:200, 0].any() and (faded[-50:, 0] == 1).all()
 
 
+@pytest.mark.parametrize("mask", [(0, 0, 256, 150), (0, 0, 226, 192)])
+def test_cover_is_found_in_a_visible_strip_without_a_whole_tile(mask):
+    def show_detail(frame, index):
+        return np.roll(frame, 250, 0)
+
+    uncovered, covered = observe_stages((20, show_detail), (20, cover_lens), masks=(mask,))
+    assert not uncovered.any() and (covered[20:] == (1, 0)).all()
+
+
 def test_turned_camera_is_reported_for_a_minute_and_its_new_view_then_counts():
     _, turned = observe_stages((20, keep_frame), (90, turn_camera))
     assert (turned[30:220] == (0, 1)).all() and not turned[-40:].any()

@@ -29,7 +29,7 @@ _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this 
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
 _STEADY_RANGE_S = (5.0, 10.0)  # a camera is fixed once it has kept one view for this long
 _MIN_USUAL_DETAIL = 0.08
-_MIN_INNER_TILE_COUNT = 10
+_MIN_TILE_COUNT = 10
 _RECENT_TIME_CONSTANT_S, _REFERENCE_TIME_CONSTANT_S, _MOTION_TIME_CONSTANT_S = 1.0, 20.0, 4 * 3600.0
 # A new view is reported for this long, which gives a slow camera several status cells, and is then the reference.
 _MOVED_DURATION_RANGE_S = (60.0, 70.0)
@@ -42,14 +42,14 @@ class ViewMonitor:
         (left, top), (width, height) = view.letterbox.offset, view.letterbox.content_size
         self._content = np.s_[tuple(map(_select_whole_blocks, (top, left), (height, width)))]
         hidden_counts = _sum_blocks(~view.find_visible_pixels()[self._content])
-        self._is_tile_visible = _split_into_tiles(np.sum(_list_neighbors(hidden_counts), 0)).max(1) == 0
+        is_visible = np.sum(_list_neighbors(hidden_counts), 0) == 0
+        self._tile_indexes = _choose_tiles(is_visible)
         # Cameras draw their date and name into the first and last rows of tiles, also when they are covered.
-        is_inner = np.zeros([max(0, size - 2) // _TILE_SIZE for size in hidden_counts.shape], np.bool_)
-        is_inner[1:-1] = True
-        is_inner = is_inner.ravel()[self._is_tile_visible]
-        self._shows_cover = is_inner | (is_inner.sum() < _MIN_INNER_TILE_COUNT)
+        tile_rows = self._tile_indexes[:, 0] // max(1, is_visible.shape[1] * _TILE_SIZE)
+        is_inner = (tile_rows > 0) & (tile_rows < len(is_visible) // _TILE_SIZE - 1)
+        self._shows_cover = is_inner | (is_inner.sum() < _MIN_TILE_COUNT)
         self._checked_at_s = -math.inf
-        self._reference = self._recent = np.zeros((self._is_tile_visible.sum(), _TILE_SIZE**2), np.float32)
+        self._reference = self._recent = np.zeros(self._tile_indexes.shape, np.float32)
         self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
         self.covered_probability = self.moved_probability = 0.0
 
@@ -60,7 +60,7 @@ class ViewMonitor:
             return
         self._checked_at_s, step_s = timestamp_s, min(elapsed_s, _MAX_STEP_S if self._age_s else _CHECK_INTERVAL_S)
         self._age_s += step_s
-        tiles = _measure_edges(pixels[self._content][..., 1])[self._is_tile_visible]
+        tiles = _measure_edges(pixels[self._content][..., 1], self._tile_indexes)
         detail = float(_measure_detail(tiles[self._shows_cover]).mean())
         is_open = _step(detail / max(self._usual_detail, _MIN_USUAL_DETAIL), _DETAIL_RATIO_RANGE)
         is_displaced = is_open * (1 - _step(_measure_match(tiles, self._reference), _MATCH_RANGE))
@@ -101,17 +101,27 @@ def _list_neighbors(image: NDArray[np.float32]) -> list[NDArray[np.float32]]:
     return [image[1:-1, 1:-1], image[:-2, 1:-1], image[2:, 1:-1], image[1:-1, :-2], image[1:-1, 2:]]
 
 
-def _split_into_tiles(image: NDArray[np.float32]) -> Tiles:
+def _choose_tiles(is_visible: NDArray[np.bool_]) -> NDArray[np.intp]:
+    """Return the flat indexes of each tile's pixels. If masks leave few square tiles, others take their place."""
+    indexes = _split_into_tiles(np.arange(is_visible.size).reshape(is_visible.shape))
+    if len(indexes := indexes[is_visible.ravel()[indexes].all(1)]) >= _MIN_TILE_COUNT:
+        return indexes
+    rows, columns = is_visible.nonzero()
+    indexes = np.flatnonzero(is_visible)[np.lexsort((columns, rows // _TILE_SIZE))]
+    return np.resize(indexes, (math.ceil(len(indexes) / _TILE_SIZE**2), _TILE_SIZE**2))
+
+
+def _split_into_tiles(image: NDArray[np.intp]) -> NDArray[np.intp]:
     height, width = (size // _TILE_SIZE for size in image.shape)
     tiles = image[: height * _TILE_SIZE, : width * _TILE_SIZE].reshape(height, _TILE_SIZE, width, _TILE_SIZE)
     return tiles.swapaxes(1, 2).reshape(height * width, _TILE_SIZE**2)
 
 
-def _measure_edges(plane: Pixels) -> Tiles:
+def _measure_edges(plane: Pixels, tile_indexes: NDArray[np.intp]) -> Tiles:
     """Return edge strengths between 0 and 1, less each tile's mean. A smooth gradient of light has none."""
     center, above, below, left, right = _list_neighbors(_sum_blocks(plane) / np.float32(_BLOCK_SIZE**2))
     contrasts = np.abs(above + below - 2 * center) + np.abs(left + right - 2 * center)
-    tiles = _split_into_tiles(contrasts**2 / (contrasts**2 + _HALF_EDGE_CONTRAST**2))
+    tiles = (contrasts**2 / (contrasts**2 + _HALF_EDGE_CONTRAST**2)).take(tile_indexes)
     return tiles - tiles.mean(1, keepdims=True)
 
 
