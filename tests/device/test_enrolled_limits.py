@@ -51,3 +51,12 @@ async def test_stalled_disk_stops_no_renewal(cluster, monkeypatch):
                 await asyncio.wait_for(wait_until(lambda index=index: index in budget.reserved_indexes), 30)
     finally:
         is_disk_back.set()
+
+
+async def test_run_that_can_pay_for_no_release_reserves_no_frame_of_a_file(cluster):
+    plan = BudgetOptions(feature_epsilon=7).build_plan(cluster.configuration.privacy, cluster.configuration.fleet)
+    for _ in range(2):
+        async with cluster.run_device(await cluster.enroll_device(plan=plan), source_digest=bytes(32)) as running:
+            budget = running.device.driver.machine.budget
+            await wait_until(lambda budget=budget: budget.grant is not None)
+    assert budget.first_frame_index == 0 and not (await cluster.read_account()).frame_limits

@@ -213,12 +213,13 @@ def reserve_budget(account: Account, request: ReserveBudgetRequest, *, is_offloa
             f"incarnation {request.incarnation} of device {account.device_id} is not open; "
             f"the account is at incarnation {account.incarnation}"
         )
-    frame_limits = account.frame_limits
-    if request.source_id is not None and request.frame_limit > frame_limits.get(request.source_id, 0):
-        _check_source_capacity(account, request.source_id)
-        frame_limits = {**frame_limits, request.source_id: request.frame_limit}
     available_budget = 0 if is_offloading_stopped else account.unreserved_budget
     charge = max(0, min(request.cumulative_total - account.incarnation_total, available_budget))
+    frame_limits = account.frame_limits
+    frame_limit = request.frame_limit if request.can_release(account.incarnation_total + charge) else 0
+    if request.source_id is not None and frame_limit > frame_limits.get(request.source_id, 0):
+        _check_source_capacity(account, request.source_id)
+        frame_limits = {**frame_limits, request.source_id: frame_limit}
     frame_count = min(request.frame_count, MAX_COUNT - account.earlier_frame_count)
     return replace(
         account,

@@ -199,7 +199,7 @@ class AccountLink:
             budget_messages.RESERVE_BUDGET, replace(request, frame_limit=frame_limit), verify_grant
         )
         grant = decode_message(response.grant.body, budget_messages.Grant)
-        if frame_limit > self._frame_limit:
+        if frame_limit > self._frame_limit and request.can_release(grant.cumulative_total):
             await self._save_frame_limit(frame_limit)
         lease_ends_at_s = sent_at_s + request.lease_s
         self._runtime.fleet.report_approval_serial(response.min_approval_serial)

@@ -106,7 +106,13 @@ class Budget:
         total = self.spent_total - self.get_unsent_cost() + self._compute_sizes()[0]
         frame_limit = self.next_frame_index + 2 * self._block_frame_count if self._is_recorded else 0
         return ReserveBudgetRequest(
-            self.incarnation, total, self.frame_count, source_id, frame_limit, spent_total=self.spent_total
+            self.incarnation,
+            total,
+            self.frame_count,
+            source_id,
+            frame_limit,
+            spent_total=self.spent_total,
+            min_release_cost=self.limits.levels[0],
         )
 
     def accept_grant(self, received: GrantReceived) -> bool:

@@ -87,8 +87,13 @@ class ReserveBudgetRequest(Struct, frozen=True):
     source_id: Digest | None = None
     frame_limit: Count = 0  # this run releases only frames of the source below this index
     stored_grant: Signed | None = None
-    spent_total: Count = 0  # the part of the earlier grants that the run has used, for forecasts only
+    spent_total: Count = 0  # the part of the earlier grants that the run has used
     lease_s: Annotated[int, Meta(ge=1, le=MAX_GRANT_S)] = MIN_LEASE_S
+    min_release_cost: Count = 0
+
+    def can_release(self, granted_total: int) -> bool:
+        """If false, no frame leaves before a later reservation, so `frame_limit` is not stored."""
+        return max(0, granted_total - self.spent_total) >= self.min_release_cost
 
 
 class ReserveBudgetResponse(Struct, frozen=True):
