@@ -5,11 +5,14 @@ import socket
 import subprocess
 import sys
 import threading
+from unittest import mock
 
+import av
 import numpy as np
 import pytest
+from av.video.reformatter import VideoReformatter
 
-from dpsplit.camera.video import parse_source, probe_source, read_frames
+from dpsplit.camera.video import _convert_frame, parse_source, probe_source, read_frames
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.device.video_pipeline import open_source
 from dpsplit.launcher.local_configuration import generate_free_ports
@@ -87,3 +90,17 @@ def test_rtsps_ignores_the_proxy_of_the_environment(monkeypatch):
         proxy.setblocking(False)
         with pytest.raises(BlockingIOError):
             proxy.accept()
+
+
+def test_aspect_ratio_comes_from_the_decoder_if_no_keyframe_arrived_during_the_probe():
+    stream = mock.Mock(sample_aspect_ratio=None, codec_context=mock.Mock(sample_aspect_ratio=12 / 11))
+    assert _convert_frame(stream, av.VideoFrame(704, 576), VideoReformatter(), 0)[1].pixel_aspect_ratio == 12 / 11
+
+
+def test_transport_stream_is_read_beyond_a_change_of_its_packet_identifier(tmp_path):
+    parts = [
+        write_test_pattern(tmp_path / f"{pid}.ts", duration_s=10, options=("-mpegts_start_pid", pid))
+        for pid in (256, 300)
+    ]
+    (path := tmp_path / "joined.ts").write_bytes(b"".join(part.read_bytes() for part in parts))
+    assert len(read_images(path)) >= 299  # FFmpeg loses one frame at the change

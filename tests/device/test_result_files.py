@@ -40,6 +40,19 @@ def test_named_pipe_keeps_its_mode(tmp_path):
         assert stat.S_IMODE(path.stat().st_mode) == 0o660
 
 
+def write_lines_around_a_new_reader(path):
+    with contextlib.closing(LineFile(path, is_service=True)) as file:
+        file.write_line({"index": 0})
+        reader = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        file.write_line({"index": 1})
+    return os.read(reader, 100)
+
+
+async def test_service_does_not_wait_for_the_reader_of_a_named_pipe(tmp_path):
+    os.mkfifo(path := tmp_path / "results")
+    assert json.loads(await compute_in_child(write_lines_around_a_new_reader, path, timeout_s=60)) == {"index": 1}
+
+
 def write_lines_past_a_size_limit(path):
     with contextlib.closing(LineFile(path, is_service=True)) as file:
         for index, size_limit in enumerate([30, 30, 30, 30, resource.RLIM_INFINITY]):

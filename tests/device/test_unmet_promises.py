@@ -1,5 +1,7 @@
 """Promises that a camera does not keep yet."""
 
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -166,3 +168,17 @@ def test_detector_finds_nine_of_ten_large_cyclists_in_streets_with_perspective()
     assert recall > 0.1
     with expect_open_bug():
         assert recall >= 0.9
+
+
+@pytest.mark.xfail(reason="bug 750: frames of 8K exceed a device's memory limit", raises=OpenBugError)
+def test_decoding_of_8k_frames_stays_within_the_memory_limit(tmp_path):
+    code = (
+        "import sys, threading, dpsplit.device.video_pipeline; from dpsplit.camera.video import *\n"
+        "for frame in read_frames(parse_source(sys.argv[1]), None, threading.Event()): pass\n"
+        "print(open('/proc/self/status').read().split('VmHWM:')[1].split()[0])"
+    )
+    source, path = ("-f", "lavfi", "-i", "color=s=7680x4320"), tmp_path / "large.mp4"
+    run_ffmpeg(*source, "-frames:v", 8, "-preset", "superfast", "-threads", 1, path)
+    peak_kib = int(subprocess.check_output([sys.executable, "-c", code, path]))
+    with expect_open_bug():
+        assert peak_kib <= 520 * 1024

@@ -11,6 +11,7 @@ import re
 import ssl
 import threading
 import time
+import warnings
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -47,7 +48,8 @@ _FORMAT_NAMES = {"file": None, "rtsp": "rtsp", "v4l2": "v4l2"}
 _OPTIONS = {
     # FFmpeg gets an open file and no protocol, so a playlist cannot add frames that the file's digest does not cover.
     # PyAV's default `genpts` gives B-frames in AVI and ASF presentation timestamps in decoding order.
-    "file": {"protocol_whitelist": "none", "fflags": "-genpts"},
+    # `merge_pmt_versions` follows a transport stream whose video moves to another packet identifier.
+    "file": {"protocol_whitelist": "none", "fflags": "-genpts", "merge_pmt_versions": "1"},
     # Over UDP, a lost packet would copy one frame's pixels into later frames.
     "rtsp": {"rtsp_transport": "tcp", "allowed_media_types": "video", "analyzeduration": "200000", "tls_verify": "1"},
     # A blocking read of a stalled camera ignores every timeout and signal.
@@ -313,6 +315,7 @@ def _open_file(source: VideoSource) -> BinaryIO:
 
 @contextlib.contextmanager
 def _open_stream(source: VideoSource, file: BinaryIO | None = None) -> Iterator[av.VideoStream]:
+    warnings.filterwarnings("ignore", ".*merge_pmt_versions")  # only one demuxer has that option
     if source.kind == "rtsp":
         os.environ.pop("http_proxy", None)  # FFmpeg's TLS would take the raw stream off the camera's private link
     try:
@@ -476,7 +479,7 @@ def _convert_frame(
         for plane in _convert_to_rgb(frame, reformatter, "gbrp").planes
     )
     image = np.array([red, green, blue]).transpose(1, 2, 0)
-    pixel_aspect_ratio = float(stream.sample_aspect_ratio or 1)
+    pixel_aspect_ratio = float(stream.sample_aspect_ratio or stream.codec_context.sample_aspect_ratio or 1)
     if orientation & _TRANSPOSED:
         image, pixel_aspect_ratio = image.swapaxes(0, 1), pixel_aspect_ratio**-1
     image = image[:: -1 if orientation & _ROWS_REVERSED else 1, :: -1 if orientation & _COLUMNS_REVERSED else 1]

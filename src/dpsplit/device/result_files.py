@@ -78,7 +78,12 @@ class LineFile:
                 file.seek(-1, os.SEEK_END)
                 if file.read() != b"\n":  # a power loss has cut the last line
                     file.write(b"\n")
-        return io.FileIO(self._path, "a" if self._is_service else "w")
+        if not self._is_service:
+            return io.FileIO(self._path, "w")
+        # With this flag, a pipe without a reader gives an error instead of blocking.
+        descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK)
+        os.set_blocking(descriptor, True)
+        return io.FileIO(descriptor, "a")
 
 
 class FeedLines:
