@@ -310,4 +310,4 @@ async def test_monitor_reads_the_fleet_summary(deployment, device_run):
     await device_run.reserve_budget(1000)
     summary = await fetch_fleet_summary(deployment.build_runtime(Role.MONITOR))
     assert (summary.device_count, summary.features.exhausted_count, summary.training.exhausted_count) == (2, 1, 0)
-    assert (summary.features.median_spent_fraction, summary.features.max_spent_fraction) == (0.5, 1.0)
+    assert (summary.features.median_spent_fraction, summary.features.max_spent_fraction) == (1.0, 1.0)  # one never ran

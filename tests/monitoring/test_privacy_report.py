@@ -21,6 +21,7 @@ from dpsplit.store.interface import Transaction
 from tests.support.browser import PHONE_VIEWPORT, list_overflowing_elements, open_page, requires_chromium
 from tests.support.control_room import DEFAULT_ROLES, ControlRoom
 from tests.support.feed import LAYOUT
+from tests.support.page import get_part, serve_page
 
 MARKUP = '<img id="injected" src="x">'
 FROZEN = FrozenLedger(
@@ -81,6 +82,23 @@ async def test_the_report_leads_with_the_worst_camera_and_keeps_the_kinds_of_cla
         await expect(page.locator(".log")).to_contain_text(MARKUP)
         assert await page.evaluate("document.images[0].naturalWidth") and await page.locator("svg path").count()
         assert await list_overflowing_elements(page) == []
+
+
+@requires_chromium
+async def test_the_report_lists_every_camera_and_agrees_with_the_page_on_the_spend(tmp_path):
+    async with serve_page(tmp_path, (*DEFAULT_ROLES, Role.COORDINATOR)) as (room, url), open_page(url) as page:
+        await room.enroll_devices("first", "second", "revoked", "spare-1", "spare-2", "spare-3", layout=None)
+        for device_id, spend in (("first", 100_000), ("second", 300_000), ("revoked", 800_000)):
+            await record_run(room, device_id, "balanced", feature_spend=spend, feature_budget=10**6)
+        await room.run_command("revoke", "revoked")
+        await room.run_command("sign-in")
+        await room.run_command("privacy-report", "--output", "report.html")
+        assert "spare-3" in (await room.run_command("privacy-report")).partition("LIMITS")[0]
+        await expect(get_part(page, "budgets").locator("tbody tr").first).to_contain_text("30.0%80.0%")
+        await page.goto((tmp_path / "report.html").as_uri())
+        await expect(page.locator("#spend")).to_contain_text("30.00%80.00%")
+        await expect(page.locator("#without-settings")).to_have_text("spare-1 spare-2 spare-3")
+        await expect(page.locator(".log strong").last).to_have_text("Issue a sign-in link")
 
 
 @pytest.mark.parametrize("options", [{}, {"rate_fraction": 0.5, "burst_frame_count": 70}, {"burst_frame_count": 1}])

@@ -27,16 +27,16 @@ class _SpendDistribution:
     def __init__(self) -> None:
         self._fractions = array.array("d")
         self._max_spend = 0
-        self._exhausted_count = 0
+        self.exhausted_count = 0
 
-    def add_spend(self, spend: int, budget: int, *, is_exhausted: bool) -> None:
-        self._fractions.append(spend / budget if budget else 1.0)
+    def add_spend(self, spend: int, budget: int) -> None:
+        if budget:
+            self._fractions.append(spend / budget)
         self._max_spend = max(self._max_spend, spend)
-        self._exhausted_count += is_exhausted
 
     def build_totals(self) -> BudgetTotals:
         fractions = self._fractions or [0.0]
-        return BudgetTotals(self._exhausted_count, self._max_spend, statistics.median(fractions), max(fractions))
+        return BudgetTotals(self.exhausted_count, self._max_spend, statistics.median(fractions), max(fractions))
 
 
 class SummaryBuilder:
@@ -54,16 +54,16 @@ class SummaryBuilder:
             if settings := account.weakest_settings:
                 self._max_frame_cost = max(self._max_frame_cost, settings.max_frame_cost)
                 self._max_window_cost = max(self._max_window_cost, settings.max_window_cost)
+            if has_device_run(account):
+                self._features.add_spend(account.feature_spend, account.feature_budget)
+                self._training.add_spend(account.training_spend, account.training_budget)
             if account.is_revoked:
                 self._revoked_count += 1
                 continue
             self._device_count += 1
             self._closed_count += account.is_closed
-            if not account.is_closed:
-                is_exhausted = get_account_state(account) == "exhausted"
-                self._features.add_spend(account.feature_spend, account.feature_budget, is_exhausted=is_exhausted)
-            is_exhausted = not account.remaining_training_budget
-            self._training.add_spend(account.training_spend, account.training_budget, is_exhausted=is_exhausted)
+            self._features.exhausted_count += get_account_state(account) == "exhausted"
+            self._training.exhausted_count += not account.remaining_training_budget
             if 0 < account.certificate_expires_at_s <= self._warning_time_s:
                 self._expiring_count += 1
                 self._first_expiries.append((account.certificate_expires_at_s, account.device_id))
@@ -87,6 +87,11 @@ def summarize_fleet(accounts: Collection[Account]) -> FleetSummary:
     builder = SummaryBuilder(now_s=time.time())
     builder.add_accounts(accounts)
     return builder.build_summary()
+
+
+def has_device_run(account: Account) -> bool:
+    frozen_spend = account.frozen and account.frozen.feature_spend
+    return bool(account.settings or account.feature_spend or account.training_spend or frozen_spend)
 
 
 def get_account_state(account: Account) -> Literal["active", "closed", "exhausted", "revoked"]:

@@ -59,6 +59,7 @@ def _format_report(report: dict[str, Any]) -> Iterator[str]:
     for group in report["camera_groups"]:
         epsilons = [format_epsilon(group["frame_epsilon"]), format_epsilon(group["appearance_epsilon"])]
         rows += [[camera["device_id"], group["profile"], f"{group['fps']:g}", *epsilons] for camera in group["cameras"]]
+    rows += [[device_id, "none reported", "-", "-", "-"] for device_id in report["cameras_without_settings"]]
     yield from format_table(["Camera", "Profile", "Frames/s", "Epsilon, one release", "Epsilon, 10 s"], rows)
     yield from _format_list("LIMITS", report["limits"])
 

@@ -1,14 +1,11 @@
 """The report for a data protection officer: what is claimed, its limits, the spend and the operators' actions."""
 
 import collections
-import statistics
-from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 
-from dpsplit.accountant.ledger import Account
-from dpsplit.accountant.summary import build_device_record, summarize_fleet
+from dpsplit.accountant.summary import build_device_record, has_device_run, summarize_fleet
 from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.detector.model import Model, load_packaged_model, parse_model
@@ -16,6 +13,7 @@ from dpsplit.feed.camera_setups import list_actions
 from dpsplit.monitoring import camera_guarantees
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_epsilon, convert_cost_to_rho
 from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
+from dpsplit.protocol.account_messages import BudgetTotals, FleetSummary
 from dpsplit.transport.rpc_client import retry_unavailable
 
 CLAIMS = {
@@ -59,7 +57,7 @@ FROZEN_NOTE = (
     "Releases 0.1 and 0.2 sent noised features, and bounded one face-sized region of the picture in the unit rho. That "
     "spend is frozen. It is never converted to epsilon, and the figures above do not cover it."
 )
-_ACTION_LABELS = {"enroll": "Enrol", "sign_in": "Sign in to the page", "raise_budget": "Raise budgets"}
+_ACTION_LABELS = {"enroll": "Enrol", "sign_in": "Issue a sign-in link", "raise_budget": "Raise budgets"}
 _FIELD_FORMATS = {
     "feature_budget": "earlier feature budget of rho {:,.15g}",
     "training_budget": "training budget of rho {:,.15g}",
@@ -100,9 +98,10 @@ async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], 
         )
     guarantees = camera_guarantees.weaken_guarantees(configured_guarantees, records)
     states = collections.Counter(
-        "never_ran" if record.state != "revoked" and not _has_run(account) else record.state
+        "never_ran" if record.state != "revoked" and not has_device_run(account) else record.state
         for record, account in zip(records, accounts, strict=True)
     )
+    summary = summarize_fleet(accounts)
     report = {
         "created_at_s": client.runtime.get_wall_time_s(),
         "profile": groups[0]["profile"] if groups else configuration.privacy.profile,
@@ -115,12 +114,13 @@ async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], 
         "guarantees": {name: item._asdict() for name, item in guarantees.items()},
         "camera_counts": {name: states[name] for name in ("active", "exhausted", "closed", "revoked", "never_ran")},
         "camera_groups": groups,
+        "cameras_without_settings": [record.device_id for record in records if not record.weakest_settings],
         "unreported_cameras": unreported_ids,
         "limits": LIMITS,
         "retention_days": max((item.retention_days for item in configuration.feed_services), default=None),
         "has_broker": configuration.feed is not None,
-        "fleet": msgspec.to_builtins(summarize_fleet(accounts)),
-        "max_spend": _describe_spend([account for account in accounts if _has_run(account)]),
+        "fleet": msgspec.to_builtins(summary),
+        "max_spend": _describe_spend(summary),
         "frozen_ledgers": camera_guarantees.describe_frozen_ledgers(records),
         "trained_version_count": len(contributor_counts),
         "min_contributor_count": min(contributor_counts, default=None),
@@ -129,22 +129,16 @@ async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], 
     return report, model
 
 
-def _has_run(account: Account) -> bool:
-    return bool(account.settings or account.feature_spend or (account.frozen and account.frozen.feature_spend))
-
-
-def _describe_spend(accounts: Sequence[Account]) -> dict[str, dict[str, float]]:
+def _describe_spend(summary: FleetSummary) -> dict[str, dict[str, float]]:
     """Return the largest spend of each kind, and the shares of their budgets that the cameras have spent."""
 
-    def describe_shares(pairs: list[tuple[int, int]]) -> dict[str, float]:
-        fractions = [spend / budget for spend, budget in pairs if budget] or [0]
-        return {"median_fraction": statistics.median(fractions), "max_fraction": max(fractions)}
+    def describe_shares(totals: BudgetTotals) -> dict[str, float]:
+        return {"median_fraction": totals.median_spent_fraction, "max_fraction": totals.max_spent_fraction}
 
-    features = [(account.feature_spend, account.feature_budget) for account in accounts]
-    training = [(account.training_spend, account.training_budget) for account in accounts]
+    features, training = summary.features, summary.training
     return {
-        "features": {"epsilon": convert_cost_to_epsilon(max(features, default=(0,))[0]), **describe_shares(features)},
-        "training": camera_guarantees.describe_rho(max(training, default=(0,))[0]) | describe_shares(training),
+        "features": {"epsilon": convert_cost_to_epsilon(features.max_spend), **describe_shares(features)},
+        "training": camera_guarantees.describe_rho(training.max_spend) | describe_shares(training),
     }
 
 

@@ -106,7 +106,10 @@ class DevicePage(Struct, frozen=True):
 
 
 class BudgetTotals(Struct, frozen=True):
-    """The spend of one kind of budget over the devices that are not revoked. Fractions are of each device's budget."""
+    """The spend of one kind of budget over the devices that have ever run. Fractions are of each device's budget.
+
+    `exhausted_count` instead covers the devices that are not revoked.
+    """
 
     exhausted_count: int
     max_spend: int
