@@ -134,12 +134,16 @@ def import_layouts(
     path: Annotated[Path, typer.Argument(metavar="FILE", help="A JSON file, as `lines export` prints it.")],
     runtime: OperatorRuntime,
     reason: ReasonOption = "",
+    should_overwrite: Annotated[
+        bool, typer.Option("--overwrite", help="Also replace lines and zones that were saved after the file's export.")
+    ] = False,
 ) -> Result:
     """Replace the lines and zones of each camera in the file. Other cameras keep theirs."""
     from dpsplit.monitoring.cameras import apply_layouts, read_layout_file
 
-    layouts = read_layout_file(path)
-    changed_ids = run_calls(runtime, apply_layouts(runtime, layouts, reason=reason))
+    layouts, exported_digests = read_layout_file(path)
+    digests = None if should_overwrite else exported_digests
+    changed_ids = run_calls(runtime, apply_layouts(runtime, layouts, reason=reason, exported_digests=digests))
     return describe_changes("changed", changed_ids, len(layouts))
 
 
