@@ -24,6 +24,7 @@ from dpsplit.monitoring.counts import CSV_HEADER, build_boundaries, format_csv_r
 from dpsplit.protocol.control_room_messages import CountSeries, CountsResponse
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
 from dpsplit.protocol.identity import Role
+from dpsplit.tracking.scene_states import SCENE_STATES
 from tests.support.command import replace_ports, run_command, start_command, wait_for_text
 from tests.support.control_room import poll_until
 from tests.support.deployment import wait_until
@@ -93,6 +94,11 @@ async def test_a_camera_that_is_too_old_is_listed_as_outdated(room):
         )
     camera = await poll_until(room.fetch_camera, lambda camera: camera.alerts)
     assert (camera.state, camera.alerts[0].kind) == ("outdated", "outdated")
+
+
+def test_the_example_rules_cover_every_state_that_flags_counts():
+    patterns = re.findall(r'dpsplit_camera_alert\{kind=~"(.*?)"', RULES_PATH.read_text())
+    assert set(SCENE_STATES) - set("|".join(patterns).split("|")) == {"clear"}
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
@@ -195,6 +201,26 @@ def set_zone(monkeypatch):
 def test_every_day_starts_at_its_local_midnight(set_zone, zone, since, until, expected_hours):
     set_zone(zone)
     boundaries = build_boundaries(since=since, until=until, interval="1d", now_s=1.9e9)
+    assert [(end - start) / 60 for start, end in itertools.pairwise(boundaries)] == expected_hours
+
+
+@pytest.mark.parametrize(
+    ("zone", "since", "until", "interval", "expected_hours"),
+    [
+        ("Europe/Berlin", "2026-10-25", "2026-10-26T12:00", "12h", [13, 12, 12]),
+        ("Europe/Berlin", "2026-03-28T22:00", "2026-03-29T22:00", "8h", [7, 8, 8]),
+        ("Europe/Berlin", "2026-03-29", "2026-03-29T06:00", "2h", [2, 1, 2]),
+        ("Europe/Berlin", "2026-10-25", "2026-10-25T06:00", "2h", [2, 3, 2]),
+        ("Europe/Berlin", "2026-03-29", "2026-03-30", "1h", [1] * 23),
+        ("Europe/Berlin", "2026-10-25", "2026-10-26", "1h", [1] * 25),
+        ("Europe/Berlin", "2026-10-25T02:30+02:00", "2026-10-25T02:30+01:00", "15m", [0.25] * 4),
+        ("America/Santiago", "2026-09-06", "2026-09-07T12:00", "12h", [11, 12, 12]),
+        ("Australia/Lord_Howe", "2026-10-04", "2026-10-04T04:00", "1h", [1, 1, 0.5, 1]),
+    ],
+)
+def test_intervals_that_divide_a_day_keep_their_local_times(set_zone, zone, since, until, interval, expected_hours):
+    set_zone(zone)
+    boundaries = build_boundaries(since=since, until=until, interval=interval, now_s=1.9e9)
     assert [(end - start) / 60 for start, end in itertools.pairwise(boundaries)] == expected_hours
 
 

@@ -74,12 +74,29 @@ def build_boundaries(*, since: str | None, until: str | None, interval: str, now
         raise InvalidInputError(
             f"interval = {interval!r} gives {interval_count:,} intervals; the limit is {MAX_INTERVAL_COUNT - 2:,}"
         )
+    if interval_minutes < _DAY_MINUTES and _DAY_MINUTES % interval_minutes == 0:
+        minutes = set(_generate_clock_boundaries(start, end, interval_minutes))
+        return [start, *sorted(minute for minute in minutes if start < minute < end), end]
     if not is_daily:
         return [*range(start, end, interval_minutes), end]
     first_date, step_day_count = _get_local_time(start).date(), interval_minutes // _DAY_MINUTES
     day_counts = range(step_day_count, (_get_local_time(end).date() - first_date).days + 2, step_day_count)
     midnights = {_find_midnight(first_date + datetime.timedelta(days=count)) for count in day_counts}
     return [start, *sorted(minute for minute in midnights if start < minute < end), end]
+
+
+def _generate_clock_boundaries(start: int, end: int, interval_minutes: int) -> Iterator[int]:
+    """Yield boundaries around `start` to `end` at the same local times each day, also if the UTC offset changes."""
+    first_time = _get_local_time(start).replace(tzinfo=None)
+    if start == _find_midnight(first_time.date()):
+        first_time = first_time.replace(hour=0, minute=0)
+    for offset_minutes in range(-_DAY_MINUTES, end - start + _DAY_MINUTES, interval_minutes):
+        local_time = first_time + datetime.timedelta(minutes=offset_minutes)
+        first, second = (int(local_time.replace(fold=fold).timestamp() // 60) for fold in (0, 1))
+        if abs(second - first) < interval_minutes:
+            yield first
+        elif first < second:  # A repeated local time has two boundaries, and a skipped one has none.
+            yield from (first, second)
 
 
 def _get_local_time(minute: int) -> datetime.datetime:
@@ -172,9 +189,11 @@ def generate_rows(response: CountsResponse, boundaries: list[int], now_s: float)
                 )
 
 
-def format_csv_rows(response: CountsResponse, boundaries: list[int], now_s: float) -> bytes:
+def format_csv_rows(
+    response: CountsResponse, boundaries: list[int], now_s: float, utc_offsets_minutes: tuple[int, ...] | None = None
+) -> bytes:
     """Return the rows of `generate_rows`. Cells that repeat are formatted once, which is several times faster."""
-    starts, durations_s = _describe_intervals(tuple(boundaries), int(now_s))
+    starts, durations_s = _describe_intervals(tuple(boundaries), int(now_s), utc_offsets_minutes)
     lines: list[str] = []
     for device_id, group in itertools.groupby(response.series, lambda series: series.device_id):
         heads, columns, times = [f"{device_id},{start}," for start in starts], [], None
@@ -211,9 +230,14 @@ def _format_names(kind: str, name: str, class_name: str, direction: str | None) 
 
 
 @functools.lru_cache(maxsize=1)
-def _describe_intervals(boundaries: tuple[int, ...], now_s: int) -> tuple[list[str], list[int]]:
-    """Return each interval's start in local time, and its seconds. Time that has not passed yet is not missing."""
-    starts = [_get_local_time(minute).isoformat() for minute in boundaries[:-1]]
+def _describe_intervals(
+    boundaries: tuple[int, ...], now_s: int, utc_offsets_minutes: tuple[int, ...] | None = None
+) -> tuple[list[str], list[int]]:
+    """Return each interval's start, by default in local time, and its seconds. Future time is not missing."""
+    times = [_get_local_time(minute) for minute in boundaries[:-1]]
+    for index, offset_minutes in enumerate(utc_offsets_minutes or ()):
+        times[index] = times[index].astimezone(datetime.timezone(datetime.timedelta(minutes=offset_minutes)))
+    starts = [time.isoformat() for time in times]
     return starts, [min(60 * end, now_s) - 60 * start for start, end in itertools.pairwise(boundaries)]
 
 
