@@ -1,10 +1,9 @@
 """The control room's page, in Chromium, against real server processes."""
 
-import asyncio
 import contextlib
 import functools
-import itertools
 import re
+import signal
 
 import aiohttp
 import msgspec
@@ -15,45 +14,18 @@ from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.monitoring.cameras import apply_layouts
-from dpsplit.monitoring.status_page import run_status_page
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from tests.support.browser import PHONE_VIEWPORT, list_overflowing_elements, open_page, requires_chromium
-from tests.support.control_room import DEFAULT_ROLES, ControlRoom, poll_until, run_in_background
+from tests.support.control_room import poll_until, run_in_background
 from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes
+from tests.support.page import get_part, repeat_frames, serve_page, sign_in
 
 MARKUP = '<img id="injected" src="x">'
 MARKUP_SPEC = msgspec.structs.replace(SPEC, class_names=(MARKUP, *SPEC.class_names[1:]))
 NO_BUDGET = BudgetPlan(feature_budget=0, training_budget=0, planned_frame_count=1)
-
-
-@contextlib.asynccontextmanager
-async def serve_page(directory, roles=DEFAULT_ROLES):
-    room, addresses = ControlRoom(directory), []
-    port = room.configuration.feed_services[0].page_port
-    async with (
-        room.run_servers(roles),
-        run_in_background(run_status_page(room.monitor, host="127.0.0.1", port=port, on_ready=addresses.append)),
-    ):
-        yield room, (await wait_until(lambda: addresses))[0]
-
-
-async def repeat_frames(worker, frames, **options):
-    for boxes in itertools.cycle(frames):
-        worker.add_frame(boxes, **options)
-        await asyncio.sleep(0.05)
-
-
-def get_part(page, name):
-    return page.locator(f"[data-part={name}]")
-
-
-async def sign_in(room, page):
-    await page.goto(link := (await room.run_command("sign-in", "--json"))["url"])
-    await expect(page.locator("#operator")).to_have_text("operator")
-    return link
 
 
 async def test_foreign_sites_and_viewers_can_change_nothing_and_see_no_tracks(tmp_path):
@@ -258,3 +230,69 @@ async def test_every_edge_kill_leaves_a_lasting_entry_in_plain_words(tmp_path):
         await room.start_server()
         await expect(page.locator("#connection")).to_be_hidden()
         await expect(restarts.locator("td:first-child")).to_have_text(["feed"] + ["edge-0"] * 10)
+
+
+@requires_chromium
+@pytest.mark.slow
+async def test_the_camera_views_show_nothing_outdated_while_all_feed_services_are_paused(tmp_path):
+    async with serve_page(tmp_path, service_names=("feed", "second")) as (room, url):
+        await room.enroll_devices("camera", "other")
+        async with (
+            room.run_scripted_edge() as worker,
+            room.run_scripted_edge("edge-1", ScriptedWorker(["other"])) as other_worker,
+            run_in_background(repeat_frames(worker, WALK)),
+            run_in_background(repeat_frames(other_worker, WALK)),
+            open_page(url) as page,
+            open_page(f"{url}#/cameras") as list_page,
+        ):
+
+            async def expect_current_views():
+                await expect(get_part(page, "state")).to_have_text("Offloading")
+                await expect(page.locator("figure")).to_have_count(2)
+                await expect(list_page.get_by_text("Seconds ago")).to_have_count(2)
+
+            await sign_in(room, page)
+            await page.goto(f"{url}#/camera/camera")
+            await expect_current_views()
+            await get_part(page, "addLine").click()
+            services = [room.launcher.processes[Role.FEED, name] for name in ("feed", "second")]
+            for service in services:
+                service.send_signal(signal.SIGSTOP)
+            try:
+                await get_part(page, "save").click()
+                await get_part(page, "lastDay").fill("2026-01-15")
+                assert await page.locator("figure").count() == 0
+                await expect(get_part(page, "state")).to_have_text("Unknown")
+                await expect(get_part(page, "facts")).to_be_empty()
+                await expect(get_part(page, "liveState")).to_have_text("The servers do not answer")
+                await expect(get_part(page, "error")).to_contain_text("unknown whether the change was applied")
+                await expect(list_page.get_by_text("Their state is unknown.")).to_be_visible()
+                assert await list_page.get_by_text(re.compile("Offloading|Seconds ago")).count() == 0
+            finally:
+                for service in services:
+                    service.send_signal(signal.SIGCONT)
+            await get_part(page, "lastDay").fill("")
+            await expect_current_views()
+            await get_part(page, "addLine").click()
+            await get_part(page, "save").click()
+            await wait_until(lambda: len(worker.layouts[-1].lines) == 3)
+
+
+@requires_chromium
+async def test_the_page_names_the_browser_s_time_zone_and_exports_in_it(tmp_path):
+    async with serve_page(tmp_path) as (room, url):
+        await room.enroll_devices("camera")
+        async with room.run_scripted_edge() as worker:
+            worker.add_frames(WALK)
+            await poll_until(room.count_crossings)
+        async with open_page(f"{url}#/camera/camera", timezone_id="Australia/Darwin") as page:
+            await get_part(page, "period").select_option(label="30 days")
+            async with page.expect_download() as download:
+                await get_part(page, "export").click()
+            rows = (await (await download.value).path()).read_text().splitlines()[1:]
+            assert {row.split(",")[1].partition("T")[2] for row in rows} == {"00:00:00+09:30"}
+            await expect(page.locator("header")).to_contain_text("Australia/Darwin")
+            for offsets in ("", "60,60", "1440"):
+                body = {"device_id": "camera", "boundaries": [1, 2]}
+                response = await page.request.post(f"{url}api/export_counts?utc_offsets_minutes={offsets}", data=body)
+                assert response.status == 400 and "utc_offsets_minutes" in await response.text()

@@ -86,7 +86,9 @@ def is_host_allowed(request: web.BaseRequest, listen_host: str) -> bool:
 async def run_status_page(runtime: Runtime, *, host: str, port: int, on_ready: Callable[[str], None]) -> NoReturn:
     """Serve until cancelled. `on_ready` receives the page's address."""
     page = _Page(runtime, host)
-    runner = web.ServerRunner(web.Server(page.handle_request, access_log=None), shutdown_timeout=0.1)
+    # A call ends with the browser's request, so a change that the browser has abandoned is not sent again.
+    server = web.Server(page.handle_request, access_log=None, handler_cancellation=True)
+    runner = web.ServerRunner(server, shutdown_timeout=0.1)
     await runner.setup()
     try:
         try:
@@ -170,7 +172,8 @@ class _Page:
         if request.path == _CSV_PATH:
             if class_name := request.query.get("class_name"):
                 response.series = [series for series in response.series if series.class_name == class_name]
-            body = await asyncio.to_thread(_format_csv, message, response, self._runtime.get_wall_time_s())
+            now_s, offsets_text = self._runtime.get_wall_time_s(), request.query.get("utc_offsets_minutes")
+            body = await asyncio.to_thread(_format_csv, message, response, now_s, offsets_text)
             return web.Response(body=body, content_type="text/csv", charset="utf-8")
         return web.Response(body=msgspec.json.encode(response), content_type="application/json")
 
@@ -193,7 +196,17 @@ def _describe_invalid_request(error: Exception) -> str:
     return text if path.startswith("$.layouts") else str(error) or "the request's body did not arrive"
 
 
-def _format_csv(request: messages.CountsRequest, response: messages.CountsResponse, now_s: float) -> bytes:
+def _format_csv(
+    request: messages.CountsRequest, response: messages.CountsResponse, now_s: float, offsets_text: str | None
+) -> bytes:
+    """`offsets_text` lists the browser's UTC offset at each interval's start. Its time zone may be unknown here."""
     if request.device_id is None:
         raise InvalidInputError("the page exports one device_id; `dpsplit counts --csv` exports the fleet")
-    return counts.CSV_HEADER + counts.format_csv_rows(response, request.boundaries, now_s)
+    offsets_minutes = None
+    if offsets_text is not None:
+        items = offsets_text.split(",")
+        are_valid = all(re.fullmatch("-?[0-9]{1,3}", item) for item in items)
+        if not are_valid or len(items) != len(request.boundaries) - 1:
+            raise InvalidInputError("utc_offsets_minutes must list one integer from -999 to 999 per interval")
+        offsets_minutes = tuple(map(int, items))
+    return counts.CSV_HEADER + counts.format_csv_rows(response, request.boundaries, now_s, offsets_minutes)

@@ -20,7 +20,15 @@ export async function sendRequest(path, message) {
 }
 
 export const callMethod = async (name, message) => (await sendRequest(`api/${name}`, message)).json();
-export const changeCameras = (change) => callMethod("change_cameras", { ...change, token: getSession()?.token });
+
+/** Return null if the change was applied, or else its failure. Only a 4xx status proves that it was not applied. */
+export async function changeCameras(change) {
+  const [{ reason }] = await Promise.allSettled([callMethod("change_cameras", { ...change, token: getSession()?.token })]);
+  if (!reason) return null;
+  const isRefused = reason.status >= 400 && reason.status < 500;
+  const text = `${isRefused ? "The change failed" : "It is unknown whether the change was applied"}: ${reason.message}`;
+  return { text, isRefused, isConflict: reason.status === 409 };
+}
 
 function showFailures() {
   const banner = document.getElementById("connection");

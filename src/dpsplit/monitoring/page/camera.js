@@ -33,6 +33,14 @@ function showStatus(parts, camera) {
   updateChildren(parts.facts, listFacts(camera), ([label]) => label, createFact, (row, [, value]) => setText(row.lastChild, value ?? "–"));
 }
 
+function clearStatus(parts) {
+  setText(parts.state, "Unknown");
+  parts.state.className = "badge";
+  parts.acknowledge.hidden = true;
+  parts.alerts.replaceChildren();
+  parts.facts.replaceChildren();
+}
+
 export function showCamera(signal, deviceId = "") {
   const parts = showTemplate("camera-view");
   setText(parts.name, deviceId);
@@ -42,19 +50,14 @@ export function showCamera(signal, deviceId = "") {
     showStatus(parts, cameras[0]);
     const columns = [...format.INCIDENT_COLUMNS, format.DESCRIPTION_COLUMN];
     updateTable(parts.incidents, columns, incidents, (incident) => incident.incident_id, "None has been recorded.");
-  });
+  }, () => clearStatus(parts));
   const refreshCharts = showCharts(signal, deviceId, parts);
 
-  /** Return whether the change was applied. */
-  async function submitChange(change) {
-    const [{ reason }] = await Promise.allSettled([changeCameras(change)]);
-    showError(parts.error, reason && `The change failed: ${reason.message}`);
+  parts.acknowledge.onclick = async () => {
+    showError(parts.error, (await changeCameras({ acknowledged_device_ids: [deviceId] }))?.text);
     refreshStatus();
     refreshCharts();
-    return !reason;
-  }
-
-  parts.acknowledge.onclick = () => submitChange({ acknowledged_device_ids: [deviceId] });
+  };
   showLiveView(signal, deviceId, parts);
-  showEditor(signal, deviceId, parts, submitChange);
+  showEditor(signal, deviceId, parts, refreshCharts);
 }

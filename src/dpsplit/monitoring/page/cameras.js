@@ -52,13 +52,20 @@ export function showCameras(signal, initialFilter = "all", encodedSearch = "", p
     parts.next.disabled = offset + PAGE_SIZE >= matchCount;
   }
 
+  function clearPage() {
+    updateTable(parts.cameras, [...CAMERA_COLUMNS, ...DETAIL_COLUMNS], [], (camera) => camera.device_id, "Their state is unknown.");
+    parts.filters.replaceChildren();
+    setText(parts.range, "");
+    parts.previous.disabled = parts.next.disabled = true;
+  }
+
   function selectPage(newFilter, newOffset) {
     [filter, offset] = [newFilter, Math.max(0, newOffset)];
     history.replaceState(null, "", `#/cameras/${filter}/${encodeURIComponent(parts.search.value)}/${1 + offset / PAGE_SIZE}`);
     refresh();
   }
 
-  const refresh = startPolling(signal, 2000, loadPage, showPage);
+  const refresh = startPolling(signal, 2000, loadPage, showPage, clearPage);
   parts.search.oninput = () => selectPage(filter, 0);
   parts.previous.onclick = () => selectPage(filter, offset - PAGE_SIZE);
   parts.next.onclick = () => selectPage(filter, offset + PAGE_SIZE);

@@ -109,6 +109,7 @@ export function showCharts(signal, deviceId, parts) {
   const getPeriod = () => PERIODS[parts.period.value];
   const getLastDay = () => (parts.lastDay.value >= "2000" ? parts.lastDay.value : "");
   const buildRequest = () => ({ device_id: deviceId, boundaries: buildBoundaries(getPeriod(), getLastDay()) });
+  let shownCounts = null;
 
   async function loadCounts() {
     const request = buildRequest();
@@ -116,6 +117,7 @@ export function showCharts(signal, deviceId, parts) {
   }
 
   function showCounts({ series, boundaries }) {
+    shownCounts = { series, boundaries };
     const knownNames = new Set([...parts.className.options].map((option) => option.value));
     for (const name of new Set(series.map((item) => item.class_name))) if (!knownNames.has(name)) parts.className.add(new Option(name, name));
     const selected = series.filter((item) => ["", item.class_name].includes(parts.className.value));
@@ -135,8 +137,10 @@ export function showCharts(signal, deviceId, parts) {
 
   async function exportCounts() {
     try {
-      const path = `api/export_counts?${new URLSearchParams({ class_name: parts.className.value })}`;
-      const href = URL.createObjectURL(await (await sendRequest(path, buildRequest())).blob());
+      const request = buildRequest();
+      const offsets = request.boundaries.slice(0, -1).map((minute) => -new Date(60_000 * minute).getTimezoneOffset());
+      const path = `api/export_counts?${new URLSearchParams({ class_name: parts.className.value, utc_offsets_minutes: offsets })}`;
+      const href = URL.createObjectURL(await (await sendRequest(path, request)).blob());
       createElement("a", { href, download: `${deviceId}-counts.csv` }).click();
       URL.revokeObjectURL(href);
       showError(parts.exportError, null);
@@ -146,10 +150,20 @@ export function showCharts(signal, deviceId, parts) {
   }
 
   const refresh = startPolling(signal, 5000, loadCounts, showCounts);
-  parts.period.onchange = parts.className.onchange = refresh;
+
+  /** The previous period's counts must not stay under the new selection while its query runs or fails. */
+  function changePeriod() {
+    parts.charts.replaceChildren();
+    setText(parts.chartNote, "The counts of this period have not been loaded.");
+    shownCounts = null;
+    refresh();
+  }
+
+  parts.period.onchange = changePeriod;
+  parts.className.onchange = () => shownCounts && showCounts(shownCounts);
   parts.lastDay.onchange = () => {
     if (getLastDay() && parts.period.selectedIndex === 0) parts.period.selectedIndex = 1;
-    refresh();
+    changePeriod();
   };
   parts.export.onclick = exportCounts;
   let resizeTimer;

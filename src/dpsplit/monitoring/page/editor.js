@@ -1,8 +1,9 @@
 // Shows a camera's lines and zones over its live view, and lets an operator change them.
 
-import { callMethod, getSession, startPolling } from "./api.js";
+import { getSession, startPolling } from "./api.js";
 import { MAX_SHAPE_COUNTS, MAX_ZONE_POINT_COUNT } from "./constants.js";
 import { createElement, createSvgElement, setText, showError, updateChildren } from "./dom.js";
+import { Draft, fetchLayout, openDraft } from "./drafts.js";
 
 const KINDS = {
   lines: { label: "Line", points: [[0.5, 0.8], [0.5, 0.2]] },
@@ -11,7 +12,7 @@ const KINDS = {
 const ARROW_STEPS = { ArrowLeft: [-0.01, 0], ArrowRight: [0.01, 0], ArrowUp: [0, -0.01], ArrowDown: [0, 0.01] };
 const EDITING_HINT = "Drag the points in the picture. Objects are counted where they touch the ground. A line's arrow points forward.";
 const READ_ONLY_HINT = "To change them, run “dpsplit sign-in” as an operator, and open the link that it prints.";
-const unsavedEdits = new Map(); // by device, for the cameras whose view was left
+const KEPT_DRAFT_HINT = "This tab keeps your unsaved changes. Run “dpsplit sign-in”, and paste its link into this tab's address bar.";
 
 const clampFraction = (value) => Math.round(1000 * Math.min(1, Math.max(0, value))) / 1000;
 const listShapes = (layout) => Object.keys(KINDS).flatMap((kind) => layout[kind].map((shape, index) => ({ kind, shape, index })));
@@ -30,15 +31,11 @@ function createOutline(kind, name, points) {
   return kind === "lines" ? [...elements, createSvgElement("path", arrow)] : elements;
 }
 
-addEventListener("beforeunload", (event) => unsavedEdits.size && event.preventDefault());
-
-export function showEditor(signal, deviceId, parts, submitChange) {
+export function showEditor(signal, deviceId, parts, onSaveEnd) {
   const canEdit = Boolean(getSession());
-  if (!canEdit) unsavedEdits.clear();
-  let [stored, draft] = unsavedEdits.get(deviceId) ?? [null, { lines: [], zones: [] }];
-  unsavedEdits.delete(deviceId);
+  const operatorDraft = openDraft(deviceId);
+  const draft = canEdit ? operatorDraft : new Draft();
   let draggedPoint = null;
-  const hasChanges = () => stored !== null && JSON.stringify(draft) !== JSON.stringify(stored);
 
   function movePoint(point, x, y) {
     point.splice(0, 2, clampFraction(x), clampFraction(y));
@@ -74,7 +71,7 @@ export function showEditor(signal, deviceId, parts, submitChange) {
 
   function showOverlay(focusedPoint) {
     const size = parts.overlay.getBoundingClientRect();
-    const shapes = listShapes(draft);
+    const shapes = listShapes(draft.layout);
     const outlines = shapes.flatMap(({ kind, shape }) =>
       createOutline(kind, shape.name, shape.points.map(([x, y]) => [x * size.width, y * size.height])),
     );
@@ -97,36 +94,34 @@ export function showEditor(signal, deviceId, parts, submitChange) {
       showDraft();
     };
     button.onclick = () => {
-      draft[kind].splice(index, 1);
+      draft.layout[kind].splice(index, 1);
       showDraft();
     };
   }
 
   function showDraft(focusedPoint) {
-    updateChildren(parts.shapes, listShapes(draft), ({ kind, index }) => `${kind} ${index}`, createRow, updateRow);
+    updateChildren(parts.shapes, listShapes(draft.layout), ({ kind, index }) => `${kind} ${index}`, createRow, updateRow);
     showOverlay(focusedPoint);
-    parts.save.disabled = parts.discard.disabled = !hasChanges();
-    parts.addLine.disabled = !stored || draft.lines.length >= MAX_SHAPE_COUNTS.lines;
-    parts.addZone.disabled = !stored || draft.zones.length >= MAX_SHAPE_COUNTS.zones;
+    parts.save.disabled = parts.discard.disabled = draft.isSaving || !draft.hasChanges();
+    parts.addLine.disabled = !draft.storedLayout || draft.layout.lines.length >= MAX_SHAPE_COUNTS.lines;
+    parts.addZone.disabled = !draft.storedLayout || draft.layout.zones.length >= MAX_SHAPE_COUNTS.zones;
   }
 
-  function resetDraft(layout) {
-    [stored, draft] = [layout, structuredClone(layout)];
+  function showDraftAndError() {
+    showError(parts.error, draft.errorText);
     showDraft();
   }
 
   function addShape(kind) {
-    const names = listShapes(draft).map(({ shape }) => shape.name);
+    const names = listShapes(draft.layout).map(({ shape }) => shape.name);
     let number = 1;
     while (names.includes(`${KINDS[kind].label} ${number}`)) number += 1;
-    const points = KINDS[kind].points.map(([x, y]) => [clampFraction(x + 0.03 * draft[kind].length), y]);
-    draft[kind].push({ name: `${KINDS[kind].label} ${number}`, points });
+    const points = KINDS[kind].points.map(([x, y]) => [clampFraction(x + 0.03 * draft.layout[kind].length), y]);
+    draft.layout[kind].push({ name: `${KINDS[kind].label} ${number}`, points });
     showDraft();
   }
 
-  startPolling(signal, 3000, () => callMethod("get_layouts", { device_ids: [deviceId] }), (layouts) => {
-    if (!hasChanges() && JSON.stringify(layouts[deviceId]) !== JSON.stringify(stored)) resetDraft(layouts[deviceId]);
-  });
+  const refresh = startPolling(signal, 3000, () => fetchLayout(deviceId), (layout) => draft.observeLayout(layout) && showDraftAndError());
   parts.overlay.onpointermove = (event) => {
     const { left, top, width, height } = parts.overlay.getBoundingClientRect();
     if (draggedPoint) movePoint(draggedPoint, (event.clientX - left) / width, (event.clientY - top) / height);
@@ -135,19 +130,22 @@ export function showEditor(signal, deviceId, parts, submitChange) {
   parts.addLine.onclick = () => addShape("lines");
   parts.addZone.onclick = () => addShape("zones");
   parts.discard.onclick = () => {
-    showError(parts.error, null);
-    resetDraft(stored);
+    draft.discardChanges();
+    showDraftAndError();
+    refresh();
   };
-  parts.save.onclick = async () => {
-    const layout = structuredClone(draft);
-    if (await submitChange({ layouts: { [deviceId]: layout }, expected_layouts: { [deviceId]: stored } })) stored = layout;
-    showDraft();
+  parts.save.onclick = () => {
+    draft.saveChanges(deviceId);
+    showDraftAndError();
   };
-  addEventListener("beforeunload", (event) => hasChanges() && event.preventDefault(), { signal });
-  signal.addEventListener("abort", () => hasChanges() && unsavedEdits.set(deviceId, [stored, draft]));
+  draft.addEventListener("saveend", () => {
+    showDraftAndError();
+    refresh(); // This also discards a response that was read before the save.
+    onSaveEnd();
+  }, { signal });
   new ResizeObserver(() => showOverlay()).observe(parts.canvas);
   parts.editing.hidden = !canEdit;
   parts.overlay.classList.toggle("editing", canEdit);
-  setText(parts.hint, canEdit ? EDITING_HINT : READ_ONLY_HINT);
+  setText(parts.hint, canEdit ? EDITING_HINT : operatorDraft.hasChanges() ? KEPT_DRAFT_HINT : READ_ONLY_HINT);
   showDraft();
 }

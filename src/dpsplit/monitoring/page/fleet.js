@@ -137,6 +137,7 @@ export function showFleet(signal) {
     showTiles();
   }, () => {
     alerted = undefined;
+    setText(parts.more, "");
     updateTable(parts.alerts, CAMERA_COLUMNS, [], (camera) => camera.device_id, "Their state is unknown.");
     showTiles();
   });

@@ -50,6 +50,7 @@ export function showLiveView(signal, deviceId, parts) {
   let backdrop = null;
   let cursor = 0;
   let shownAtMs = performance.now();
+  let respondedAtMs = -Infinity;
 
   function showLegend() {
     const createEntry = () => createElement("span");
@@ -73,7 +74,8 @@ export function showLiveView(signal, deviceId, parts) {
     } else if (performance.now() > shownAtMs + STALE_TIMEOUT_MS) {
       [tracks, releases] = [[], []];
       classNames.clear();
-      setText(parts.liveState, "No release arrives");
+      const isConnected = performance.now() < respondedAtMs + STALE_TIMEOUT_MS;
+      setText(parts.liveState, isConnected ? "No release arrives" : "The servers do not answer");
     }
     drawFrame(parts.canvas, parts.showReleases.checked ? releases : [], backdrop, positions, tracks);
     showLegend();
@@ -81,7 +83,7 @@ export function showLiveView(signal, deviceId, parts) {
 
   const loadFrames = () => callMethod("read_frames", { device_id: deviceId, cursor, needs_picture: true });
   startPolling(signal, POLL_INTERVAL_MS, loadFrames, (response) => {
-    cursor = response.cursor;
+    [cursor, respondedAtMs] = [response.cursor, performance.now()];
     queue = [...queue, ...response.frames].slice(-MAX_QUEUED_FRAME_COUNT);
     if (response.picture) releases = [...releases, response.picture.cells].slice(-RELEASE_HISTORY_COUNT);
   });

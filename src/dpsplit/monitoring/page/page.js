@@ -67,4 +67,5 @@ addEventListener("hashchange", () => {
   showAccountError("");
   showView();
 });
+setText(document.getElementById("time-zone"), `Time zone: ${new Intl.DateTimeFormat().resolvedOptions().timeZone}`);
 showView();
