@@ -119,7 +119,7 @@ class DetectionService:
             self._record_refusals(requests, indexes[~is_valid | (is_release & ~is_admitted)], statuses)
             others, body = indexes[~is_admitted], HEARTBEAT_REPLY_STRUCT.pack(self.announcement.statement_number)
             bodies = np.frombuffer(bytearray(body * len(others)), np.uint8).reshape(len(others), -1)
-            has_body = (headers["kind"][others] == Kind.HEARTBEAT.value) & (statuses[others] == Status.OK.value)
+            has_body = (headers["kind"][others] == Kind.HEARTBEAT.value) & is_valid[~is_admitted]
             self._send_replies(requests, others, statuses, bodies, has_body * len(body))
         if is_admitted.any():
             self._run_releases(requests, indexes[is_admitted], statuses, model_indexes)
