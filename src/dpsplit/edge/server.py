@@ -22,6 +22,7 @@ from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, MAX_LISTED_IDLE_COUN
 from dpsplit.protocol.health_messages import Problem
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.signatures import verify_statement
+from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
@@ -41,6 +42,7 @@ async def run_edge(runtime: Runtime) -> None:
 class _Edge:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
+        self._validity = OwnValidity(runtime.credentials)
         self._pool = pool = WorkerPool(runtime, lambda digest_prefix: self._models.request_model(digest_prefix))
         self._policy_dependency = Dependency(Role.ACCOUNTANT, "the fleet statement")
         self._federation: EdgeFederation = EdgeFederation(
@@ -104,7 +106,9 @@ class _Edge:
             raise UnavailableError(description)
 
     def _check_caller(self, caller: Identity) -> None:
-        """An edge serves no device before it knows the revocations."""
+        """An edge serves no device before it knows the revocations, or after its own certificate has expired."""
+        if caller.role is Role.DEVICE and (problem := self._validity.find_problem()):
+            raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {problem}")
         if caller.role is Role.DEVICE and not self._runtime.fleet.current.is_set():
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {self._describe_problems()}")
 
@@ -158,6 +162,8 @@ class _Edge:
                 self._policy_dependency.record_failure(UnavailableError(fleet.source_error))
             else:
                 self._policy_dependency.record_success()
+            if self._validity.find_problem():  # no feed service can connect, so the devices must move
+                self._pool.close_sessions(lambda _: True)
             await asyncio.sleep(_SOURCE_CHECK_INTERVAL_S)
 
     def _apply_statement(self) -> None:

@@ -1,0 +1,73 @@
+"""What a fleet does with certificates that have expired or will soon."""
+
+import time
+import types
+
+import pytest
+
+from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.pki import authority
+from dpsplit.protocol.identity import Role
+from dpsplit.transport import certificate_validity
+from tests.support.accountant import DeviceRun
+from tests.support.edge_cluster import EdgeCluster
+from tests.support.open_bugs import OpenBugError, expect_open_bug
+
+
+def issue_credentials(deployment, role, name, *, lifetime_days):
+    directory = deployment.build_runtime(role, name).credentials.directory
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(authority, "CERTIFICATE_LIFETIME_DAYS", lifetime_days)
+        deployment.authority.issue_credentials(directory, role, name, ["127.0.0.1"])
+
+
+def shift_own_validity_clock(monkeypatch, *, days):
+    clock = types.SimpleNamespace(time=lambda: time.time() + days * 86400, monotonic=time.monotonic)
+    monkeypatch.setattr(certificate_validity, "time", clock)
+
+
+async def test_devices_leave_an_edge_whose_certificate_expires(tmp_path, monkeypatch):
+    cluster = EdgeCluster(tmp_path, edge_count=2)
+    issue_credentials(cluster.deployment, Role.EDGE, "edge-0", lifetime_days=1)
+    async with cluster.run_servers(), cluster.run_device() as device:
+
+        async def wait_for_edge(name):
+            await device.detect_until(
+                lambda result: result.source == "offloaded" and device.network.transmissions[-1][0] == name
+            )
+
+        await wait_for_edge("edge-0")
+        # OpenSSL keeps the real time, so handshakes succeed like calls on a connection from before the expiry.
+        shift_own_validity_clock(monkeypatch, days=2)
+        await wait_for_edge("edge-1")
+        with pytest.raises(UnavailableError, match="expired"):
+            await cluster.open_session(await cluster.enroll_device("other"))
+
+
+@pytest.mark.xfail(reason="bug 420: datagram calls carry no certificate", raises=OpenBugError)
+async def test_accountant_refuses_a_device_whose_certificate_has_expired(fleet, monkeypatch):
+    await fleet.enroll_device()
+    issue_credentials(fleet.deployment, Role.DEVICE, "camera", lifetime_days=-1)
+    run = DeviceRun(fleet.deployment.build_runtime(Role.DEVICE, "camera"))
+    assert run.runtime.credentials.expires_at_s < time.time()
+    shift_own_validity_clock(monkeypatch, days=-2)  # a device with a correct clock makes no call
+    try:
+        await run.open_incarnation()
+        await run.reserve_budget(16_000)
+    except DpsplitError as error:
+        if "expired" not in str(error):
+            raise
+    account = await fleet.read_account()
+    with expect_open_bug():
+        assert account.feature_spend == 0
+
+
+@pytest.mark.xfail(reason="bug 423: servers know only the certificates of recent callers", raises=OpenBugError)
+async def test_status_warns_of_an_idle_operators_certificate(fleet):
+    for name in "active", "idle":
+        issue_credentials(fleet.deployment, Role.OPERATOR, name, lifetime_days=55)
+    await fleet.run_command("budget", "show", "--operator", "active")
+    output = await fleet.run_command("status")
+    assert "operator active" in output
+    with expect_open_bug():
+        assert "operator idle" in output
