@@ -53,12 +53,15 @@ def _open_authority(
     configuration_path: ConfigurationOption = Path(),
 ) -> "Authority":
     """Lock the authority until the command ends. `rotate` replaces its keys, so it excludes every other command."""
-    from dpsplit.configuration.deployment import get_deployment_directory
+    from dpsplit.configuration.deployment import get_deployment_directory, load_configuration
     from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority, lock_authority
+    from dpsplit.pki.revocation import record_local_identities
 
     directory = authority_directory or get_deployment_directory(configuration_path) / AUTHORITY_DIRECTORY_NAME
     context.with_resource(lock_authority(directory, is_exclusive=context.info_name == "rotate"))
-    return Authority(directory)
+    authority = Authority(directory)
+    record_local_identities(load_configuration(configuration_path), authority)
+    return authority
 
 
 AuthorityGroup = Annotated["Authority", OptionGroup(_open_authority)]

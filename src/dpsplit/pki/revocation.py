@@ -9,6 +9,7 @@ from dpsplit.accountant import records
 from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file
+from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.rounds import parse_public_keys
 from dpsplit.pki.authority import Authority
 from dpsplit.protocol.account_messages import OperatorAction
@@ -54,16 +55,27 @@ async def revoke_credentials(
     return sorted({identity.name for identity in new_identities})
 
 
+def record_local_identities(configuration: Configuration, authority: Authority) -> None:
+    """Record the keys that `init` of releases 0.1 and 0.2 left only in their credential directories."""
+    with contextlib.suppress(OSError):  # the authority's directory may be read-only
+        authority.record_identities(_list_local_identities(configuration) - authority.list_identities())
+
+
+def _list_local_identities(configuration: Configuration) -> set[Identity]:
+    identities = set()
+    for role in set(Role) - {Role.DEVICE}:
+        for path in (configuration.credentials_directory / role).glob(f"*/{CERTIFICATE_FILE_NAME}"):
+            with contextlib.suppress(ValueError):
+                identities.add(read_identity(x509.load_pem_x509_certificate(read_small_file(path))))
+    return identities
+
+
 async def _list_identities(client: OperatorClient, authority: Authority) -> set[Identity]:
     """Return the certified keys that this machine knows, and those that `enroll sign` has logged on other machines.
 
     The log is the store's word, so it cannot give a known key another name. What coordinators log is not read at all.
     """
-    identities = authority.list_identities()
-    for role in set(Role) - {Role.DEVICE}:
-        for path in (client.runtime.configuration.credentials_directory / role).glob(f"*/{CERTIFICATE_FILE_NAME}"):
-            with contextlib.suppress(ValueError):
-                identities.add(read_identity(x509.load_pem_x509_certificate(read_small_file(path))))
+    identities = authority.list_identities() | _list_local_identities(client.runtime.configuration)
     known_keys = {identity.key_digest for identity in identities}
     for key, entry in (await retry_unavailable(lambda: client.store.scan_prefix(records.ACTION_PREFIX))).items():
         for name, fields in records.decode_record(key, entry.value, OperatorAction).changes.items():
