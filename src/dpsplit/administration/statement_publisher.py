@@ -7,13 +7,16 @@ import logging
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
+from dpsplit.common.files import read_bounded_file, write_file_atomically
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.fleet_statement import (
     GET_STATEMENT,
+    MAX_BODY_BYTES,
     MAX_REVOKED_CREDENTIAL_COUNT,
     MAX_REVOKED_DEVICE_COUNT,
     FleetStatement,
@@ -35,6 +38,7 @@ from dpsplit.transport.statement_relay import poll_servers
 _NUMBERS_PER_RESTORE_VERSION = 1_000_000
 _MAX_RESTORE_VERSION = 2**36  # so that no server can make an operator use up the numbers
 _POLL_TIMEOUT_S, _MINORITY_TIMEOUT_S = 2.0, 0.2
+_INITIAL_SERVERS_FILE_NAME = "initial-servers-1.json"  # the number is the format's version
 
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +49,7 @@ class StatementChange(NamedTuple):
     revoked_device_keys: Collection[bytes] = ()
     revoked_credential_keys: Collection[bytes] = ()
     servers: tuple[ServerAddress, ...] | None = None
+    retired_servers: tuple[ServerAddress, ...] = ()  # besides the previous statement's that `servers` lacks
     is_offloading_stopped: bool | None = None
     is_training_paused: bool | None = None
     min_approval_serial: int = 0
@@ -71,6 +76,23 @@ def list_configured_addresses(configuration: Configuration) -> tuple[ServerAddre
         for role in Role
         for endpoint in configuration.get_endpoints(role)
     )
+
+
+def write_initial_addresses(configuration: Configuration, operator_name: str) -> None:
+    """Hosts keep these addresses until a statement retires them, even if no statement has ever listed them."""
+    path = configuration.get_credentials_directory(Role.OPERATOR, operator_name) / _INITIAL_SERVERS_FILE_NAME
+    write_file_atomically(path, msgspec.json.encode(list_configured_addresses(configuration)))
+
+
+def read_initial_addresses(runtime: Runtime) -> tuple[ServerAddress, ...]:
+    """Return the addresses that `init` has recorded for this operator, if any."""
+    path = runtime.credentials.directory / _INITIAL_SERVERS_FILE_NAME
+    try:
+        return msgspec.json.decode(read_bounded_file(path, MAX_BODY_BYTES), type=tuple[ServerAddress, ...])
+    except FileNotFoundError:
+        return ()
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{path}: cannot read the initial addresses: {error}") from error
 
 
 async def poll_highest_statement(runtime: Runtime, *, restore_version: int) -> None:
@@ -195,7 +217,7 @@ def sign_successor(
             f"can be revoked, got {len(device_keys):,} and {len(credential_keys):,}"
         )
     servers = change.servers or previous.servers or list_configured_addresses(runtime.configuration)
-    earlier_servers = dict.fromkeys(previous.retired_servers + previous.servers)
+    earlier_servers = dict.fromkeys(previous.retired_servers + previous.servers + change.retired_servers)
     revoked_devices = encode_device_keys(device_keys)
     device_view = replace(
         previous,

@@ -1,9 +1,9 @@
 """Options and set-up that the commands of a deployment share."""
 
 import functools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
@@ -92,13 +92,17 @@ OperatorRuntime = Annotated["Runtime", OptionGroup(build_operator_runtime)]
 MonitorRuntime = Annotated["Runtime", OptionGroup(build_monitor_runtime)]
 
 
-def run_calls(runtime: "Runtime", calls: Awaitable[ResultT]) -> ResultT:
+def run_calls(runtime: "Runtime", calls: Coroutine[Any, Any, ResultT]) -> ResultT:
     import uvloop
+
+    from dpsplit.transport.statement_relay import refresh_statement
 
     async def await_calls() -> ResultT:
         try:
+            await refresh_statement(runtime)
             return await calls
         finally:
+            calls.close()  # it has not started if the credentials are unreadable
             await runtime.client.close()
 
     return uvloop.run(await_calls())

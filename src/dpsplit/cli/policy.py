@@ -88,14 +88,24 @@ def publish_servers(
     reason: ReasonOption = "",
 ) -> Result:
     """Tell every server and camera to use the servers of this machine's configuration."""
-    from dpsplit.administration.statement_publisher import find_unsigned_changes, list_configured_addresses
+    from dpsplit.administration.statement_publisher import (
+        find_unsigned_changes,
+        list_configured_addresses,
+        read_initial_addresses,
+    )
 
     fleet, servers = runtime.fleet, list_configured_addresses(runtime.configuration)
 
     async def publish_statement(client: "OperatorClient") -> None:
         stored = await client.read_statement(accepts_unverified=accepts_unverified)
-        published = fleet.statement.servers or servers
-        changes = [f"remove {_describe_server(server)}" for server in published if server not in servers]
+        initial_servers = read_initial_addresses(runtime)
+        published = fleet.statement.servers or initial_servers or servers
+        retired_servers = tuple(
+            server
+            for server in dict.fromkeys(published + initial_servers)
+            if server not in servers + fleet.statement.retired_servers
+        )
+        changes = [f"remove {_describe_server(server)}" for server in retired_servers]
         changes += [f"add {_describe_server(server)}" for server in servers if server not in published]
         if accepts_unverified:
             changes.append(
@@ -109,6 +119,8 @@ def publish_servers(
                 f"devices and {len(body.revoked_credential_keys)} other keys"
                 f"{', stop offloading' * body.is_offloading_stopped}{', pause rounds' * body.is_training_paused}"
             )
+        if not (fleet.statement.servers or initial_servers):
+            print_note("note: no earlier addresses are recorded, so each host keeps the addresses of its own file")
         if changes:
             confirm_changes("Every server and camera will apply these changes:", changes, is_confirmed=is_confirmed)
 
@@ -120,7 +132,12 @@ def publish_servers(
 
         action = client.build_action("publish_servers", reason)
         await client.change_statement(
-            action, servers=servers, unsigned=unsigned, check_previous=check_listed_servers, is_forced=True
+            action,
+            servers=servers,
+            retired_servers=retired_servers,
+            unsigned=unsigned,
+            check_previous=check_listed_servers,
+            is_forced=True,
         )
 
     run_with_client(runtime, publish_statement)

@@ -6,6 +6,7 @@ from typing import Any
 import pydantic
 import tomli_w
 
+from dpsplit.administration.statement_publisher import write_initial_addresses
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, Configuration, load_configuration
@@ -113,6 +114,7 @@ def initialize_deployment(
             credentials_directory = configuration.get_credentials_directory(role, endpoint.name)
             authority.issue_credentials(credentials_directory, role, endpoint.name, [endpoint.host])
     write_helper_certificate(authority, configuration)
+    write_initial_addresses(configuration, OPERATOR_NAME)
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
     if copies_model and configuration.model.path:

@@ -20,7 +20,7 @@ from dpsplit.protocol.fleet_statement import (
 )
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.fleet_state import FleetState
-from dpsplit.transport.rpc_client import generate_backoff_delays
+from dpsplit.transport.rpc_client import generate_backoff_delays, hedge_calls
 from dpsplit.transport.runtime import Runtime
 
 _SERVER_POLL_INTERVAL_S = 1.0
@@ -28,6 +28,7 @@ _START_POLL_INTERVAL_S, _START_POLL_INTERVAL_S_PER_EDGE = 0.2, 0.02  # a server 
 _QUERY_TIMEOUT_S = 1.0
 _TRANSFER_TIMEOUT_S = 10.0
 _PUSH_TIMEOUT_S = 2.0
+_HEDGE_DELAY_S = 0.1
 _POLLED_EDGE_COUNT = 2  # per interval
 _EDGE_POLLING_ROLES = (Role.EDGE, Role.COORDINATOR, Role.FEED)
 # The role that a server polls. The store reads its own records, and accountants push what a restore has lost.
@@ -96,6 +97,15 @@ async def poll_servers(
     return numbers
 
 
+async def refresh_statement(runtime: Runtime) -> None:
+    """Before a command's calls: adopt the statement of the first current server that replies, if any does."""
+    servers = [item for role in (Role.STORE, Role.ACCOUNTANT) for item in runtime.fleet.get_endpoints(role)]
+    servers += _shuffle_endpoints(runtime.fleet.get_endpoints(Role.EDGE))[:_POLLED_EDGE_COUNT]
+    await hedge_calls(
+        servers, lambda server: fetch_statement(runtime, server), delay_s=_HEDGE_DELAY_S, error_types=(DpsplitError,)
+    )
+
+
 async def push_statement(runtime: Runtime, endpoints: Iterable[Endpoint]) -> list[Endpoint]:
     """Send this process's statement to `endpoints`, and return those that have not confirmed it."""
     signed, number, pending = runtime.fleet.signed, runtime.fleet.statement.number, dict.fromkeys(endpoints)
@@ -117,12 +127,18 @@ async def synchronize_server(runtime: Runtime, *, edge_count: int | None = None)
         return
     sources = list(fleet.get_endpoints(_SOURCE_ROLES[runtime.role]))
     all_edges = fleet.get_endpoints(Role.EDGE) if runtime.role in _EDGE_POLLING_ROLES else ()
-    edges = [edge for edge in all_edges if (edge.role, edge.name) != (runtime.role, runtime.name)]
+    own_key = runtime.role, runtime.name
+    edges = [edge for edge in all_edges if (edge.role, edge.name) != own_key]
     errors: dict[Endpoint, str] = {}
     numbers = await poll_servers(runtime, sources + _shuffle_endpoints(edges)[:edge_count], errors.__setitem__)
     fleet.source_error = min(errors.get(source, "") for source in sources)
     if numbers:
         fleet.current.set()
+    elif runtime.role is not Role.AGGREGATION_HELPER:
+        # The sources may have moved. Any server can relay their addresses, but that does not make this one current.
+        servers = [item for role in (Role.ACCOUNTANT, *_EDGE_POLLING_ROLES) for item in fleet.get_endpoints(role)]
+        others = [item for item in servers if item not in errors and (item.role, item.name) != own_key]
+        await poll_servers(runtime, _shuffle_endpoints(others)[:1])
     if lagging_endpoints := [endpoint for endpoint, number in numbers.items() if number < fleet.statement.number]:
         await push_statement(runtime, lagging_endpoints)
 
