@@ -8,7 +8,7 @@ import pytest
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.pki import authority
 from dpsplit.protocol.identity import Role
-from dpsplit.transport import certificate_validity
+from dpsplit.transport import certificate_validity, datagram_client
 from tests.support.accountant import DeviceRun
 from tests.support.edge_cluster import EdgeCluster
 from tests.support.open_bugs import OpenBugError, expect_open_bug
@@ -21,9 +21,9 @@ def issue_credentials(deployment, role, name, *, lifetime_days):
         deployment.authority.issue_credentials(directory, role, name, ["127.0.0.1"])
 
 
-def shift_own_validity_clock(monkeypatch, *, days):
+def shift_clock(monkeypatch, module, *, days):
     clock = types.SimpleNamespace(time=lambda: time.time() + days * 86400, monotonic=time.monotonic)
-    monkeypatch.setattr(certificate_validity, "time", clock)
+    monkeypatch.setattr(module, "time", clock)
 
 
 async def test_devices_leave_an_edge_whose_certificate_expires(tmp_path, monkeypatch):
@@ -38,7 +38,7 @@ async def test_devices_leave_an_edge_whose_certificate_expires(tmp_path, monkeyp
 
         await wait_for_edge("edge-0")
         # OpenSSL keeps the real time, so handshakes succeed like calls on a connection from before the expiry.
-        shift_own_validity_clock(monkeypatch, days=2)
+        shift_clock(monkeypatch, certificate_validity, days=2)
         await wait_for_edge("edge-1")
         with pytest.raises(UnavailableError, match="expired"):
             await cluster.open_session(await cluster.enroll_device("other"))
@@ -50,7 +50,7 @@ async def test_accountant_refuses_a_device_whose_certificate_has_expired(fleet, 
     issue_credentials(fleet.deployment, Role.DEVICE, "camera", lifetime_days=-1)
     run = DeviceRun(fleet.deployment.build_runtime(Role.DEVICE, "camera"))
     assert run.runtime.credentials.expires_at_s < time.time()
-    shift_own_validity_clock(monkeypatch, days=-2)  # a device with a correct clock makes no call
+    shift_clock(monkeypatch, datagram_client, days=-2)  # a device with a correct clock makes no call
     try:
         await run.open_incarnation()
         await run.reserve_budget(16_000)
