@@ -1,5 +1,6 @@
 """`dpsplit privacy-report`."""
 
+import contextlib
 import itertools
 import textwrap
 from collections.abc import Iterable, Iterator
@@ -8,7 +9,7 @@ from typing import Annotated, Any
 
 import typer
 
-from dpsplit.cli.operator import OperatorRuntime, run_with_client
+from dpsplit.cli.operator import ConfigurationOption, OperatorRuntime, run_with_client
 from dpsplit.cli.output import Result, format_guarantees, format_number, format_table, format_time, print_note
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.privacy.accounting import format_epsilon
@@ -22,6 +23,7 @@ def create_privacy_report(
     output_path: Annotated[
         Path | None, typer.Option("--output", dir_okay=False, help="Write a printable HTML report to this file.")
     ] = None,
+    configuration_path: ConfigurationOption = Path(),
 ) -> Result:
     """Print what is claimed, the guarantee of each camera, the spend and the log of operator actions."""
     from dpsplit.monitoring.privacy_report import build_privacy_report
@@ -31,6 +33,7 @@ def create_privacy_report(
             f"--output {output_path}: the report is HTML, so its name must end in .html; a browser prints it as PDF"
         )
     report, model = run_with_client(runtime, build_privacy_report)
+    report["warnings"] += _list_approval_key_warnings(configuration_path)
     for warning in report["warnings"]:
         print_note(f"warning: {warning}")
     if output_path:
@@ -41,6 +44,20 @@ def create_privacy_report(
         page = render_privacy_page(report, load_graphs(runtime.configuration.model.graph_directory), model)
         write_file_atomically(output_path, page.encode())
     return Result(report, f"wrote {output_path}" if output_path else _format_report(report))
+
+
+def _list_approval_key_warnings(configuration_path: Path) -> list[str]:
+    from dpsplit.configuration.deployment import get_deployment_directory
+    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, KEY_FILE_NAME
+
+    # A directory that belongs to another user is assumed to hold the key.
+    with contextlib.suppress(PermissionError):
+        if not (get_deployment_directory(configuration_path) / APPROVAL_DIRECTORY_NAME / KEY_FILE_NAME).exists():
+            return []
+    return [
+        "The approval key is still in the deployment's directory, so a server that runs from there can approve models. "
+        f"Move {APPROVAL_DIRECTORY_NAME}/ to the machine of whoever approves models."
+    ]
 
 
 def _format_report(report: dict[str, Any]) -> Iterator[str]:

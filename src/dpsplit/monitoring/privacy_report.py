@@ -27,7 +27,7 @@ CLAIMS = {
         "A release holds only noised classes, boxes and coarse states: a range of the number of objects, and whether "
         "the camera is covered or was moved. It holds no picture.",
         "A camera computes releases only with its packaged model, a model installed on the camera itself, or one that "
-        "the approval key has signed. That key is on no server.",
+        "the approval key has signed.",
         "Every release is charged to its camera's lifetime budget before it leaves. With no budget, none does.",
     ),
     "measured": (
@@ -46,6 +46,8 @@ CLAIMS = {
 }
 CLAIM_TITLES = {kind: kind.replace("_", " ").capitalize() for kind in CLAIMS}
 LIMITS = (
+    "The approval key must be on no server: a server that holds it can make cameras run a model of its choice. This "
+    "report looks for that key only in the deployment's directory on the machine that creates the report.",
     "Each camera enforces its own settings, and reports them when it starts. This report relies on those reports.",
     "The lifetime figures use the largest budget of any camera, and trust the accountants and the store. Cameras that "
     "see the same person each spend their own budget.",
