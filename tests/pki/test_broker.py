@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+import psutil
 import pytest
 
 from dpsplit.clients.mqtt import connect_broker
@@ -77,3 +78,25 @@ async def test_revocation_ends_an_open_connection_and_outlasts_a_restart(fleet, 
             await wait_until(lambda: refusal in caplog.text)
             async with connect_client(fleet, settings, Role.MONITOR):
                 assert not client.is_connected()
+
+
+@pytest.mark.parametrize("role", [Role.EDGE])
+async def test_publisher_leaves_a_revoked_broker_and_does_not_reconnect(fleet, settings, caplog, role):
+    name, refusal = fleet.configuration.get_endpoints(role)[0].name, f"{settings.port}: its key is revoked"
+    fleet.deployment.configuration = fleet.configuration.model_copy(update={"feed": settings})
+    async with start_broker(fleet, settings):
+        await fleet.stop_server(name)
+        await fleet.start_server(role, name)
+        await wait_until(lambda: "connected to the feed's broker" in caplog.text)
+        await fleet.run_command("revoke", "feed-broker", "--role", "monitor")
+        await wait_until(lambda: refusal in caplog.text)
+        await wait_until(lambda: not list_connections(settings.port))
+        await fleet.stop_server(name)
+        caplog.clear()
+        await fleet.start_server(role, name)
+        await wait_until(lambda: refusal in caplog.text and not list_connections(settings.port))
+        assert "connected to the feed's broker" not in caplog.text
+
+
+def list_connections(remote_port):
+    return [item for item in psutil.Process().net_connections("tcp") if item.raddr and item.raddr.port == remote_port]

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import socket
 import ssl
 import time
 from collections.abc import Callable, Iterator
 from typing import Any, Literal, TypeVar
 
 import msgspec
+from cryptography import x509
 from msgspec import Struct
 from paho.mqtt import client as mqtt
 from paho.mqtt.enums import CallbackAPIVersion
@@ -21,7 +23,10 @@ from dpsplit.common.role_health import RoleHealth
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import FeedSettings
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack
+from dpsplit.protocol.fleet_statement import CERTIFICATE_ERRORS
+from dpsplit.protocol.identity import compute_key_digest
 from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.fleet_state import FleetState
 
 _MAX_PACKET_BYTES = 2**24
 _MAX_PUBLISH_HEADER_BYTES = 8  # packet type, remaining length, topic length and property length
@@ -120,9 +125,17 @@ def encode_items(
 
 @contextlib.contextmanager
 def connect_broker(
-    settings: FeedSettings, credentials: Credentials, health: RoleHealth | None = None, *, is_required: bool = False
+    settings: FeedSettings,
+    credentials: Credentials,
+    health: RoleHealth | None = None,
+    *,
+    is_required: bool = False,
+    fleet: FleetState | None = None,
 ) -> Iterator[FeedClient]:
-    """Keep a publisher's connection in a background task. With `is_required`, a lasting outage is a health problem."""
+    """Keep a publisher's connection in a background task. With `is_required`, a lasting outage is a health problem.
+
+    With `fleet`, a broker whose key is revoked gets no message.
+    """
     health = health or RoleHealth()
     failed_at_s = 0.0
     # A broker must accept only identifiers of 1 to 23 letters and digits. Whoever guesses one can end its connection.
@@ -162,11 +175,16 @@ def connect_broker(
     connect_properties.MaximumPacketSize = _MAX_PACKET_BYTES
     client.connect_async(settings.host, settings.port, _KEEPALIVE_S, clean_start=True, properties=connect_properties)
 
+    def is_broker_revoked(key_digest: bytes) -> bool:
+        if is_revoked := fleet is not None and key_digest in fleet.revoked_credential_keys:
+            log_failure("its key is revoked")
+        return is_revoked
+
     async def maintain_connection() -> None:
         while True:
             try:
                 await asyncio.to_thread(client.reconnect)
-                await _exchange_packets(client, has_work)
+                await _exchange_packets(client, has_work, is_broker_revoked)
             except OSError as error:
                 log_failure(error)
             await asyncio.sleep(_RECONNECT_DELAY_S)
@@ -178,9 +196,9 @@ def connect_broker(
         task.cancel()
 
 
-async def _exchange_packets(client: mqtt.Client, has_work: asyncio.Event) -> None:
+async def _exchange_packets(client: mqtt.Client, has_work: asyncio.Event, is_revoked: Callable[[bytes], bool]) -> None:
     """Serve one connection. paho's own loop uses `select`, which fails once an edge has 1,024 open descriptors."""
-    loop = asyncio.get_running_loop()
+    loop, key_digest = asyncio.get_running_loop(), _read_broker_key_digest(client)
     try:
         while isinstance(connection := client.socket(), ssl.SSLSocket):
             has_work.clear()
@@ -192,6 +210,8 @@ async def _exchange_packets(client: mqtt.Client, has_work: asyncio.Event) -> Non
             finally:
                 loop.remove_reader(connection.fileno())
                 loop.remove_writer(connection.fileno())
+            if is_revoked(key_digest):  # paho then reads the end of the stream, and closes the connection
+                connection.shutdown(socket.SHUT_RDWR)
             client.loop_read()
             client.loop_write()
             client.loop_misc()
@@ -199,6 +219,14 @@ async def _exchange_packets(client: mqtt.Client, has_work: asyncio.Event) -> Non
         client.disconnect()
         client.loop_write()
         raise
+
+
+def _read_broker_key_digest(client: mqtt.Client) -> bytes:
+    """Return b"" without a connection, or for a certificate that only OpenSSL can parse."""
+    if isinstance(connection := client.socket(), ssl.SSLSocket) and (der := connection.getpeercert(binary_form=True)):
+        with contextlib.suppress(*CERTIFICATE_ERRORS):
+            return compute_key_digest(x509.load_der_x509_certificate(der).public_key())
+    return b""
 
 
 def _build_context(settings: FeedSettings, credentials: Credentials) -> ssl.SSLContext:

@@ -37,7 +37,7 @@ class DetectionPublisher:
         """
         runtime, settings = self._runtime, self._settings
         topic = f"{settings.topic_prefix}/detections/{runtime.name}"
-        with connect_broker(settings, runtime.credentials, runtime.health) as client:
+        with connect_broker(settings, runtime.credentials, runtime.health, fleet=runtime.fleet) as client:
             while True:
                 await asyncio.sleep(-time.monotonic() % settings.interval_s)
                 if not client.is_connected() or client.want_write():
