@@ -103,6 +103,7 @@ async def test_largest_request_fits_into_one_datagram(deployment, device_run):
         **dict.fromkeys(["file_id", "rgb_source_id", "board_id", "hardware_id"], digest),
         settings=CameraSettings("balanced", count, count, 29.97, "v" * 64),
         certificate_expires_at_s=2**35,
+        credential_number=2**16 - 1,
         follows_profile=True,
         stored_grant=stored_grant,
         stored_version=stored_version,

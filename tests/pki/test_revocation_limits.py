@@ -1,4 +1,4 @@
-"""Paths on which a revoked key, a stop or an old copy of the authority is not yet handled."""
+"""Paths on which a revoked key is still accepted."""
 
 import asyncio
 import contextlib
@@ -7,15 +7,11 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.common.errors import ConflictError, DpsplitError
-from dpsplit.pki.authority import Authority
-from dpsplit.pki.certificate_requests import renew_local_credentials
+from dpsplit.common.errors import DpsplitError
 from dpsplit.pki.revocation import revoke_credentials
-from dpsplit.pki.rotation import advance_rotation, list_lagging_hosts
 from dpsplit.protocol.datagrams import Status
 from dpsplit.protocol.fleet_statement import PUSH_STATEMENT
 from dpsplit.protocol.identity import Role
-from tests.pki.test_concurrent_operators import copy_operator_directory, open_client, restart_store
 from tests.pki.test_fleet_statement import read_statement, sign_as
 from tests.support.accountant import open_operator
 from tests.support.edge_cluster import EdgeCluster, PartitionedNetwork
@@ -77,17 +73,3 @@ async def test_partitioned_edge_stops_serving_a_revoked_device(tmp_path):
             reply = await session.release_until(lambda item: item.status not in (Status.DEADLINE, Status.OVERLOADED))
     with expect_open_bug():
         assert reply is None or reply.status != Status.OK
-
-
-@pytest.mark.xfail(reason="bug 760: a host's step is inferred from its certificate's expiry", raises=OpenBugError)
-async def test_host_renewed_by_an_old_authority_counts_as_lagging(fleet, tmp_path):
-    old_authority = Authority(copy_operator_directory(fleet, tmp_path / "old") / "authority")
-    async with open_client(fleet) as client:
-        rotation = (await advance_rotation(client, fleet.deployment.authority, "start")).rotation
-    with contextlib.suppress(ConflictError):
-        renew_local_credentials(fleet.configuration, old_authority)
-    await restart_store(fleet)
-    async with open_client(fleet) as client:
-        names = await list_lagging_hosts(client, rotation)
-    with expect_open_bug():
-        assert f"store {fleet.endpoints[0].name}" in names

@@ -88,6 +88,7 @@ class Account(Struct, frozen=True, kw_only=True):
     lease_s: int = 0  # the longest that the open run was given
     restore_version: int = 0  # of the open run's grants
     certificate_expires_at_s: int = 0
+    credential_number: int = 0  # that the latest run has reported, or 0
     settings: CameraSettings | None = None
     weakest_settings: CameraSettings | None = None
     has_unreported_runs: bool = False
@@ -176,6 +177,7 @@ def open_incarnation(
         lease_s=0,
         restore_version=restore_version,
         certificate_expires_at_s=request.certificate_expires_at_s or account.certificate_expires_at_s,
+        credential_number=request.credential_number,
         settings=request.settings,
         weakest_settings=merge_weakest_settings(account.weakest_settings, request.settings),
     )

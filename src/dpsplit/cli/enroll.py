@@ -261,6 +261,7 @@ def revoke_devices(
     configuration_path: ConfigurationOption = Path(),
 ) -> Result:
     """Revoke keys permanently. A device's account stays, for `enroll sign --replace`."""
+    from dpsplit.pki.authority import ROTATED_ROLES
     from dpsplit.pki.revocation import revoke_credentials
     from dpsplit.protocol.identity import Role
 
@@ -273,8 +274,11 @@ def revoke_devices(
         changed_names = run_with_client(
             runtime, lambda client: revoke_credentials(client, authority, role, subjects, reason), allows_rollback=True
         )
-    if role in (Role.ACCOUNTANT, Role.COORDINATOR, Role.STORE):
-        notes.append(f"A leaked {role}'s keys stay useful until `dpsplit rotate` has finished.")
+    if role in ROTATED_ROLES:
+        notes.append(
+            f"A leaked {role}'s keys stay useful until `dpsplit rotate` has finished a rotation whose step `switch` "
+            "comes after this revocation."
+        )
     if role is Role.STORE:
         notes.append("etcd accepts this key until then, so admit only trusted members to each peer_port.")
     return describe_changes("revoked", changed_names, len(subjects), "\n".join(notes))

@@ -37,4 +37,11 @@ def rotate_keys(
     renewed_count = renew_local_credentials(runtime.configuration, authority)
     renewed_count += renew_bundles(runtime.configuration, authority, bundle_paths or [])
     text = f"renewed: {renewed_count:,}; next, install the credentials on each host and restart it, one at a time"
-    return Result({"step": step, "renewed_count": renewed_count}, text)
+    holders = sorted({f"{item.role} {item.name}" for item in authority.list_revoked_key_holders() if step == "finish"})
+    if holders:
+        text += (
+            f"\nThis rotation has not retired the keys of {', '.join(holders)}, because their revocation came after "
+            "`dpsplit rotate switch`. After the restarts, begin another with `dpsplit rotate start`."
+        )
+    values = {"step": step, "renewed_count": renewed_count, "revoked_key_holders": holders}
+    return Result(values, text, has_failed=bool(holders))

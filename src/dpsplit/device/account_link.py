@@ -121,6 +121,7 @@ class AccountLink:
             settings=self._camera.build_settings(self._privacy),
             follows_profile=True,
             certificate_expires_at_s=credentials.expires_at_s,
+            credential_number=credentials.trust.number,
             board_id=credentials.compute_board_id(),
             hardware_id=self._hardware_lock.hardware_id,
             stored_grant=self._stored_grant,

@@ -36,6 +36,7 @@ _AUTHORITY_LIFETIME_DAYS = 30 * 365
 _VALIDITY_START = datetime.datetime(1969, 12, 31, tzinfo=datetime.UTC)
 _PEM = serialization.Encoding.PEM
 _SIGNING_ROLES = (Role.ACCOUNTANT, Role.COORDINATOR)
+ROTATED_ROLES = (*_SIGNING_ROLES, Role.STORE)  # only a rotation ends every right of their revoked keys
 _ROTATION_FILE_NAME = "rotation.json"
 _NEXT_DIRECTORY_NAME = "next"
 _CERTIFIED_DIRECTORY_NAME = "certified-1"  # the number is the format's version
@@ -100,6 +101,11 @@ class Rotation(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
     finished_count: int = 0  # of earlier rotations
     is_adopted: bool = False  # the next keys of a finished rotation have replaced the old ones
+    keys_revoked_before_switch: frozenset[bytes] | None = None  # None before that step, or if release 0.3 took it
+
+    @property
+    def credential_number(self) -> int:
+        return 2 + len(STEPS) * self.finished_count + STEPS.index(self.step)
 
 
 class _KeySet:
@@ -174,8 +180,7 @@ class Authority:
     @property
     def number(self) -> int:
         """The number of the credentials that this authority issues: 1, plus 1 for each step of a rotation."""
-        rotation = self.rotation
-        return 2 + len(STEPS) * rotation.finished_count + STEPS.index(rotation.step) if rotation else 1
+        return self.rotation.credential_number if self.rotation else 1
 
     @property
     def newest_key_set_id(self) -> bytes:
@@ -209,6 +214,15 @@ class Authority:
     def list_identities(self) -> set[Identity]:
         paths = self.directory.glob(f"{_CERTIFIED_DIRECTORY_NAME}/*/*/[!.]*")
         return {Identity(Role(path.parts[-3]), path.parts[-2], bytes.fromhex(path.name)) for path in paths}
+
+    def list_revoked_key_holders(self) -> list[Identity]:
+        """Return the servers that were revoked after the latest `switch`, whose keys that rotation does not retire."""
+        if self.rotation is None or self.rotation.keys_revoked_before_switch is None:
+            return []
+        key_digests = self.revoked_key_digests - self.rotation.keys_revoked_before_switch
+        return [
+            item for item in self.list_identities() if item.role in ROTATED_ROLES and item.key_digest in key_digests
+        ]
 
     def prepare_next_keys(self, published_id: bytes = b"") -> bytes:
         """Create the keys for the step `start`, unless those of `published_id` exist, and return their identifier."""

@@ -53,7 +53,12 @@ async def advance_rotation(
         started_at_s = int(time.time()) + 1
         await asyncio.sleep(1)
         finished_count = rotation.finished_count + (step == "start") if rotation else 0
-        authority.write_rotation(Rotation(step, started_at_s, finished_count=finished_count), key_set_id)
+        revoked_keys = {
+            "switch": client.runtime.fleet.revoked_credential_keys | authority.revoked_key_digests,
+            "finish": rotation.keys_revoked_before_switch if rotation else None,
+        }.get(step)
+        rotation = Rotation(step, started_at_s, finished_count=finished_count, keys_revoked_before_switch=revoked_keys)
+        authority.write_rotation(rotation, key_set_id)
     else:
         await check_authority(client, authority)
     authority = Authority(authority.directory)
@@ -83,15 +88,19 @@ async def _publish_step(
 
 
 async def list_lagging_hosts(client: OperatorClient, rotation: Rotation) -> list[str]:
-    """Return the servers and devices that do not answer, or last ran, with a certificate issued since `rotation`."""
+    """Return the servers and devices that do not answer, or last ran, with the credentials of `rotation`."""
     runtime, min_expiry_s = client.runtime, rotation.started_at_s + CERTIFICATE_LIFETIME_DAYS * 86400
+
+    def is_outdated(credential_number: int, expires_at_s: float) -> bool:
+        """A host of release 0.3 or earlier, and a device that has not run yet, report the number 0."""
+        return 0 < credential_number < rotation.credential_number or expires_at_s < min_expiry_s
 
     async def is_lagging(endpoint: Endpoint) -> bool:
         try:
             health = await runtime.client.call_method(endpoint, GET_HEALTH, Empty())
         except DpsplitError:
             return True
-        return health.certificate_expires_at_s < min_expiry_s
+        return is_outdated(health.credential_number, health.certificate_expires_at_s)
 
     endpoints = list_servers(runtime)
     results = await asyncio.gather(*map(is_lagging, endpoints))
@@ -99,5 +108,5 @@ async def list_lagging_hosts(client: OperatorClient, rotation: Rotation) -> list
     return names + [
         f"device {account.device_id}"
         for account in (await client.read_accounts()).values()
-        if not account.is_revoked and account.certificate_expires_at_s < min_expiry_s
+        if not account.is_revoked and is_outdated(account.credential_number, account.certificate_expires_at_s)
     ]

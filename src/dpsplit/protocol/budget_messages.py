@@ -59,6 +59,7 @@ class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
     stored_version: Signed | None = None
     rgb_source_id: Digest | None = None  # the identifier under which releases 0.2 and 0.3 recorded the same source
     follows_profile: bool = False  # the device lowers its `settings` if the response has a `required_profile`
+    credential_number: Annotated[int, Meta(ge=0, lt=2**16)] = 0  # `Trust.number`; 0 if the device does not report it
 
 
 class OpenIncarnationResponse(Struct, frozen=True):

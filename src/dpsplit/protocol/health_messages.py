@@ -25,6 +25,7 @@ class ServerHealth(Struct, frozen=True):
     caller_expiry_times_s: dict[str, float]  # by "ROLE NAME": callers other than devices that expire soon
     rejected_handshakes: dict[str, str]  # by address: why the certificates of recent callers were rejected
     statement_number: int = 0
+    credential_number: int = 0  # `Trust.number`; 0 if the server does not report it
     outdated_device_count: int = 0  # see `LIST_OUTDATED_DEVICES`
 
 

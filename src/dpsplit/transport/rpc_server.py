@@ -100,6 +100,7 @@ class _Server:
     ) -> None:
         self._context = runtime.credentials.server_context
         self._identity = runtime.credentials.identity
+        self._credential_number = runtime.credentials.trust.number
         self._fleet = runtime.fleet
         self._health = runtime.health
         self._outdated_devices: dict[str, int] = {}
@@ -260,6 +261,7 @@ class _Server:
             caller_expiry_times_s=self._caller_certificates.get_first_expiry_times_s()
             | self._health.peer_expiry_times_s,
             rejected_handshakes=self._caller_certificates.get_rejections(),
+            credential_number=self._credential_number,
             statement_number=self._fleet.statement.number,
             outdated_device_count=len(self._outdated_devices),
         )

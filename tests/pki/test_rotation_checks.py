@@ -1,0 +1,43 @@
+"""A step of a rotation knows which hosts hold which keys."""
+
+from dpsplit.pki.authority import Authority
+from dpsplit.pki.certificate_requests import renew_local_credentials
+from dpsplit.pki.rotation import advance_rotation, list_lagging_hosts
+from dpsplit.protocol.identity import Role
+from tests.pki.test_concurrent_operators import copy_operator_directory, open_client, restart_store
+from tests.support.edge_cluster import poll_until
+
+
+async def test_host_renewed_by_an_old_authority_counts_as_lagging(fleet, tmp_path):
+    await fleet.enroll_device()
+    old_authority = Authority(copy_operator_directory(fleet, tmp_path / "old") / "authority")
+    async with open_client(fleet) as client:
+        current_authority = await advance_rotation(client, fleet.deployment.authority, "start")
+    hosts = {"store store-0", "accountant accountant-0", "device camera"}
+    for authority, expected_hosts in (old_authority, hosts), (current_authority, set()):
+        renew_local_credentials(fleet.configuration, authority)
+        await fleet.stop_servers()
+        await fleet.start_servers()
+        incarnation = (await fleet.read_account()).incarnation
+        async with fleet.run_device(fleet.build_runtime(fleet.directory, Role.DEVICE, "camera")):
+            await poll_until(fleet.read_account, lambda account: account.incarnation > incarnation)  # noqa: B023
+        async with open_client(fleet) as client:
+            assert hosts.intersection(await list_lagging_hosts(client, current_authority.rotation)) == expected_hosts
+
+
+async def test_finish_fails_while_a_revoked_server_holds_the_new_signing_key(fleet):
+    for name in "early", "late":
+        fleet.deployment.build_runtime(Role.ACCOUNTANT, name)
+
+    async def run_step(step, **options):
+        result = await fleet.run_command("rotate", step, "--force", "--yes", "--json", **options)
+        await restart_store(fleet)
+        return result
+
+    for step, name in ("start", "early"), ("switch", "late"):
+        await run_step(step)
+        await fleet.run_command("revoke", name, "--role", "accountant")
+    for _ in range(2):
+        assert (await run_step("finish", expected_status=1))["revoked_key_holders"] == ["accountant late"]
+    for step in "start", "switch", "finish":
+        assert not (await run_step(step))["revoked_key_holders"]
