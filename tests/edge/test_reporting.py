@@ -51,6 +51,7 @@ def test_the_oldest_reports_make_room_on_a_full_disk(tmp_path):
         try:
             log.write_changes([NumberedReport(1, number, bytes(2000))], b"", {})
             stored_numbers.append(number)
+            list_reports(log, 1, number)
         except UnavailableError:
             assert stored_numbers[-1] == number - 1
     assert len(stored_numbers) < 399 and list_reports(log, 1, stored_numbers[-2]) == [(1, stored_numbers[-1])]

@@ -196,9 +196,9 @@ def test_time_in_which_a_camera_cannot_count_is_flagged_or_missing(options, expe
         if summary.observed_seconds >> second & 1
     }
     assert {states.get(second) for second in (*range(1, 10), *range(50, 55))} == {"clear"}
-    assert {states.get(second, "covered") for second in range(20, 30)} == {expected_state}
+    is_missing = expected_state in ("covered", "moved")
+    assert {states.get(second) for second in range(20, 30)} == {None if is_missing else expected_state}
     assert expected_state in {summary.view_state for summary in harness.summaries}
-    assert (expected_state == "covered") == (25 not in states)
 
 
 @pytest.mark.parametrize(("epoch", "expected_count"), [(1, 0), (2, 6)])

@@ -30,3 +30,14 @@ def test_a_lasting_step_of_most_clocks_is_followed():
     stepped = [0] + [3600] * 59
     assert run_clock(stepped, [stepped])[-1] == run_clock(stepped, [])[-1] == 3600
     assert run_clock([YEAR_S] * 60, [[0] * 60] * 2)[-1] == 0
+
+
+def test_a_pause_of_the_service_confirms_no_step():
+    time_s = 0
+    clock = FeedClock(lambda: 1e9 + time_s, lambda: time_s)
+    clock.update_time()
+    time_s = 40
+    for index in range(3):  # these votes have waited in sockets
+        clock.add_vote(f"edge-{index}", 1e9, None)
+    clock.update_time()
+    assert clock.get_time_s() == 1e9 + time_s

@@ -383,7 +383,7 @@ async def test_lines_that_were_changed_after_the_backup_outlast_its_restore(tmp_
 async def test_a_stopping_edge_reports_the_time_that_it_would_defer(tmp_path, monkeypatch):
     monkeypatch.setattr("dpsplit.edge.reporting.report_builder.MAX_DEFERRED_REPORT_COUNT", 10**6)
     async with ControlRoom(tmp_path).run_servers() as room:
-        await room.enroll_devices("camera")
+        await room.enroll_devices("camera", layout=messages.CameraLayout(LAYOUT.lines))
         feed, worker = EdgeFeed(runtime := room.build_runtime(Role.EDGE, "edge-0")), ScriptedWorker()
 
         async def count_observed_seconds():

@@ -32,7 +32,7 @@ from tests.support.reports import build_crossing, build_summary
 START_MINUTE = 30_000_000
 YEAR_S = 365 * 86400
 CLASS_NAMES = {1: ("pedestrian", "cyclist"), 2: ("tram", "pedestrian")}
-SHAPE_NAMES = {1: ShapeNames(("gate",), ("left",)), 2: ShapeNames(("new", "gate"), ())}
+SHAPE_NAMES = {1: ShapeNames(("gate",), ("left",)), 2: ShapeNames(("new", "gate"), ()), 3: ShapeNames(("gate",), ())}
 
 
 class Edge:
@@ -231,7 +231,7 @@ def test_a_sequence_that_two_sessions_report_is_stored_once(service, order, is_r
 )
 def test_claims_drop_exactly_the_crossings_in_another_session_s_range(steps):
     with open_service() as service:
-        edges, sequences, ranges, expected_count = [Edge(index + 1) for index in range(3)], [100] * 3, {}, 0
+        edges, sequences, ranges, expected_count = [Edge(index + 2) for index in range(3)], [100] * 3, {}, 0
         service.report_interval()
         for index, step, action in steps:
             sequences[index] += step
@@ -259,7 +259,7 @@ def test_claims_outlast_the_compaction_of_their_log(service, monkeypatch):
 
 def test_the_time_of_lost_reports_is_missing_and_a_malformed_one_blocks_no_other(service):
     for second in range(30):
-        service.edge.add_second(service.time_s + second, [second])
+        service.edge.add_second(service.time_s + second, [second], layout_id=3)
     reports = service.edge.reports
     reports[21].content = b"malformed"
     service.store_reports(reports[:7] + reports[8:])
@@ -269,15 +269,15 @@ def test_the_time_of_lost_reports_is_missing_and_a_malformed_one_blocks_no_other
 
 def test_a_dead_edge_leaves_no_reported_second_missing_and_its_tail_counts_nothing_twice(service):
     for second in range(9):
-        service.edge.add_second(service.time_s + second, [second], occupancies=[(0, 0, 20, 2)])
+        service.edge.add_second(service.time_s + second, [second], layout_id=3)
     service.store_reports(service.edge.reports)
     assert service.query_gate().observed_s == [5]
     service.store_reports(compress_report(service.edge.builder.build_tail()))
     assert service.query_gate().observed_s == [9]
-    service.edge.add_second(service.time_s + 9, occupancies=[(0, 0, 20, 2)])
+    service.edge.add_second(service.time_s + 9, layout_id=3)
     service.store_reports(service.edge.reports)
-    series, zone = service.query_gate(), service.query_series(0, 1)["left", "pedestrian"]
-    assert (series.values, series.observed_s, zone.values) == ([9], [10], [2])
+    series = service.query_gate()
+    assert (series.values, series.observed_s) == ([9], [10])
 
 
 def test_a_peer_copies_a_dead_edge_s_tail_only_if_its_own_tail_differs(service):
@@ -286,12 +286,14 @@ def test_a_peer_copies_a_dead_edge_s_tail_only_if_its_own_tail_differs(service):
 
     with open_service() as peer:
         for second in range(7):
-            service.edge.add_second(service.time_s + second)
+            service.edge.add_second(service.time_s + second, layout_id=3)
         for each in (service, peer):
             each.store_reports(service.edge.reports)
             each.store_reports(compress_report(service.edge.builder.build_tail()))
         assert not find_lacking_coverage()
-        service.edge.add_second(service.time_s + 7)  # a report without crossings, which the peer never reads
+        service.edge.add_second(
+            service.time_s + 7, layout_id=3
+        )  # a report without crossings, which the peer never reads
         service.store_reports(service.edge.reports)
         service.store_reports(compress_report(service.edge.builder.build_tail()))
         assert find_lacking_coverage() and peer.query_gate().observed_s == [7]

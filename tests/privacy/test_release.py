@@ -75,13 +75,15 @@ def test_payloads_have_the_declared_decoys_dropout_and_clip(cost):
     assert stats.binomtest(dropout_count, count, level.dropout_probability).pvalue > 1e-6
 
 
-def test_report_of_a_missed_tick_is_noised_like_any_cell_and_is_in_no_payload():
+def test_report_of_a_missed_tick_is_noised_like_any_cell():
     level, count = LAYOUT.get_level(8000), 20_000
     for clean_cells, kept_probability in ((None, 1 - level.dropout_probability), (build_clean_cells([5]), 0)):
         releases = [create_release(clean_cells, cost=level.cost, layout=LAYOUT) for _ in range(count)]
         expected = kept_probability + (1 - kept_probability) * level.decoy_probability
         assert stats.binomtest(sum(entry.reports_miss for entry in releases), count, expected).pvalue > 1e-6
-        assert LAYOUT.cell_count not in np.frombuffer(b"".join(entry.payload for entry in releases), level.index_dtype)
+        is_sent = np.array([LAYOUT.cell_count in np.frombuffer(entry.payload, level.index_dtype) for entry in releases])
+        is_reported = np.array([entry.reports_miss for entry in releases])
+        assert not is_sent[~is_reported].any() and is_sent[is_reported].mean() > 0.75
 
 
 @pytest.mark.parametrize("class_count", [1, 3, 6, 20, 128])

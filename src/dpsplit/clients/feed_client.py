@@ -5,12 +5,14 @@ import logging
 import time
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from typing import NoReturn
+from typing import NoReturn, cast
 
-from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
+from msgspec import structs
+
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS
+from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS, GET_SETUP_REVISIONS, ChangeRequest
 from dpsplit.protocol.count_messages import Coverage, HourPage, HourRequest
 from dpsplit.protocol.feed_messages import (
     READ_FRAMES,
@@ -27,6 +29,7 @@ from dpsplit.transport.runtime import Runtime
 QUERY_TIMEOUT_S = 30
 _FAILOVER_DELAY_S = 0.8
 _CHANGE_FAILOVER_DELAY_S = 5  # of two services that apply one change, the second reports that nothing changed
+_MAX_CHANGE_ATTEMPT_COUNT = 4
 _START_TIMEOUT_S = 10
 _FRAME_TIMEOUT_S = 10
 
@@ -43,7 +46,22 @@ def list_feed_services(runtime: Runtime) -> Sequence[Endpoint]:
 async def call_feed_service(
     runtime: Runtime, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float = QUERY_TIMEOUT_S
 ) -> ResponseT:
+    if isinstance(request, ChangeRequest):
+        return cast(ResponseT, await _change_cameras(runtime, request, timeout_s))
     return (await call_any_service(runtime, method, request, timeout_s=timeout_s))[1]
+
+
+async def _change_cameras(runtime: Runtime, request: ChangeRequest, timeout_s: float) -> list[str]:
+    """Send `request` with the current revisions. Only a caller that still waits can renew them after a conflict."""
+    device_ids, attempt_count = sorted({*request.layouts, *request.acknowledged_device_ids}), 0
+    while True:
+        revisions = await call_feed_service(runtime, GET_SETUP_REVISIONS, device_ids, timeout_s=timeout_s)
+        request, attempt_count = structs.replace(request, expected_revisions=revisions), attempt_count + 1
+        try:
+            return (await call_any_service(runtime, CHANGE_CAMERAS, request, timeout_s=timeout_s))[1]
+        except ConflictError:
+            if attempt_count == _MAX_CHANGE_ATTEMPT_COUNT:
+                raise
 
 
 async def call_any_service(

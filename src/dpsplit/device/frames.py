@@ -2,6 +2,7 @@
 
 import enum
 import math
+import secrets
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -18,6 +19,7 @@ from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.messages import CameraDescription
 
 _MAX_REPORTED_FPS = 1000
+_RUN_TAG = secrets.randbits(32)
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
@@ -44,7 +46,9 @@ class Camera:
         """Return what an edge needs to open a session."""
         letterbox, fps = self.view.letterbox, min(self.view.fps, _MAX_REPORTED_FPS)
         geometry = letterbox.source_width, letterbox.source_height, letterbox.pixel_aspect_ratio
-        return CameraDescription(*geometry, fps, privacy.profile, get_software_version(), is_recorded=self.is_recording)
+        return CameraDescription(
+            *geometry, fps, privacy.profile, get_software_version(), is_recorded=self.is_recording, run_tag=_RUN_TAG
+        )
 
     def build_settings(self, privacy: PrivacySettings) -> CameraSettings:
         """Return what the accountant stores for the privacy report."""

@@ -30,6 +30,7 @@ class CameraSetup(Struct):
     acknowledged_at_s: dict[AlertKind, float] = {}  # an alert that began by then is hidden
     changed_at_s: float = 0.0  # it rises with each change, whatever the clock does
     format_version: Literal[1] = 1
+    moved_at_s: float = 0.0  # when the camera last began to report the state `moved`
 
 
 def build_action_key(action: OperatorAction, index: int = 0) -> str:
@@ -52,6 +53,25 @@ async def list_actions(store: Store) -> list[OperatorAction]:
     return list(actions.values())
 
 
+async def read_revisions(store: Store, device_ids: Sequence[str]) -> dict[str, int]:
+    """Return the store's revision of each device's setup."""
+    keys = [CAMERA_PREFIX + device_id for device_id in device_ids]
+    if len(keys) > _TRANSACTION_CAMERA_COUNT * _CONCURRENT_TRANSACTION_COUNT:
+        entries = list(map((await store.scan_prefix(CAMERA_PREFIX)).get, keys))
+    else:
+        entries = await asyncio.gather(*map(store.get_entry, keys))
+    return {name: entry.revision if entry else ABSENT_REVISION for name, entry in zip(device_ids, entries, strict=True)}
+
+
+async def record_move(store: Store, device_id: str, moved_at_s: float) -> bool:
+    """Set `moved_at_s` in the device's setup. Return False if a concurrent change prevented that."""
+    setup, revision = await read_record(store, key := CAMERA_PREFIX + device_id, CameraSetup)
+    content = encode_message(msgspec.structs.replace(setup or CameraSetup(), moved_at_s=moved_at_s))
+    return (
+        await store.commit_transaction(Transaction({key: revision}, {key: content} | _build_change_put())) is not None
+    )
+
+
 async def change_cameras(
     store: Store, operator: str, request: ChangeRequest, alerts: Mapping[str, Sequence[AlertKind]], now_s: float
 ) -> list[str]:
@@ -62,8 +82,9 @@ async def change_cameras(
         keys = [CAMERA_PREFIX + device_id for device_id in device_ids]
         records = await asyncio.gather(*(read_record(store, key, CameraSetup) for key in keys))
         puts, layout_changes, alert_changes = {}, {}, {}
-        for device_id, key, (setup, _) in zip(device_ids, keys, records, strict=True):
+        for device_id, key, (setup, revision) in zip(device_ids, keys, records, strict=True):
             setup = setup or CameraSetup()
+            is_stale = request.expected_revisions.get(device_id, revision) != revision
             if (layout := request.layouts.get(device_id, setup.layout)) != setup.layout:
                 if request.expected_layouts.get(device_id, setup.layout) != setup.layout:
                     raise ConflictError(
@@ -73,8 +94,13 @@ async def change_cameras(
             if kinds := alerts.get(device_id, ()):
                 alert_changes[device_id] = {"alerts": ", ".join(kinds)}
             if kinds or device_id in layout_changes:
+                if is_stale:
+                    raise ConflictError(f"another request has changed {device_id} meanwhile; repeat the change")
                 times_s = setup.acknowledged_at_s | dict.fromkeys(kinds, now_s)
-                puts[key] = encode_message(CameraSetup(layout, times_s, max(now_s, setup.changed_at_s + 0.001)))
+                changed_at_s = max(now_s, setup.changed_at_s + 0.001)
+                puts[key] = encode_message(CameraSetup(layout, times_s, changed_at_s, moved_at_s=setup.moved_at_s))
+            elif device_id in request.layouts and not is_stale:
+                puts[key] = encode_message(setup)  # the new revision invalidates earlier requests that are in transit
         for name, changes in (("set_lines_and_zones", layout_changes), ("acknowledge_alerts", alert_changes)):
             if changes:
                 puts |= build_action_put(operator, name, request.reason, changes, now_s)

@@ -55,6 +55,9 @@ class CameraRecord(Struct, omit_defaults=True):
     is_closed: bool = False
     alert_times_s: dict[AlertKind, float] = {}
     stream_id: int = 0
+    moved_at_s: float = 0.0  # when the state `moved` last began
+    # Acknowledgements that precede their alert, but have a later time because the clock has stepped back.
+    obsolete_acknowledgements: dict[AlertKind, float] = {}
 
 
 @dataclass(slots=True)
@@ -81,6 +84,7 @@ class CameraTable:
         self._alerted_ids = {device_id for device_id, record in records.items() if record.alert_times_s}
         self.changed_ids: set[str] = set()
         self.changed_alert_ids: set[str] = set()
+        self.new_move_ids = {device_id for device_id, record in records.items() if record.moved_at_s}
         self.unreachable_edges: set[str] = set()
         self.accounts_problem: str | None = "The accounts have not been read yet."
         self._resumed_at_s = self._updated_at_s = now_s
@@ -95,6 +99,20 @@ class CameraTable:
         for device_id, acknowledged_at_s in times_s.items():
             if acknowledged_at_s or device_id in self.cameras:
                 self._get_camera(device_id).acknowledged_at_s = acknowledged_at_s
+
+    def record_move(self, device_id: str, moved_at_s: float, now_s: float) -> None:
+        """Take a start of the state `moved` from a report or from the store. Order and repetition have no effect."""
+        camera = self._get_camera(device_id)
+        record = camera.record
+        if moved_at_s > record.moved_at_s or _is_future(record.moved_at_s, now_s):
+            record.moved_at_s = moved_at_s
+            self.changed_ids.add(device_id)
+            self.new_move_ids.add(device_id)
+
+    def take_new_moves(self) -> dict[str, float]:
+        """Return `moved_at_s` of the cameras for which the store may lack it."""
+        device_ids, self.new_move_ids = self.new_move_ids, set()
+        return {device_id: self.cameras[device_id].record.moved_at_s for device_id in device_ids}
 
     def mark_outdated(self, device_ids: Iterable[str]) -> None:
         for device_id in device_ids:
@@ -139,6 +157,9 @@ class CameraTable:
         for device_id, camera in self.cameras.items():
             record, account, state = camera.record, camera.account, self._update_state(camera, now_s)
             is_expiring = bool(account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s)
+            acknowledged_move_s = camera.acknowledged_at_s.get("moved", 0)
+            if is_move_pending := acknowledged_move_s < record.moved_at_s <= now_s:
+                camera.flag_times_s.setdefault("moved", record.moved_at_s)
             if state == "offloading" and not (is_expiring or camera.flag_times_s or record.alert_times_s):
                 continue
             kinds = set[AlertKind]()
@@ -155,9 +176,17 @@ class CameraTable:
                     kinds.update(_update_flags(camera, now_s))
                 if is_expiring:
                     kinds.add("certificate")
-            if kinds != record.alert_times_s.keys():
-                start_times_s = {"silent": min(record.last_release_time_s or now_s, now_s)} | record.alert_times_s
-                record.alert_times_s = {kind: start_times_s.get(kind, now_s) for kind in sorted(kinds)}
+            start_times_s = {"silent": record.last_release_time_s or now_s} | record.alert_times_s
+            if is_move_pending and state != "revoked":
+                kinds.add("moved")
+                if start_times_s.get("moved", 0) <= acknowledged_move_s:
+                    start_times_s["moved"] = record.moved_at_s
+            alert_times_s = {kind: min(start_times_s.get(kind, now_s), now_s) for kind in sorted(kinds)}
+            if alert_times_s != record.alert_times_s:
+                for kind in kinds - record.alert_times_s.keys():
+                    if _is_future(camera.acknowledged_at_s.get(kind, 0), now_s):
+                        record.obsolete_acknowledgements[kind] = camera.acknowledged_at_s[kind]
+                record.alert_times_s = alert_times_s
                 self.changed_ids.add(device_id)
                 self.changed_alert_ids.add(device_id)
                 (self._alerted_ids.add if kinds else self._alerted_ids.discard)(device_id)
@@ -202,6 +231,10 @@ class CameraTable:
         return self.cameras[device_id]
 
     def _update_state(self, camera: Camera, now_s: float) -> CameraState:
+        record = camera.record
+        if _is_future(record.summary_time_s, now_s):
+            record.summary_time_s, record.last_release_time_s = now_s, min(record.last_release_time_s, now_s)
+            camera.first_summary_time_s = min(camera.first_summary_time_s, now_s)
         if (state := _find_state(camera, now_s)) != camera.state:
             self._state_counts.update({state: 1, camera.state: -1})
             camera.state = state
@@ -215,7 +248,13 @@ def list_alert_kinds(camera: Camera) -> list[AlertKind]:
         kind
         for kind, since_s in camera.record.alert_times_s.items()
         if since_s > acknowledged_at_s.get(kind, -math.inf)
+        or acknowledged_at_s[kind] == camera.record.obsolete_acknowledgements.get(kind)
     ]
+
+
+def _is_future(time_s: float, now_s: float) -> bool:
+    """Return whether the clock has stepped back since `time_s`."""
+    return time_s > now_s + LIVENESS_INTERVAL_S
 
 
 def _update_flags(camera: Camera, now_s: float) -> Iterable[AlertKind]:

@@ -57,6 +57,7 @@ _logger = logging.getLogger(__name__)
 @dataclass
 class _ReadProgress:
     settled_at_s: float = -math.inf  # all that the server held at this monotonic time is stored, or it was unreachable
+    read_at_s: float = -math.inf  # the last `settled_at_s` at which the server was reachable
     is_reachable: bool = True
     remaining_count: int = 0  # an edge's unread reports, or the hours that are still being copied from a peer
     is_queried: asyncio.Event = field(default_factory=asyncio.Event)  # a query waits for a poll that has yet to begin
@@ -97,6 +98,11 @@ class CatchUp:
     def count_remaining_reports(self) -> int:
         return sum(edge.remaining_count for edge in self._edges.values())
 
+    def list_current_edges(self) -> set[str]:
+        """Return the edges of whose reports all but the last seconds are stored."""
+        min_time_s = time.monotonic() - _MAX_EDGE_WAIT_S
+        return {name for name, edge in self._edges.items() if edge.read_at_s > min_time_s}
+
     async def wait_for_start(self) -> None:
         """Raise UnavailableError unless the service has caught up since its start, or does so within some seconds."""
         if not await wait_with_timeout(self._wait_until(lambda: self._has_started), _MAX_START_WAIT_S):
@@ -136,11 +142,12 @@ class CatchUp:
 
     async def _follow_edge(self, endpoint: Endpoint) -> NoReturn:
         progress, tail = self._edges.setdefault(endpoint.name, _ReadProgress()), b""
-        position = await self._thread.run_function(lambda: self._thread.state.read_last_report(endpoint.name))
+        numbers = await self._thread.run_function(lambda: self._thread.state.read_stored_numbers(endpoint.name))
+        position = next(reversed(numbers.items()), (0, 0))
         while True:
             progress.is_queried.clear()
             size_bytes, timeout_s = _BACKLOG_LIMITS if progress.remaining_count else _POLL_LIMITS
-            start_s, request = time.monotonic(), ReadReportsRequest(*position, self._can_publish(), size_bytes)
+            start_s, request = time.monotonic(), ReadReportsRequest(*position, self._can_publish(), size_bytes, numbers)
             try:
                 response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request, timeout_s=timeout_s)
             except DpsplitError:
@@ -154,8 +161,11 @@ class CatchUp:
                         await asyncio.sleep(_POLL_INTERVAL_S)
                         continue
                     position, tail = (response.reports[-1].run_id, response.reports[-1].number), response.tail
+                    numbers |= {report.run_id: report.number for report in response.reports}
             if not progress.remaining_count:
                 progress.settled_at_s = start_s
+                if progress.is_reachable:
+                    progress.read_at_s = start_s
                 self._signal_progress()
                 await asyncio.sleep(_GROUP_COMMIT_INTERVAL_S if progress.is_reachable else _POLL_INTERVAL_S)
                 await wait_with_timeout(progress.is_queried.wait(), -time.monotonic() % _POLL_INTERVAL_S)

@@ -7,6 +7,7 @@ from collections.abc import Callable
 _VOTE_LIFETIME_S = 10
 _MAX_CORRECTION_S = 2
 _STEP_CONFIRMATION_S = 30
+_MAX_UPDATE_INTERVAL_S = 2  # the rest of a longer interval is a pause of this process, and confirms no step
 # Against running time. After a day without the service, deletion is back on schedule within three hours.
 _MAX_RETENTION_CLOCK_RATE = 10
 
@@ -18,8 +19,8 @@ class FeedClock:
         self, get_wall_time_s: Callable[[], float], get_monotonic_time_s: Callable[[], float] = time.monotonic
     ) -> None:
         self._get_wall_time_s, self._get_monotonic_time_s = get_wall_time_s, get_monotonic_time_s
-        self._agreed_at_s = get_monotonic_time_s()
-        self._offset_s = get_wall_time_s() - self._agreed_at_s
+        self._updated_at_s, self._disagreement_s = get_monotonic_time_s(), 0.0
+        self._offset_s = get_wall_time_s() - self._updated_at_s
         self._votes: dict[str, tuple[float, float]] = {}  # the monotonic time and the offset, by edge
 
     def get_time_s(self) -> float:
@@ -40,8 +41,10 @@ class FeedClock:
         target_s = statistics.median(offsets_s if len(offsets_s) % 2 else [*offsets_s, self._offset_s])
         if abs(target_s - own_offset_s) <= _MAX_CORRECTION_S:  # votes arrive with a delay
             target_s = own_offset_s
-        if abs(target_s - self._offset_s) <= _MAX_CORRECTION_S or now_s - self._agreed_at_s > _STEP_CONFIRMATION_S:
-            self._offset_s, self._agreed_at_s = target_s, now_s
+        self._disagreement_s += min(now_s - self._updated_at_s, _MAX_UPDATE_INTERVAL_S)
+        self._updated_at_s = now_s
+        if abs(target_s - self._offset_s) <= _MAX_CORRECTION_S or self._disagreement_s > _STEP_CONFIRMATION_S:
+            self._offset_s, self._disagreement_s = target_s, 0.0
 
 
 def advance_retention_time(time_s: float, now_s: float, elapsed_s: float) -> float:

@@ -18,7 +18,7 @@ from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import DIRECTIONS
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.control_room_messages import CountSeries, CountsRequest, CountsResponse
-from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ShapeNames
+from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ZONE_KIND, ShapeNames
 
 MAX_CAMERA_VALUE_COUNT = 5_000_000
 _PAGE_VALUE_COUNT = 400_000
@@ -47,6 +47,13 @@ class _Plan(NamedTuple):
     group_count: int
     source_rows: list[tuple[list[int], list[int]]]  # by source: its series, and their rows
     source_groups: list[list[int]]
+
+
+class _Minutes(NamedTuple):
+    """The time that one frame stands for in each minute, so that a change of the frame rate biases no mean."""
+
+    keys: NDArray[np.int64]  # group << 32 | minute, in ascending order, and then a sentinel
+    frame_durations_s: NDArray[np.float64]
 
 
 def query_counts(connection: sqlite3.Connection, request: CountsRequest) -> CountsResponse:
@@ -168,15 +175,16 @@ class _Page:
     def build_series(self) -> Iterator[CountSeries]:
         if not self._rows:
             return
-        observed_s, frame_counts, flagged_s, flag_bits = self._sum_seconds()
-        totals, peaks = self._sum_rows()
+        sums, minutes = self._sum_seconds()
+        observed_s, sampled_s, flagged_s, flag_bits = sums
+        (totals, peaks), object_seconds = self._sum_rows(minutes)
         groups = np.array([group for _, _, group in self._rows])
         is_line = np.array([key.kind == "line" for _, key, _ in self._rows])
         # A crossing arrives some seconds before its observed time.
         counts = iter(_list_values(totals[is_line], (observed_s[groups[is_line]] > 0) | (totals[is_line] > 0)))
-        zone_frame_counts = frame_counts[groups[~is_line]]
-        means = (totals[~is_line] / np.maximum(zone_frame_counts, 1)).round(3)
-        zones = zip(*(_list_values(item, zone_frame_counts > 0) for item in (means, peaks[~is_line])), strict=True)
+        zone_sampled_s = sampled_s[groups[~is_line]]
+        means = (object_seconds[~is_line] / np.maximum(zone_sampled_s, 1)).round(3)
+        zones = zip(*(_list_values(item, zone_sampled_s > 0) for item in (means, peaks[~is_line])), strict=True)
         observed_lists = observed_s.tolist()
         flag_lists = {
             group: (flagged_s[group].tolist(), _FLAG_TEXTS[flag_bits[group]].tolist())
@@ -189,8 +197,8 @@ class _Page:
     def _find_intervals(self, minutes: NDArray[np.integer]) -> NDArray[np.intp]:
         return self._boundaries[1:].searchsorted(minutes, "right")
 
-    def _sum_rows(self) -> NDArray[np.int64]:
-        """Return the totals and the peaks, by row and interval."""
+    def _sum_rows(self, minutes: _Minutes) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+        """Return the totals and the peaks, and the zones' objects summed over time, by row and interval."""
         records, interval_count = self._records, len(self._boundaries) - 1
         order = np.argsort(keys := np.array([*self._series_keys, 2**62]))
         record_keys = self._record_sources * SERIES_COUNT + records["series"]
@@ -201,10 +209,18 @@ class _Page:
         sums = np.zeros((2, (len(self._rows) + 1) * interval_count), np.int64)
         np.add.at(sums[0], indexes, records["total"].astype(np.int64))
         np.maximum.at(sums[1], indexes, records["peak"].astype(np.int64))
-        return sums.reshape(2, -1, interval_count)[:, :-1]
+        (selected,) = ((records["series"] & KIND_MASK == ZONE_KIND) & (rows < len(self._rows))).nonzero()
+        minute_keys = (
+            np.array([group for _, _, group in self._rows])[rows[selected]] << 32 | records["minute"][selected]
+        )
+        positions = minutes.keys.searchsorted(minute_keys)
+        durations_s = minutes.frame_durations_s[positions] * (minutes.keys[positions] == minute_keys)
+        object_seconds = np.zeros(len(self._rows) * interval_count)
+        np.add.at(object_seconds, indexes[selected], records["total"][selected] * durations_s)
+        return sums.reshape(2, -1, interval_count)[:, :-1], object_seconds.reshape(-1, interval_count)
 
-    def _sum_seconds(self) -> NDArray[np.int64]:
-        """Return observed seconds, observed frames, flagged seconds and the bits of FLAGS, by group and interval.
+    def _sum_seconds(self) -> tuple[NDArray[np.int64], _Minutes]:
+        """Return observed seconds, those of minutes with frames, flagged seconds and FLAGS, by group and interval.
 
         A second that two edges observed counts once.
         """
@@ -220,11 +236,15 @@ class _Page:
         np.bitwise_or.at(seconds, (flag_numbers, key_indexes), records["peak"])
         cells = (keys >> 32) * interval_count + self._find_intervals(keys % 2**32)
         sums = np.zeros((4, self._group_count * interval_count), np.int64)
-        np.add.at(sums[0], cells, np.bitwise_count(seconds[0]).astype(np.int64))
-        np.add.at(sums[1], cells[key_indexes], records["total"].astype(np.int64) * (flag_numbers == 0))
+        observed_s, frame_counts = np.bitwise_count(seconds[0]).astype(np.int64), np.zeros(len(keys), np.int64)
+        np.add.at(frame_counts, key_indexes, records["total"].astype(np.int64) * (flag_numbers == 0))
+        sampled_s = np.maximum(observed_s, 1) * (frame_counts > 0)
+        minutes = _Minutes(np.append(keys, 2**62), np.append(sampled_s / np.maximum(frame_counts, 1), 0))
+        np.add.at(sums[0], cells, observed_s)
+        np.add.at(sums[1], cells, sampled_s)
         np.add.at(sums[2], cells, np.bitwise_count(seconds[0] & np.bitwise_or.reduce(seconds[1:])).astype(np.int64))
         np.bitwise_or.at(sums[3], cells, (1 << np.arange(len(FLAGS))) @ (seconds[1:-1] != 0))
-        return sums.reshape(4, -1, interval_count)
+        return sums.reshape(4, -1, interval_count), minutes
 
 
 def _list_values(values: NDArray[Any], is_observed: NDArray[np.bool_]) -> list[Any]:

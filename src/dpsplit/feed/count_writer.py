@@ -56,8 +56,9 @@ class CountWriter:
         """Return the reports that were new. After a gap, observed time counts only once its crossings are known."""
         stored = []
         for run_id, run_reports in itertools.groupby(reports, lambda report: report.run_id):
-            query = "SELECT number, min_trusted_number FROM runs WHERE edge = ? AND run_id = ?"
-            number, min_trusted_number = self._execute(query, [edge_name, run_id]).fetchone() or (0, 0)
+            # A run keeps its first edge's name, since a data directory can pass to another edge.
+            query = "SELECT edge, number, min_trusted_number FROM runs WHERE run_id = ? ORDER BY number DESC"
+            origin, number, min_trusted_number = self._execute(query, [run_id]).fetchone() or (edge_name, 0, 0)
             report_counts: collections.Counter[int] = collections.Counter()
             for item in run_reports:
                 if item.number > number + 1:
@@ -68,9 +69,9 @@ class CountWriter:
                     number = item.number
                     report_counts.update(np.unique(report.streams["minute"] // 60).tolist())
                     stored.append(StoredReport(report, item.should_publish))
-            self._execute("REPLACE INTO runs VALUES (?, ?, ?, ?)", [edge_name, run_id, number, min_trusted_number])
+            self._execute("REPLACE INTO runs VALUES (?, ?, ?, ?)", [origin, run_id, number, min_trusted_number])
             for hour, count in report_counts.items():
-                self.add_coverage(hour, edge_name, run_id, stored_count=count)
+                self.add_coverage(hour, origin, run_id, stored_count=count)
         return stored
 
     def add_tail(self, edge_name: str, content: bytes) -> None:

@@ -5,7 +5,7 @@ import sqlite3
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.protocol.count_messages import CountReport
+from dpsplit.protocol.count_messages import CountReport, can_share_releases
 
 _SESSION_FIELDS = ("incarnation", "session_epoch", "stream_id")
 _CLAIM_DTYPE = np.dtype(
@@ -97,7 +97,7 @@ class CrossingClaims:
             _, *other_session, first, last, _ = self._claims[index].tolist()
             if other_session == session:
                 own_index = index
-            elif other_session[0] == session[0]:
+            elif other_session[0] == session[0] and can_share_releases(other_session[2], session[2]):
                 other_ranges.append((first, last))
         is_duplicate = [any(first <= end and start <= last for first, last in other_ranges) for start, end in ranges]
         if kept := [item for item, is_dropped in zip(ranges, is_duplicate, strict=True) if not is_dropped]:

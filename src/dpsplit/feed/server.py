@@ -93,6 +93,7 @@ class _FeedService:
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
         self._moved_ids = self._table.list_moved_devices()
+        self._current_edge_names: set[str] = set()  # the edges for which `_moved_ids` is complete
         self._edge_run_ids: dict[str, int] = {}
         self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
         self._registry, self._collector = prometheus_client.CollectorRegistry(), FleetCollector()
@@ -120,6 +121,7 @@ class _FeedService:
             messages.QUERY_COUNTS: self._query_counts,
             messages.LIST_CAMERAS: self._list_cameras,
             messages.CHANGE_CAMERAS: self._change_cameras,
+            messages.GET_SETUP_REVISIONS: lambda _, device_ids: camera_setups.read_revisions(self._store, device_ids),
             messages.GET_LAYOUTS: self._get_layouts,
             messages.ISSUE_TOKEN: self._tokens.issue_token,
             messages.SIGN_IN: self._tokens.sign_in,
@@ -141,6 +143,7 @@ class _FeedService:
             )
 
     async def _check_health(self) -> None:
+        self._thread.check_progress()
         if self._thread.write_error:
             raise UnavailableError(str(self._thread.write_error))
         if self._setups.problem:
@@ -148,6 +151,7 @@ class _FeedService:
         await self._catch_up.wait_for_start()
 
     async def _report_liveness(self, caller: Identity, report: LivenessReport) -> LivenessResponse:
+        self._thread.check_progress()
         self._clock.add_vote(caller.name, report.wall_time_s, report.feed_time_s)
         for content in report.frame_parts:
             self._live_frames.add_part(decode_message(bytes(content), FramePart))
@@ -168,7 +172,9 @@ class _FeedService:
         digests = report.layout_digests
         buckets = self._setups.layouts.select_buckets(digests) if digests and self._setups.is_current else None
         watched_ids = self._live_frames.list_watched_devices(caller.name)
-        return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, self._moved_ids.get(caller.name, []))
+        has_all_moves = caller.name in self._current_edge_names
+        moved_ids = self._moved_ids.get(caller.name, [])
+        return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves)
 
     def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
         if not (count := len(stored.report.crossings)):
@@ -281,8 +287,12 @@ class _FeedService:
             self._moved_ids = self._table.list_moved_devices()
 
         for pass_index in itertools.count():
-            with contextlib.suppress(UnavailableError):  # logged, and shown as this server's health
+            edge_names = self._catch_up.list_current_edges() if self._setups.is_current else set()
+            try:
                 await self._thread.run_transaction(run_pass)
+                self._current_edge_names = edge_names
+            except UnavailableError:  # logged, and shown as this server's health
+                self._current_edge_names = set()
             if pass_index % (_METRICS_INTERVAL_S // _MAINTENANCE_INTERVAL_S) == 0:
                 await self._thread.run_function(lambda: self._collector.update_metrics(self._table))
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)

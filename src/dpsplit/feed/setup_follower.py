@@ -9,7 +9,7 @@ import itertools
 from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
-from dpsplit.feed.camera_setups import CAMERA_PREFIX, CHANGE_PREFIX, CameraSetup, restore_entries
+from dpsplit.feed.camera_setups import CAMERA_PREFIX, CHANGE_PREFIX, CameraSetup, record_move, restore_entries
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.count_messages import get_shape_names
@@ -30,6 +30,7 @@ class SetupFollower:
         self._contents: dict[str, bytes] = {}  # by key
         self._setups: dict[str, CameraSetup] = {}  # by device
         self._unsaved_setups: dict[str, CameraSetup] = {}
+        self._unshared_moves: dict[str, float] = {}  # `moved_at_s` by device
         self.layouts, self.is_current = LayoutTable(), False
         self.problem = ""  # an error that no retry ends
 
@@ -37,6 +38,7 @@ class SetupFollower:
         while True:
             try:
                 await self.read_setups()
+                await self._share_moves()
                 self.problem = ""
             except UnavailableError:  # the store's own health reports it
                 self.is_current = False
@@ -55,6 +57,14 @@ class SetupFollower:
             self._change_entries, self.is_current = change_entries, True
             return self._setups
 
+    async def _share_moves(self) -> None:
+        """Write moves to the store, so that their alerts outlast this service's disk and the edge's reports."""
+        self._unshared_moves |= await self._thread.run_function(self._thread.state.table.take_new_moves)
+        for device_id, moved_at_s in list(self._unshared_moves.items()):
+            is_stored = moved_at_s <= self._setups.get(device_id, CameraSetup()).moved_at_s
+            if is_stored or await record_move(self._store, device_id, moved_at_s):
+                del self._unshared_moves[device_id]
+
     async def _read_contents(self) -> dict[str, bytes]:
         state, copies, prefix = self._thread.state, self._contents, CAMERA_PREFIX
         if self._change_entries is None:  # an upgraded database also has the log of its changes
@@ -72,8 +82,15 @@ class SetupFollower:
         }
         layouts = {name: encode_message(setup.layout) for name, setup in changes.items()}
         self.layouts.set_layouts(self.layouts.layouts | layouts)
-        times_s = {name: setup.acknowledged_at_s for name, setup in changes.items()}
-        await self._thread.run_function(lambda: self._thread.state.table.set_acknowledgements(times_s))
+
+        def update_table() -> None:
+            state = self._thread.state
+            state.table.set_acknowledgements({name: setup.acknowledged_at_s for name, setup in changes.items()})
+            for name, setup in changes.items():
+                if setup.moved_at_s:
+                    state.table.record_move(name, setup.moved_at_s, state.get_time_s())
+
+        await self._thread.run_function(update_table)
         self._contents = contents
         self._setups |= changes
         self._unsaved_setups |= changes

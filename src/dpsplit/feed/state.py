@@ -14,12 +14,13 @@ from dpsplit.feed.count_writer import CountWriter, StoredReport
 from dpsplit.feed.database import run_transaction
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport
+from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, list_moves
 from dpsplit.protocol.identity import Role
 
 _MAX_ARCHIVE_DURATION_S = 0.1  # per maintenance pass
 _CLOCK_SETTLING_S = 60
 _SUM_INTERVAL_S = 60  # per shard
+_MAX_LISTED_RUN_COUNT = 100
 _MAX_PENDING_SHARD_BYTES = 2**22
 
 
@@ -73,15 +74,18 @@ class FeedState:
             if isinstance(reports, bytes):
                 self.counts.add_tail(edge_name, reports)
             results.append([] if isinstance(reports, bytes) else self.counts.add_reports(edge_name, reports))
+            for stored in results[-1]:
+                for device_id, moved_at_s in list_moves(stored.report):
+                    self.table.record_move(device_id, moved_at_s, self.get_time_s())
         self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)
         if count_tables.count_pending_bytes(self.connection, self._next_shard) > _MAX_PENDING_SHARD_BYTES:
             self._sum_next_shard()
         return results
 
-    def read_last_report(self, edge_name: str) -> tuple[int, int]:
-        """Return the run and the number of the edge's report that was stored last."""
-        query = "SELECT run_id, number FROM runs WHERE edge = ? ORDER BY rowid DESC LIMIT 1"
-        return self.connection.execute(query, [edge_name]).fetchone() or (0, 0)
+    def read_stored_numbers(self, edge_name: str) -> dict[int, int]:
+        """Return the last stored number of the edge's latest runs, oldest first. Other runs are read again."""
+        query = "SELECT run_id, number FROM runs WHERE edge = ? ORDER BY rowid DESC LIMIT ?"
+        return dict(reversed(self.connection.execute(query, [edge_name, _MAX_LISTED_RUN_COUNT]).fetchall()))
 
     def run_maintenance(self, now_s: float, elapsed_s: float) -> None:
         """Update the alerts, and do a bounded amount of summing, archiving and deletion."""

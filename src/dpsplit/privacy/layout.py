@@ -21,7 +21,7 @@ STATUS_COUNT = MOVED_STATUS + 1
 class ReleaseLayout:
     """A payload is its cells in ascending order, then empty slots. Status s is cell `grid.cell_count + s`.
 
-    The mechanism has one further cell, with the index `cell_count`. It stands for a missed tick, and is in no payload.
+    The mechanism has one further cell, with the index `cell_count`. It stands for a missed tick.
     """
 
     def __init__(self, log_aspects: tuple[float, ...]) -> None:

@@ -34,13 +34,12 @@ class Release:
 def create_release(clean_cells: CleanCells | None, *, cost: int, layout: ReleaseLayout) -> Release:
     """Hide `clean_cells` among fresh decoys, at the level of `cost`, which the caller has charged.
 
-    None stands for a missed tick, whose payload holds decoys only. It takes the same operations.
+    None stands for a missed tick, whose payload holds decoys and its reserved cell. It takes the same operations.
     """
     level, missed_cells = layout.get_level(cost), layout.missed_cells
     cell_indexes = sample_cells(missed_cells if clean_cells is None else clean_cells, level)
     reports_miss = len(cell_indexes) > 0 and cell_indexes.item(-1) == layout.cell_count
-    sent_indexes = cell_indexes[:-1] if reports_miss else cell_indexes
-    return Release(encode_payload(sent_indexes, level), cost, reports_miss, _CONSTRUCTION_TOKEN)
+    return Release(encode_payload(cell_indexes, level), cost, reports_miss, _CONSTRUCTION_TOKEN)
 
 
 def sample_cells(clean_cells: CleanCells, level: Level) -> NDArray[np.intp]:

@@ -13,7 +13,7 @@ from dpsplit.protocol.method import Method, RequestT, ResponseT
 MAX_INTERVAL_COUNT = 50_000
 MAX_PAGE_SIZE = 10_000
 TOKEN_PREFIX = "feed/tokens/"  # in the store; a backup omits it, so that no restore revives a token
-_MAX_REQUEST_BYTES = 2**20
+_MAX_REQUEST_BYTES = 2**21
 _MAX_RESPONSE_BYTES = 128 * 2**20
 
 CameraState = Literal["offloading", "idle", "silent", "exhausted", "closed", "revoked", "outdated", "never_seen"]
@@ -136,6 +136,8 @@ class ChangeRequest(Struct, frozen=True):
     reason: str = ""
     token: str | None = None
     expected_layouts: dict[Name, CameraLayout] = {}  # the change is refused unless these are current
+    # From GET_SETUP_REVISIONS. They keep an abandoned copy of this request from overwriting a later change.
+    expected_revisions: dict[Name, int] = {}
 
 
 class LayoutsRequest(Struct, frozen=True):
@@ -167,6 +169,7 @@ QUERY_COUNTS = _declare_method("query_counts", CountsRequest, CountsResponse)
 LIST_CAMERAS = _declare_method("list_cameras", CamerasRequest, CamerasResponse)
 LIST_INCIDENTS = _declare_method("list_incidents", IncidentsRequest, list[Incident])
 GET_LAYOUTS = _declare_method("get_layouts", LayoutsRequest, dict[str, CameraLayout])
+GET_SETUP_REVISIONS = _declare_method("get_setup_revisions", list[Name], dict[str, int])
 CHANGE_CAMERAS = _declare_method("change_cameras", ChangeRequest, list[str])  # returns the devices that changed
 ISSUE_TOKEN = Method("issue_token", Empty, OperatorToken, [Role.OPERATOR])
 SIGN_IN = _declare_method("sign_in", SignInRequest, OperatorToken)

@@ -6,10 +6,12 @@ A count is a record of (series, total, peak) for one camera and minute:
 | ----------- | --------------------------------- | ------------------------------------------- |
 | observation | observed frames                   | bit i: second i of the minute was observed  |
 | a flag      | seconds                           | bit i: the flag applied during second i     |
+| a move      | 0                                 | bit i: the state `moved` began in second i  |
 | a line      | crossings                         | 0                                           |
 | a zone      | objects, summed over those frames | the most objects in one frame               |
 """
 
+import secrets
 import zlib
 from typing import Annotated, NamedTuple
 
@@ -30,10 +32,12 @@ MAX_DEFERRED_REPORT_COUNT = 5  # by which observed time and occupancy may follow
 REPORT_RETENTION_S = 24 * 3600
 MAX_DECODED_REPORT_BYTES = 64 * 2**20
 MAX_PAGE_BYTES = 32 * 2**20
+_RUN_TAG_BIT_COUNT, _RANDOM_BIT_COUNT = 26, 36  # of a stream's identifier
 
 # The reasons for which a camera cannot count. Stored series use these indexes, so a new flag goes last.
 FLAGS = ("covered", "moved", "crowded", "low_level", "low_frame_rate", "weak_tracks", "takeover")
 OBSERVATION_SERIES = 0
+MOVE_SERIES = 63 << 2
 SERIES_COUNT = 1 << 14
 # The low two bits of a series are its kind: seconds, forward crossings, backward crossings, or occupancy.
 KIND_MASK, SECONDS_KIND, ZONE_KIND = 3, 0, 3
@@ -53,6 +57,19 @@ CROSSING_DTYPE = np.dtype(
         *(("time_ms", "<i4"), ("track_id", "<i8")),
     ]
 )
+
+
+def create_stream_id(run_tag: int) -> int:
+    """Return a random identifier whose high bits are 1, and then some bits of the device's `run_tag`."""
+    return (2**_RUN_TAG_BIT_COUNT | run_tag % 2**_RUN_TAG_BIT_COUNT) << _RANDOM_BIT_COUNT | secrets.randbits(
+        _RANDOM_BIT_COUNT
+    )
+
+
+def can_share_releases(stream_id: int, other_stream_id: int) -> bool:
+    """Return whether two streams of one incarnation may belong to one run. Those of release 0.3 have no tag."""
+    tags = stream_id >> _RANDOM_BIT_COUNT, other_stream_id >> _RANDOM_BIT_COUNT
+    return tags[0] == tags[1] or min(tags) < 2**_RUN_TAG_BIT_COUNT
 
 
 def get_flag_series(flag: str) -> int:
@@ -102,6 +119,15 @@ class CountReport(NamedTuple):
     crossings: NDArray[np.void]  # for MQTT, and for the sequences that two sessions share
 
 
+def list_moves(report: CountReport) -> list[tuple[str, float]]:
+    """Return the device and the time of each start of the state `moved`."""
+    records = report.records[report.records["series"] == MOVE_SERIES]
+    return [
+        (decode_camera(report.cameras[index])[0], 60.0 * int(report.streams["minute"][index]) + bits.bit_length() - 1)
+        for index, bits in records[["stream_index", "peak"]].tolist()
+    ]
+
+
 class _EncodedReport(NamedTuple):
     cameras: list[bytes]
     class_sets: list[Annotated[tuple[str, ...], Meta(max_length=256)]]
@@ -149,12 +175,16 @@ class NumberedReport(Struct, array_like=True, gc=False):
 
 
 class ReadReportsRequest(Struct, frozen=True):
-    """Selects the reports that follow the given one, or all if the edge has none of that run."""
+    """Selects each run's reports above its entry in `stored_numbers`, which is 0 for an absent run.
+
+    Without `stored_numbers`, it selects those that follow `run_id` and `number`, or all if the edge lacks that run.
+    """
 
     run_id: Count = 0
     number: Count = 0
     can_publish: bool = False
     target_size_bytes: Annotated[int, Meta(ge=1, le=2**22)] = 2**16
+    stored_numbers: dict[Count, Count] | None = None
 
 
 class ReadReportsResponse(Struct):
@@ -213,7 +243,12 @@ class HourPage(Struct):
 
 # Served by edges.
 READ_REPORTS = Method(
-    "read_reports", ReadReportsRequest, ReadReportsResponse, [Role.FEED], max_response_bytes=MAX_PAGE_BYTES
+    "read_reports",
+    ReadReportsRequest,
+    ReadReportsResponse,
+    [Role.FEED],
+    max_request_bytes=2**20,
+    max_response_bytes=MAX_PAGE_BYTES,
 )
 # Served by feed services.
 READ_COVERAGE = Method(

@@ -88,6 +88,7 @@ class LivenessResponse(Struct):
     layout_buckets: dict[Annotated[int, Meta(ge=0, lt=BUCKET_COUNT)], bytes] | None  # None unless they are current
     watched_device_ids: list[str]
     moved_device_ids: list[str]  # whose lines no operator has checked since their cameras were moved
+    has_all_moves: bool = True  # false while the service lacks the store's setups or this edge's reports
 
 
 class ReadFramesRequest(Struct, frozen=True):

@@ -67,6 +67,8 @@ class CameraDescription(Struct, frozen=True):
     profile: Name
     software_version: Annotated[str, Meta(pattern=r"^[A-Za-z0-9.+!_-]{1,64}\Z")]
     is_recorded: bool = False  # a file that runs faster or slower than real time, so its crossings have no time
+    # Distinguishes runs with equal incarnations, which a device has if it is enrolled again after its account was lost.
+    run_tag: Count = 0
 
 
 class OpenSessionRequest(Struct, frozen=True):

@@ -13,15 +13,16 @@ from typing import NoReturn
 
 import msgspec
 
-from dpsplit.common.errors import DpsplitError
+from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.events import Event
 from dpsplit.common.tasks import run_concurrently, run_for_each
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
+from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
+from dpsplit.edge.reporting.saved_context import SavedContext, build_context
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -57,7 +58,9 @@ class EdgeFeed:
         self._queues: dict[Endpoint, LivenessQueue] = {}
         self._layouts = LayoutTable()
         self._unsent_layout_ids: set[str] = set()
-        self._moved_ids: set[str] = set()
+        self._moved_ids: set[str] = set()  # whose last move is not acknowledged
+        self._moving_streams: dict[str, int] = {}  # by device: the stream whose latest frames have the state `moved`
+        self._has_saved_context = False
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
         self._builder = ReportBuilder(self._shape_names)
@@ -88,7 +91,7 @@ class EdgeFeed:
                 await asyncio.sleep(interval_s - (time.monotonic() - start_s + 0.005) % interval_s + 0.005)
 
         with contextlib.closing(self._outbox):
-            self._layouts.apply_buckets(await self._outbox.read_layout_buckets())
+            await self._load_saved_state()
             await run_concurrently(
                 collect_outputs(),
                 self._write_reports(),
@@ -100,6 +103,30 @@ class EdgeFeed:
         """Wait for the last counts of closed sessions to leave. An edge that has had no line or zone has none."""
         self._builder.is_flushing = True
         await asyncio.sleep(_FLUSH_DURATION_S if self._shape_names else 0)
+
+    async def _load_saved_state(self) -> None:
+        buckets, content = await self._outbox.read_saved_state()
+        self._layouts.apply_buckets(buckets)
+        with contextlib.suppress(InvalidInputError):  # the context is empty until a service has answered
+            context = decode_message(content, SavedContext)
+            self._moved_ids, self._has_saved_context = set(context.moved_device_ids), True
+            self._clock_offset_s = context.compute_feed_time(self._runtime.get_wall_time_s()) - time.monotonic()
+
+    def _encode_context(self) -> bytes:
+        if not (self._is_synchronized or self._has_saved_context):
+            return b""
+        feed_time_s = time.monotonic() + self._clock_offset_s
+        return encode_message(build_context(self._moved_ids, feed_time_s, self._runtime.get_wall_time_s()))
+
+    def _mark_move(self, summary: StreamSummary) -> None:
+        device_id = summary.device_id
+        was_moving = self._moving_streams.get(device_id) == summary.stream_id
+        if summary.frame_count and summary.view_state == "moved" and summary.layout_id and not was_moving:
+            summary.starts_move, self._moving_streams[device_id] = True, summary.stream_id
+            self._moved_ids.add(device_id)
+        elif summary.view_state != "moved" and was_moving:
+            del self._moving_streams[device_id]
+        summary.is_move_pending = device_id in self._moved_ids
 
     def _build_command(self, *, needs_snapshot: bool) -> FeedCommand:
         layouts = []
@@ -118,8 +145,7 @@ class EdgeFeed:
         if output.crossings:
             self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
         for summary in output.summaries:
-            if summary.view_state == "clear" and summary.device_id in self._moved_ids:
-                summary.view_state = "moved"
+            self._mark_move(summary)
             self._builder.add_summary(summary, output.class_names)
         for crossing in output.crossings:
             self._builder.add_crossing(crossing, output.class_names)
@@ -130,7 +156,9 @@ class EdgeFeed:
     async def _write_reports(self) -> NoReturn:
         while True:
             await asyncio.sleep((_REPORT_PHASE_S - time.monotonic() - self._clock_offset_s) % COUNT_REPORT_INTERVAL_S)
-            await self._outbox.add_report(self._builder.take_report(), self._builder.build_tail())
+            await self._outbox.add_report(
+                self._builder.take_report(), self._builder.build_tail(), self._encode_context()
+            )
             await asyncio.sleep(COUNT_REPORT_INTERVAL_S / 2)
 
     async def _serve_liveness(self, endpoint: Endpoint) -> None:
@@ -175,7 +203,7 @@ class EdgeFeed:
         if not min_offset_s - _MIN_CLOCK_CORRECTION_S < self._clock_offset_s < max_offset_s + _MIN_CLOCK_CORRECTION_S:
             self._clock_offset_s = min_offset_s
         self._is_synchronized, self._source = True, None if response.layout_buckets is None else endpoint
-        self._moved_ids = set(response.moved_device_ids)
+        self._moved_ids = set(response.moved_device_ids) | (set() if response.has_all_moves else self._moved_ids)
         if response.layout_buckets:
             self._unsent_layout_ids |= self._layouts.apply_buckets(response.layout_buckets)
             self._outbox.add_layout_buckets(response.layout_buckets)

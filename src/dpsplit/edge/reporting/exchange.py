@@ -92,6 +92,10 @@ class StreamSummary(StreamItem):
     occupancies: list[Occupancy]
     view_state: ViewState
     is_takeover: bool = False  # the stream continues another session's, and its tracks are still new
+    follows_gap: bool = False  # the tracks are new because the video had a gap
+    # The control process sets these two.
+    starts_move: bool = False  # the device's previous frames had another state than `moved`
+    is_move_pending: bool = False  # no operator has acknowledged the device's last move
 
 
 class FeedOutput(Struct):

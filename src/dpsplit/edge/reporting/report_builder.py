@@ -1,7 +1,7 @@
 """Sums the workers' crossings and summaries into reports. No I/O.
 
-Crossings enter the next report. Observed time and occupancy, which every camera has all the time, wait for several
-reports. The deferred seconds form the tail, which stands in for them if the edge dies.
+Crossings enter the next report, and so does everything of a camera with zones. The observed time of other cameras
+waits for several reports. These deferred seconds form the tail, which stands in for them if the edge dies.
 """
 
 import functools
@@ -15,6 +15,7 @@ from dpsplit.protocol.count_messages import (
     FLAGS,
     KIND_MASK,
     MAX_DEFERRED_REPORT_COUNT,
+    MOVE_SERIES,
     OBSERVATION_SERIES,
     SECONDS_KIND,
     CountReport,
@@ -39,6 +40,7 @@ class ReportBuilder:
         self._shape_names = shape_names
         self._crossings: dict[_StreamKey, list[_Event]] = {}
         self._deferred_records: dict[_StreamKey, _Records] = {}
+        self._due_keys: set[_StreamKey] = set()  # whose records enter the next report, since no tail replaces them
         self._call_count = 0
         self.is_flushing = False  # if set, nothing is deferred to a later report
 
@@ -51,12 +53,20 @@ class ReportBuilder:
             self._crossings.setdefault(key, []).append(event)
 
     def add_summary(self, summary: StreamSummary, class_names: Mapping[int, tuple[str, ...]]) -> None:
-        """A covered camera's time is missing. In the other flagged states it counts, and its time is marked."""
+        """A covered or moved camera's time is missing. In the other states it counts, and its time is flagged."""
         if not (summary.frame_count or summary.observed_seconds) or not (key := self._get_key(summary, class_names)):
             return
         records = self._deferred_records.setdefault(key, {})
+        if summary.starts_move or self._shape_names[summary.layout_id].zones:
+            self._due_keys.add(key)
         if summary.view_state in FLAGS:
             _add_flag(records, summary.view_state, summary.observed_seconds or _mark_seconds(summary))
+        if summary.starts_move:
+            records[MOVE_SERIES] = 0, 1 << _mark_seconds(summary).bit_length() - 1
+        if summary.is_move_pending and summary.observed_seconds:
+            _add_flag(records, "moved", summary.observed_seconds)
+        if summary.follows_gap and summary.frame_count:
+            _add_flag(records, "low_frame_rate", summary.observed_seconds or _mark_seconds(summary))
         if summary.is_takeover and summary.observed_seconds:
             _add_flag(records, "takeover", summary.observed_seconds)
         if summary.observed_seconds and summary.view_state != "covered":
@@ -72,6 +82,9 @@ class ReportBuilder:
         crossings, self._crossings, records = self._crossings, {}, dict[_StreamKey, _Records]()
         if self.is_flushing or self._call_count % MAX_DEFERRED_REPORT_COUNT == 0:
             records, self._deferred_records = self._deferred_records, {}
+        else:
+            records = {key: self._deferred_records.pop(key) for key in self._due_keys}
+        self._due_keys.clear()
         for key, events in crossings.items():
             items = records.setdefault(key, {})
             for series, *_ in events:

@@ -1,6 +1,7 @@
 """An edge's file of its last 24 hours of reports, and of the layouts with which it counts after a restart."""
 
 import contextlib
+import itertools
 import secrets
 import sqlite3
 import time
@@ -30,6 +31,8 @@ _SCHEMA = f"""
     INSERT INTO state VALUES (0, x'');
     COMMIT;
 """
+# A file of the same format version may lack this table.
+_CONTEXT_SCHEMA = "CREATE TABLE IF NOT EXISTS context (row_index INTEGER PRIMARY KEY, content BLOB NOT NULL)"
 
 
 class ReportLog:
@@ -49,7 +52,13 @@ class ReportLog:
             (uptime_s,) = connection.execute(query).fetchone() or (0,)
             self._published_position, tail = connection.execute("SELECT * FROM state").fetchone()
             self.layout_buckets: dict[int, bytes] = dict(connection.execute("SELECT * FROM layout_buckets"))
+            query = "SELECT run_id, max(number) FROM reports GROUP BY run_id ORDER BY min(position)"
+            self._last_numbers: dict[int, int] = dict(connection.execute(query))  # by run, oldest first
+            self.context = b""
+            if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'context'").fetchone():
+                (self.context,) = connection.execute("SELECT content FROM context").fetchone()
             stack.pop_all()
+        self._stored_numbers: dict[int, int] = {}  # by run: the last report that any service has stored
         self._uptime_offset_s = uptime_s - get_monotonic_time_s()
         self._tail = b""
         if tail:  # of the previous process; it has no totals, so it is harmless in a run of its own
@@ -57,9 +66,9 @@ class ReportLog:
                 self.write_changes([NumberedReport(secrets.randbits(52), 1, tail)], b"", {})
 
     def write_changes(
-        self, reports: Sequence[NumberedReport], tail: bytes, layout_buckets: Mapping[int, bytes]
+        self, reports: Sequence[NumberedReport], tail: bytes, layout_buckets: Mapping[int, bytes], context: bytes = b""
     ) -> None:
-        """Append durably, and delete expired reports. On a full disk, the oldest make room for the next call."""
+        """Append durably, and delete expired reports. On a full disk, the oldest that a service has make room."""
         uptime_s = self._get_monotonic_time_s() + self._uptime_offset_s
         with sqlite_files.translate_errors(self._path):
             try:
@@ -70,35 +79,56 @@ class ReportLog:
                     self._connection.executemany("INSERT INTO reports VALUES (NULL, ?, ?, ?, ?)", rows)
                     self._connection.executemany("REPLACE INTO layout_buckets VALUES (?, ?)", layout_buckets.items())
                     self._connection.execute("UPDATE state SET tail = ?", [tail])
+                    if context not in (b"", self.context):
+                        self._connection.execute(_CONTEXT_SCHEMA)
+                        self._connection.execute("REPLACE INTO context VALUES (0, ?)", [context])
             except sqlite3.OperationalError as error:
                 if error.sqlite_errorcode == sqlite3.SQLITE_FULL:
-                    self._delete_oldest_reports(uptime_s)
+                    self._delete_stored_reports()
                 raise
-        self._tail = tail
+        self._tail, self.context = tail, context or self.context
+        self._last_numbers |= {report.run_id: report.number for report in reports}
 
     def read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         """The first service that reads a report, and can publish, gets the right to publish its crossings."""
-        execute, reports, size_bytes = self._connection.execute, [], 0
+        execute, reports, size_bytes, remaining_count = self._connection.execute, [], 0, 0
+        stored_numbers = self._get_stored_numbers(request)
+        query = "SELECT position, number, content FROM reports WHERE run_id = ? AND number > ? ORDER BY number"
         with sqlite_files.translate_errors(self._path):
-            query = "SELECT position FROM reports WHERE run_id = ? AND number <= ? ORDER BY number DESC LIMIT 1"
-            (position,) = execute(query, [request.run_id, request.number]).fetchone() or (0,)
-            query = "SELECT position, run_id, number, content FROM reports WHERE position > ? ORDER BY position"
-            with contextlib.closing(execute(query, [position])) as rows:
-                while size_bytes < request.target_size_bytes and (row := rows.fetchone()):
-                    position, run_id, number, content = row
-                    should_publish = request.can_publish and position > self._published_position
-                    reports.append(NumberedReport(run_id, number, content, should_publish))
-                    size_bytes += len(content)
+            for run_id, last_number in self._last_numbers.items():
+                number = stored_numbers.get(run_id, 0)
+                self._stored_numbers[run_id] = max(number, self._stored_numbers.get(run_id, 0))
+                if number >= last_number:
+                    continue
+                with contextlib.closing(execute(query, [run_id, number])) as rows:
+                    for row in rows:
+                        if size_bytes >= request.target_size_bytes:
+                            remaining_count += last_number - row[1] + 1
+                            break
+                        position, number, content = row
+                        should_publish = request.can_publish and position > self._published_position
+                        reports.append(NumberedReport(run_id, number, content, should_publish))
+                        size_bytes += len(content)
             if reports and reports[-1].should_publish:
                 self._published_position = position
                 with contextlib.suppress(sqlite3.OperationalError):  # a full disk must not keep counts from leaving
                     execute("UPDATE state SET published_position = ?", [position])
-            (last_position,) = execute("SELECT max(position) FROM reports").fetchone()
-        remaining_count = last_position - position if reports else 0
         return ReadReportsResponse(reports, remaining_count, b"" if remaining_count or not reports else self._tail)
 
     def close(self) -> None:
         self._connection.close()
+
+    def _get_stored_numbers(self, request: ReadReportsRequest) -> Mapping[int, int]:
+        if request.stored_numbers is not None or request.run_id not in self._last_numbers:
+            return request.stored_numbers or {}
+        earlier_runs = itertools.takewhile(lambda item: item[0] != request.run_id, self._last_numbers.items())
+        return dict(earlier_runs) | {request.run_id: request.number}
+
+    def _delete_stored_reports(self) -> None:
+        query = "SELECT position, run_id, number FROM reports ORDER BY position LIMIT ?"
+        rows = self._connection.execute(query, [_DELETION_STEP_ROW_COUNT]).fetchall()
+        if stored_rows := list(itertools.takewhile(lambda row: row[2] <= self._stored_numbers.get(row[1], 0), rows)):
+            self._connection.execute("DELETE FROM reports WHERE position <= ?", [stored_rows[-1][0]])
 
     def _delete_oldest_reports(self, max_uptime_s: float) -> None:
         self._connection.execute(

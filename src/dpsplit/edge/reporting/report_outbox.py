@@ -6,8 +6,9 @@ import functools
 import itertools
 import logging
 import secrets
+import time
 from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent import futures
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,6 +27,10 @@ from dpsplit.protocol.count_messages import (
 # An older report leaves a gap in the numbers, by which a service marks its time as missing.
 _MAX_UNWRITTEN_REPORT_COUNT = 900
 _MAX_MEMORY_RESPONSE_REPORT_COUNT = 10
+_RECENT_REPORT_COUNT = 10  # written reports that stay in memory, for a service that is behind when the disk fails
+_DISK_TIMEOUT_S = 1.5  # below the timeout of a service's poll
+_MIN_HANG_DURATION_S = 5
+_OPEN_TIMEOUT_S = 10
 
 ResultT = TypeVar("ResultT")
 
@@ -35,71 +40,114 @@ _logger = logging.getLogger(__name__)
 class ReportOutbox:
     def __init__(self, directory: Path) -> None:
         self.run_id = secrets.randbits(52)
-        self.problem: str | None = None
-        self._directory, self._thread = directory, ThreadPoolExecutor(1)
+        self._directory, self._thread = directory, futures.ThreadPoolExecutor(1)
         self._log: ReportLog | None = None
-        self._numbers = itertools.count(1)
-        self._unwritten_reports: collections.deque[NumberedReport] = collections.deque(
-            maxlen=_MAX_UNWRITTEN_REPORT_COUNT
-        )
+        self._error: str | None = None
+        self._operation_start_s: float | None = None  # of the running call of the log
+        self._write_task: asyncio.Task[None] | None = None
+        self._report_run_id, self._numbers = self.run_id, itertools.count(1)
+        self._recent_reports = collections.deque[NumberedReport](maxlen=_RECENT_REPORT_COUNT)
+        self._unwritten_reports = collections.deque[NumberedReport](maxlen=_MAX_UNWRITTEN_REPORT_COUNT)
         self._unwritten_buckets: dict[int, bytes] = {}
-        self._published_number = 0
+        self._written_numbers: dict[int, int] = {}  # by run of this process
+        self._published_numbers: dict[int, int] = {}  # by run
         self._is_closed = False
 
-    async def read_layout_buckets(self) -> dict[int, bytes]:
-        return await self._use_log(lambda log: log.layout_buckets) or {}
+    @property
+    def problem(self) -> str | None:
+        cause = f"the disk has not answered for over {_MIN_HANG_DURATION_S} s" if self._is_hung() else self._error
+        return cause and f"counts cannot be kept: {cause}"
+
+    async def read_saved_state(self) -> tuple[dict[int, bytes], bytes]:
+        """Return the layout buckets and the context that the previous process wrote."""
+        return await self._use_log(lambda log: (log.layout_buckets, log.context), _OPEN_TIMEOUT_S) or ({}, b"")
 
     def add_layout_buckets(self, buckets: Mapping[int, bytes]) -> None:
         self._unwritten_buckets |= buckets
 
-    async def add_report(self, report: CountReport, tail: CountReport) -> None:
+    async def add_report(self, report: CountReport, tail: CountReport, context: bytes = b"") -> None:
+        """A write that exceeds `_DISK_TIMEOUT_S` continues in the background, and no other starts meanwhile."""
         if report.cameras or tail.cameras:
-            self._unwritten_reports.append(NumberedReport(self.run_id, next(self._numbers), compress_report(report)))
-        reports, buckets = list(self._unwritten_reports), dict(self._unwritten_buckets)
-
-        def write_changes(log: ReportLog) -> bool:
-            log.write_changes(reports, compress_report(tail) if tail.cameras else b"", buckets)
-            return True
-
-        if await self._use_log(write_changes):
-            self.problem, self._unwritten_buckets = None, dict(self._unwritten_buckets.items() - buckets.items())
-            self._unwritten_reports.clear()
+            content = compress_report(report)
+            self._unwritten_reports.append(NumberedReport(self._report_run_id, next(self._numbers), content))
+        if self._write_task is None:
+            self._write_task = asyncio.create_task(self._write_changes(tail, context))
+            await asyncio.wait([self._write_task], timeout=_DISK_TIMEOUT_S)
+        if (task := self._write_task).done():
+            self._write_task = None
+            task.result()
 
     async def read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
-        number = request.number if request.run_id == self.run_id else 0
-        unwritten = [report for report in self._unwritten_reports if report.number > number] if self.problem else []
+        if self._is_closed:
+            raise UnavailableError("the edge is stopping")
         response = None
-        if not (self.problem and self._unwritten_reports and number >= self._unwritten_reports[0].number):
-            response = await self._use_log(functools.partial(ReportLog.read_reports, request=request))
-        if not (response and response.reports):
-            reports = unwritten[:_MAX_MEMORY_RESPONSE_REPORT_COUNT]
-            reports = [structs.replace(report, should_publish=request.can_publish) for report in reports]
-            response = ReadReportsResponse(reports, len(unwritten) - len(reports))
+        if not self._is_hung():
+            response = await self._use_log(functools.partial(ReportLog.read_reports, request=request), _DISK_TIMEOUT_S)
+        if response is None or (self.problem and not response.reports):
+            response = self._read_memory(request)
         for report in response.reports:
-            if report.should_publish and report.run_id == self.run_id:
-                report.should_publish = report.number > self._published_number
-                self._published_number = max(self._published_number, report.number)
+            if report.should_publish:
+                published_number = self._published_numbers.get(report.run_id, 0)
+                report.should_publish = report.number > published_number
+                self._published_numbers[report.run_id] = max(published_number, report.number)
         return response
 
     def close(self) -> None:
         self._is_closed = True
-        self._thread.shutdown()
-        if self._log:
-            self._log.close()
+        futures.wait([self._thread.submit(lambda: self._log.close() if self._log else None)], _MIN_HANG_DURATION_S)
+        self._thread.shutdown(wait=False)
 
-    async def _use_log(self, operation: Callable[[ReportLog], ResultT]) -> ResultT | None:
-        """Return None if the disk fails, which must stop neither detection nor counting."""
+    def _is_hung(self) -> bool:
+        start_s = self._operation_start_s
+        return start_s is not None and time.monotonic() - start_s > _MIN_HANG_DURATION_S
 
-        def run_operation() -> ResultT:
-            self._log = self._log or ReportLog(self._directory)
-            return operation(self._log)
+    def _read_memory(self, request: ReadReportsRequest) -> ReadReportsResponse:
+        """A service never returns to a lower number, so a run waits while its next report is only on the disk."""
+        numbers, unread = {request.run_id: request.number} | (request.stored_numbers or {}), []
+        for report in (*self._recent_reports, *self._unwritten_reports):
+            number = numbers.get(report.run_id, 0)
+            if report.number == number + 1 or report.number > number >= self._written_numbers.get(report.run_id, 0):
+                numbers[report.run_id] = report.number
+                unread.append(report)
+            elif report.number > number and report.run_id == self._report_run_id and self.problem:
+                # Later reports need not wait. The gap before number 2 marks the time that they deferred as missing.
+                self._report_run_id, self._numbers = secrets.randbits(52), itertools.count(2)
+        reports = unread[:_MAX_MEMORY_RESPONSE_REPORT_COUNT]
+        reports = [structs.replace(report, should_publish=request.can_publish) for report in reports]
+        return ReadReportsResponse(reports, len(unread) - len(reports))
 
-        if self._is_closed:
-            raise UnavailableError("the edge is stopping")
+    async def _write_changes(self, tail: CountReport, context: bytes) -> None:
+        reports, buckets = list(self._unwritten_reports), dict(self._unwritten_buckets)
+
+        def write_changes(log: ReportLog) -> bool:
+            log.write_changes(reports, compress_report(tail) if tail.cameras else b"", buckets, context)
+            return True
+
+        if not self._is_closed and await self._use_log(write_changes, None):
+            self._error, self._unwritten_buckets = None, dict(self._unwritten_buckets.items() - buckets.items())
+            for report in reports:
+                self._written_numbers[report.run_id] = report.number
+                if self._unwritten_reports[0] is report:
+                    self._recent_reports.append(self._unwritten_reports.popleft())
+
+    async def _use_log(self, operation: Callable[[ReportLog], ResultT], timeout_s: float | None) -> ResultT | None:
+        """Return None if the disk fails or exceeds `timeout_s`, which must stop neither detection nor counting."""
+
+        def run_operation() -> ResultT | None:
+            self._operation_start_s = time.monotonic()
+            try:
+                self._log = self._log or ReportLog(self._directory)
+                return operation(self._log)
+            except (DpsplitError, OSError) as error:
+                if self._error is None:
+                    _logger.error("this edge cannot keep its counts, so only the feed services do: %s", error)
+                self._error = str(error)
+                return None
+            finally:
+                self._operation_start_s = None
+
         try:
-            return await asyncio.wrap_future(self._thread.submit(run_operation))
-        except (DpsplitError, OSError) as error:
-            if self.problem is None:
-                _logger.error("this edge cannot keep its counts, so only the feed services do: %s", error)
-            self.problem = f"counts cannot be kept: {error}"
+            async with asyncio.timeout(timeout_s):
+                return await asyncio.wrap_future(self._thread.submit(run_operation))
+        except TimeoutError:
             return None

@@ -1,8 +1,7 @@
 """The feed's record of a worker's sessions, and the totals from which it builds their summaries."""
 
 import functools
-import secrets
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, cast
 
 import numpy as np
@@ -15,7 +14,7 @@ from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
 from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness, ViewState
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.tracking.records import MAX_TRACK_COUNT, TrackedFrames
-from dpsplit.tracking.scene_states import COVERED, SCENE_STATES
+from dpsplit.tracking.scene_states import COVERED, MOVED, SCENE_STATES
 
 _SUMMARY_INTERVAL_S = 1  # divides a minute
 _TAKEOVER_DURATION_S = 5  # of observed frames; new tracks lose up to 4.7 s of crossings (docs/accuracy.md)
@@ -48,11 +47,12 @@ class Stream:
     device_id: str
     incarnation: int
     camera: CameraDescription
-    stream_id: int = field(default_factory=lambda: secrets.randbits(52))
+    stream_id: int
     epoch: int = 0
     layout_id: int = 0
     observed_frame_count: int = 0
     reported_state: tuple[object, ...] = ()  # of the latest liveness
+    last_gap_time_s: float = -np.inf  # of the latest frame in a gap of the video
     unreported_frame_count: int = 0
     unreported_duration_s: float = 0.0
 
@@ -133,7 +133,7 @@ def _add_frames(
                 for axis in range(4):
                     latest.box[axis] = track.box[axis]
                 total.track_count += 1
-        if is_observed[index] and frame.state != COVERED:
+        if is_observed[index] and frame.state not in (COVERED, MOVED):
             _mark_seconds(total, time_s, int(time_s // 60))
             total.observed_seconds |= 1 << int(time_s % 60)
             total.observed_frame_count += 1
@@ -210,6 +210,10 @@ class StreamTable:
             self.summarize_streams(np.unique(session_ids[has_changed]))
         _add_frames(self.totals, self.latest_tracks, tracked, is_owned, is_observed, self.time_s)
 
+    def mark_gaps(self, session_ids: NDArray[np.integer]) -> None:
+        for session_id in self.streams.keys() & set(session_ids.tolist()):
+            self.streams[session_id].last_gap_time_s = self.time_s
+
     def reserve_classes(self, class_count: int) -> None:
         if class_count > self._occupancies.shape[3]:
             session_ids = self.get_session_ids()
@@ -246,6 +250,7 @@ class StreamTable:
                 occupancies=occupancy,
                 view_state=cast(ViewState, SCENE_STATES[state]),
                 is_takeover=stream.epoch > 1 and stream.observed_frame_count < _TAKEOVER_DURATION_S * stream.camera.fps,
+                follows_gap=abs(time_s - stream.last_gap_time_s) < _TAKEOVER_DURATION_S + _SUMMARY_INTERVAL_S,
             )
             if not stream.camera.is_recorded:  # a recording does not say when it was made
                 self.summaries.append(summary)

@@ -10,12 +10,14 @@ from numpy.typing import NDArray
 
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.edge.reporting.exchange import Crossing, FeedCommand, FeedOutput, LatestFrame, LayoutUpdate, Releases
+from dpsplit.edge.reporting.frame_gaps import FrameGaps
 from dpsplit.edge.reporting.recent_replies import RecentReplies
 from dpsplit.edge.reporting.stream_table import Stream, StreamTable
 from dpsplit.edge.reporting.watched_cameras import WatchedCameras
 from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.count_messages import create_stream_id
 from dpsplit.protocol.datagrams import TIMESTAMP_MODULUS
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.tracking.counting import TrackCounter
@@ -39,7 +41,7 @@ class WorkerFeed:
         self._command = FeedCommand(time.time() - get_monotonic_time_s())
         self._head, self._counter = Head(session_count), TrackCounter(session_count)
         self._streams: dict[int, Stream] = {}  # of every session; the table has those that have an epoch
-        self._table = StreamTable(session_count)
+        self._table, self._gaps = StreamTable(session_count), FrameGaps(session_count)
         self._watched = WatchedCameras(self._streams, session_count)
         self._layout_updates: dict[int, LayoutUpdate] = {}  # by session
         self._class_names: dict[int, tuple[str, ...]] = {}  # by version
@@ -54,7 +56,8 @@ class WorkerFeed:
         self._advance_time()
 
     def open_session(self, session_id: int, device_id: str, incarnation: int, camera: CameraDescription) -> None:
-        self._streams[session_id] = Stream(device_id, incarnation, camera)
+        self._streams[session_id] = Stream(device_id, incarnation, camera, create_stream_id(camera.run_tag))
+        self._gaps.reset_session(session_id)
         self._track_class_sets[session_id] = 0
         self.replies.clear_session(session_id)
         self._first_sequences[session_id] = self._first_counted_sequences[session_id] = _NO_SEQUENCE
@@ -87,8 +90,9 @@ class WorkerFeed:
             session_ids, releases.sequences, releases.timestamps_ms, releases.costs, releases.payloads, spec=spec
         )
         self.replies.add_replies(session_ids, releases.sequences, replies, sizes)
-        self._has_new_reply[session_ids] = self._has_waiting_frames[session_ids] = True
+        self._has_new_reply[session_ids], self._has_waiting_frames[session_ids] = releases.is_counted, True
         self._table.add_releases(releases)
+        self._gaps.add_releases(releases, spec.layout)
         self._watched.add_releases(releases, spec, replies, sizes)
         self._add_frames(tracked, is_current=True)
         return replies, sizes
@@ -153,6 +157,7 @@ class WorkerFeed:
             self._table.summarize_streams(new_ids[self._first_sequences[new_ids] != _NO_SEQUENCE])
             self._table.reserve_classes(len(class_names))
             self._track_class_sets[new_ids] = class_set
+            self._table.totals["track_count"][new_ids] = 0  # the latest tracks have indexes of the previous classes
             for session_id, sequence in zip(new_ids.tolist(), sequences[is_new][indexes].tolist(), strict=True):
                 stream, first_track_id = self._streams[session_id], sequence % 2**48
                 self._head.reset_session(
@@ -180,6 +185,9 @@ class WorkerFeed:
         is_counted = frames["sequence"] >= self._first_counted_sequences[frames["session_id"]]
         is_owned = frames["sequence"] >= self._first_sequences[frames["session_id"]]
         self._watched.add_tracks(tracked)
+        if (is_in_gap := self._gaps.find_gaps(frames)).any():
+            is_counted &= ~is_in_gap
+            self._table.mark_gaps(frames["session_id"][is_in_gap])
         self._table.add_frames(tracked, is_owned, is_counted & is_current)
         crossings, occupants = self._counter.count_frames(tracked, is_counted)
         if is_current:

@@ -66,7 +66,7 @@ def _check_payload(sample: ReleaseSampled, subject: Subject, totals: Summary) ->
     padding = np.full(len(slots) - len(cells), np.iinfo(level.index_dtype).max)
     is_sorted = np.array_equal(slots, np.concatenate([np.unique(cells), padding]))
     subject.check_item("P2", is_sorted, "the payload is not a sorted set of cells, followed by empty slots")
-    clean_cells = np.zeros(0, np.int32) if sample.clean_cells is None else sample.clean_cells
+    clean_cells = layout.missed_cells if sample.clean_cells is None else sample.clean_cells
     kept_cells = np.unique(clean_cells[: level.max_cell_count])
     kept_cells = kept_cells[kept_cells >= 0]
     clipped_cells, decoys = np.setdiff1d(clean_cells[clean_cells >= 0], kept_cells), np.setdiff1d(cells, kept_cells)

@@ -1,0 +1,36 @@
+"""What an edge has learnt from the feed services, and needs if it restarts while none answers."""
+
+import contextlib
+import functools
+import time
+from pathlib import Path
+
+from msgspec import Struct
+
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+class SavedContext(Struct):
+    moved_device_ids: list[str]
+    boot_id: str
+    boot_offset_s: float  # the feed's time minus CLOCK_BOOTTIME
+    wall_offset_s: float  # the feed's time minus this machine's wall time
+
+    def compute_feed_time(self, wall_time_s: float) -> float:
+        """Until the machine reboots, a step of its wall clock has no effect."""
+        if self.boot_id and self.boot_id == _read_boot_id():
+            return time.clock_gettime(time.CLOCK_BOOTTIME) + self.boot_offset_s
+        return wall_time_s + self.wall_offset_s
+
+
+def build_context(moved_device_ids: set[str], feed_time_s: float, wall_time_s: float) -> SavedContext:
+    """The offsets are rounded, so that an unchanged context needs no write."""
+    boot_offset_s = round(feed_time_s - time.clock_gettime(time.CLOCK_BOOTTIME), 1)
+    return SavedContext(sorted(moved_device_ids), _read_boot_id(), boot_offset_s, round(feed_time_s - wall_time_s, 1))
+
+
+@functools.cache
+def _read_boot_id() -> str:
+    with contextlib.suppress(OSError):
+        return _BOOT_ID_PATH.read_text()
+    return ""

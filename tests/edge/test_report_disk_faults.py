@@ -1,0 +1,73 @@
+"""An edge's reports while its disk is full, unreadable or hung."""
+
+import contextlib
+import threading
+
+import pytest
+
+from dpsplit.common.errors import UnavailableError
+from dpsplit.edge.reporting.report_builder import ReportBuilder
+from dpsplit.edge.reporting.report_log import ReportLog
+from dpsplit.edge.reporting.report_outbox import ReportOutbox
+from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, ShapeNames
+from tests.support.deployment import wait_until
+from tests.support.reports import build_crossing
+
+
+async def add_reports(outbox, report_count):
+    builder = ReportBuilder({1: ShapeNames(("gate",), ())})
+    for _ in range(report_count):
+        builder.add_crossing(build_crossing(1), {1: ("pedestrian",)})
+        await outbox.add_report(builder.take_report(), builder.build_tail())
+
+
+@pytest.fixture
+def outbox(tmp_path):
+    with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
+        yield outbox
+
+
+async def test_a_hung_disk_is_a_problem_and_reports_leave_from_memory(outbox, monkeypatch):
+    await add_reports(outbox, 2)
+    is_released, write_changes = threading.Event(), ReportLog.write_changes
+    monkeypatch.setattr(ReportLog, "write_changes", lambda *values: (is_released.wait(60), write_changes(*values)))
+    try:
+        await add_reports(outbox, 2)
+        await wait_until(lambda: outbox.problem)
+        response = await outbox.read_reports(ReadReportsRequest(outbox.run_id, 1))
+        assert [report.number for report in response.reports] == [2, 3, 4]
+    finally:
+        is_released.set()
+    await wait_until(lambda: not outbox.problem)
+
+
+async def test_reports_in_memory_skip_no_unread_report_of_an_unreadable_disk(outbox, monkeypatch):
+    def raise_error(*arguments, **options):
+        raise OSError("input/output error")
+
+    async def read_reports():
+        reports = (await outbox.read_reports(ReadReportsRequest(stored_numbers=numbers))).reports
+        numbers.update({report.run_id: report.number for report in reports})
+        return len(reports)
+
+    numbers = {}
+    await add_reports(outbox, 15)
+    with monkeypatch.context() as patch:
+        for name in ("write_changes", "read_reports"):
+            patch.setattr(ReportLog, name, raise_error)
+        assert await read_reports() == 0
+        await add_reports(outbox, 2)
+        assert await read_reports() == 2
+    await add_reports(outbox, 1)
+    assert await read_reports() == 16
+
+
+def test_a_full_disk_deletes_no_unread_report(tmp_path):
+    log, stored_numbers = ReportLog(tmp_path), []
+    log._connection.execute("PRAGMA max_page_count = 50")
+    for number in range(1, 150):
+        with contextlib.suppress(UnavailableError):
+            log.write_changes([NumberedReport(1, number, bytes(2000))], b"", {})
+            stored_numbers.append(number)
+    reports = log.read_reports(ReadReportsRequest(target_size_bytes=2**22)).reports
+    assert len(stored_numbers) < 149 and [report.number for report in reports] == stored_numbers

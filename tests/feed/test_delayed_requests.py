@@ -1,0 +1,87 @@
+"""Requests, reports and disk calls that arrive or end late."""
+
+import asyncio
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+
+from dpsplit.common.errors import ConflictError, UnavailableError
+from dpsplit.feed import server, state_thread
+from dpsplit.feed.cameras import CameraTable
+from dpsplit.monitoring.cameras import apply_layouts
+from dpsplit.protocol import control_room_messages as messages
+from dpsplit.protocol.camera_layout import CameraLayout
+from tests.support.control_room import poll_until
+from tests.support.feed import LAYOUT, WALK, ScriptedWorker
+
+
+@pytest.mark.parametrize("is_delivered", [True, False])
+async def test_a_late_copy_of_a_change_overwrites_no_later_change(room, monkeypatch, is_delivered):
+    calls, call_method = [], room.operator.client.call_method
+
+    async def record_call(endpoint, method, request, **options):
+        if method is messages.CHANGE_CAMERAS:
+            calls.append((endpoint, method, request))
+            if not is_delivered:
+                return []
+        return await call_method(endpoint, method, request, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(room.operator.client, "call_method", record_call)
+        await apply_layouts(room.operator, {"camera": CameraLayout(LAYOUT.lines)})
+    await apply_layouts(room.operator, {"camera": LAYOUT})
+    with contextlib.suppress(ConflictError):
+        await call_method(*calls[0], timeout_s=30)
+    assert await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest()) == {"camera": LAYOUT}
+
+
+async def test_unread_reports_arrive_after_later_ones_that_an_edge_served_from_memory(room):
+    async with room.run_scripted_edge() as worker:
+        worker.add_frames(2 * WALK)
+        await poll_until(room.count_crossings, lambda count: count == 2)
+    await room.kill_server()
+    (room.directory / "data" / "feed").rename(room.directory / "lost")
+    path = room.directory / "data" / "edge" / "edge-0"
+    hidden_path = path.rename(room.directory / "hidden")
+    (path / "reports.sqlite").mkdir(parents=True)
+    await room.start_server()
+    async with room.run_scripted_edge(worker=ScriptedWorker(sequence=5000)) as worker:
+        worker.add_frames(WALK)
+        await poll_until(room.count_crossings, lambda count: count == 1)
+        path.rename(room.directory / "unusable")
+        hidden_path.rename(path)
+        await poll_until(room.count_crossings, lambda count: count == 3, 40)
+
+
+async def test_an_edge_with_a_wrong_clock_keeps_the_feed_s_time_across_a_restart_in_an_outage(room):
+    async with room.run_scripted_edge() as worker:
+        worker.add_frames(WALK)
+        await poll_until(room.count_crossings)
+    await room.kill_server()
+    start_minute, worker = int(time.time() // 60) - 5, ScriptedWorker(sequence=5000)
+    async with room.run_scripted_edge(worker=worker, get_wall_time_s=lambda: time.time() - 3600):
+        worker.add_frames(WALK)
+        await room.start_server()
+        await poll_until(room.count_crossings, lambda count: count == 2)
+    response = await room.call_method(messages.QUERY_COUNTS, messages.CountsRequest([0, start_minute], "camera"))
+    assert {series.values[0] for series in response.series} == {None}
+
+
+async def test_a_service_whose_disk_hangs_is_unhealthy(monkeypatch):
+    monkeypatch.setattr(state_thread, "_MIN_HANG_DURATION_S", 0, raising=False)
+    has_started, is_released = threading.Event(), threading.Event()
+    with ThreadPoolExecutor(1) as executor:
+        thread = state_thread.StateThread(SimpleNamespace(table=CameraTable({}, 0)), executor)
+        runtime = SimpleNamespace(name="feed", configuration=SimpleNamespace(feed=None))
+        task = asyncio.create_task(thread.run_function(lambda: (has_started.set(), is_released.wait())))
+        await asyncio.to_thread(has_started.wait)
+        try:
+            with pytest.raises(UnavailableError, match="has not answered"):
+                await server._FeedService(runtime, thread, None, None)._check_health()
+        finally:
+            is_released.set()
+            await task
