@@ -1,6 +1,9 @@
 """Records that release 0.2 wrote stop no upgrade, and none of them is lost."""
 
+import tomllib
+
 import pytest
+import tomli_w
 
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
@@ -8,12 +11,15 @@ from dpsplit.device.models import load_first_model
 from dpsplit.feed import camera_setups
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import MAX_VALUE_BYTES, Transaction
 from dpsplit.store.server import run_store
 from dpsplit.transport.runtime import Runtime
 from tests.support.command import run_command_async
+from tests.support.control_room import ControlRoom, poll_until
 from tests.support.deployment import run_role
 from tests.support.releases import SECOND_RELEASE_COMMIT, extract_release
 from tests.support.store import open_store, serve_store
@@ -62,3 +68,20 @@ def test_camera_runs_the_packaged_model_in_place_of_an_earlier_format(deployment
     deployment.configuration = deployment.configuration.model_copy(update={"model": settings})
     held, _ = load_first_model(deployment.build_runtime(Role.DEVICE, "camera"), load_graphs().check_model)
     assert held.model == load_packaged_model()
+
+
+async def test_second_upgrade_keeps_the_approval_key_of_the_first(tmp_path):
+    initialize_deployment(tmp_path, build_deployment_table(is_detection_only=True))
+    expected = tomllib.loads((path := tmp_path / "dpsplit.toml").read_text())
+    path.write_text(tomli_w.dumps({name: table for name, table in expected.items() if name != "approval"}))
+    await run_command_async(tmp_path, "models", "create-key")
+    assert tomllib.loads(path.read_text()) == expected
+
+
+async def test_feed_service_that_cannot_read_the_lines_is_unhealthy(tmp_path):
+    room = ControlRoom(tmp_path)
+    async with room.run_servers(), connect_store(room.build_runtime(Role.OPERATOR)) as store:
+        await store.commit_transaction(Transaction({}, {"feed/cameras/bus": b"", "feed/changes/0": b"changed"}))
+        await poll_until(
+            lambda: room.call_method(GET_HEALTH, Empty()), lambda health: "feed/cameras/bus" in str(health.problem)
+        )

@@ -1,19 +1,24 @@
 """A restore needs the log of every operator who can have acted, and tells confirmed changes from attempts."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.administration.change_log import append_change, read_last_confirmation
+from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.pki.enrollment import log_certificates
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role, read_identity
 from dpsplit.store.interface import Transaction
 from tests.support.accountant import SMALL_PLAN, open_operator
+from tests.support.approval import build_trained_model, serve_model
 from tests.support.backups import create_backup, replace_store
-from tests.support.store import serve_store
+from tests.support.store import serve_account_roles, serve_store
 
 LARGE_PLAN = BudgetPlan(feature_budget=10**16, training_budget=10**7, planned_frame_count=10**10)
 
@@ -78,3 +83,16 @@ async def test_large_unconfirmed_change_hides_no_confirmation(deployment, backup
     expected = read_last_confirmation(path := runtime.data_directory / "changes.jsonl")
     append_change(runtime, {"models/blobs/1": bytes(2**20)})
     assert expected and read_last_confirmation(path) == expected
+
+
+async def test_confirmed_changes_that_the_backup_lacks_are_repeated_whatever_their_time(deployment, backup_path):
+    clock, content = {"get_wall_time_s": lambda: time.time() - 3600}, build_trained_model().content
+    async with serve_account_roles(deployment), open_operator(deployment, **clock) as operator:
+        await operator.revoke_devices(["a"])
+        await operator.enroll_devices({"c": Enrollment(b"c" * 32, SMALL_PLAN)})
+        await log_model_change(operator, (await serve_model(deployment, content)).version)
+    result = await replace_store(deployment, backup_path)
+    async with serve_account_roles(deployment), open_operator(deployment) as operator:
+        accounts, registry = await operator.read_accounts(), RegistryClient(operator.runtime)
+        assert {name: item.is_revoked for name, item in accounts.items()} == {"a": True, "b": False, "c": False}
+        assert await registry.get_content(await registry.get_version(result.first_version)) == content

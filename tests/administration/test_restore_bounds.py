@@ -1,5 +1,6 @@
 """What a restore must assume about the time after its backup."""
 
+import asyncio
 import contextlib
 import shutil
 
@@ -14,15 +15,21 @@ from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint
+from dpsplit.coordinator.registry import Registry
+from dpsplit.coordinator.server import run_coordinator
+from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.pki.helper_keys import HelperKeys
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.budget_messages import MAX_GRANT_S, OPEN_INCARNATION, OpenIncarnationRequest
 from dpsplit.protocol.identity import Role
+from dpsplit.store.server import run_store
+from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import DeviceRun, open_operator
-from tests.support.approval import build_trained_model
 from tests.support.backups import replace_store
+from tests.support.command import COMMAND, run_command_async
+from tests.support.deployment import run_role
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.rounds import UploadFactory
 from tests.support.store import serve_account_roles, serve_store
@@ -112,15 +119,27 @@ async def test_copy_of_the_whole_data_directory_returns_no_budget(deployment, ba
             assert (await read_account(deployment)).feature_spend >= 10
 
 
-@pytest.mark.xfail(reason="bug 127: a restore drops an import that committed before it was logged", raises=OpenBugError)
-async def test_restore_keeps_or_names_an_import_whose_command_ended_after_the_commit(deployment, backup_path):
-    async with serve_account_roles(deployment):
-        await RegistryClient(deployment.build_runtime(Role.OPERATOR)).commit_model(
-            content=build_trained_model().content
-        )
-    result = await replace_store(deployment, backup_path)
-    with expect_open_bug():
-        assert result.repeated_model_count or result.unconfirmed_actions
+async def test_restore_names_an_import_whose_command_was_killed_after_the_commit(tmp_path, monkeypatch):
+    async def commit_and_kill(*arguments, **options):
+        record = await commit_version(*arguments, **options)
+        process.kill()
+        return record
+
+    configuration = initialize_deployment(tmp_path, build_deployment_table(is_detection_only=True))
+    shutil.rmtree(tmp_path / "approval")
+    async with (
+        run_role(run_store, Runtime(configuration, Role.STORE, "store-0")),
+        run_role(run_coordinator, runtime := Runtime(configuration, Role.COORDINATOR, "coordinator-0")),
+    ):
+        await run_command_async(tmp_path, "backup", "first.backup")
+        await run_command_async(tmp_path, "models", "rollback", 1)
+        commit_version = Registry.commit_version
+        monkeypatch.setattr(Registry, "commit_version", commit_and_kill)
+        process = await asyncio.create_subprocess_exec(*COMMAND, "models", "import", "packaged", cwd=tmp_path)
+        assert await process.wait() == -9
+    await runtime.client.close()
+    [description] = (await run_command_async(tmp_path, "restore", "first.backup", "--json"))["unconfirmed_actions"]
+    assert "packaged" in description and "left out" in description
 
 
 @pytest.mark.xfail(reason="bug 128: a restore charges a live camera of 15 frames/s for 60", raises=OpenBugError)

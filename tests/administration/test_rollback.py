@@ -139,3 +139,10 @@ def test_joined_gaps_cover_every_earlier_gap():
         uptime = record_heartbeat(uptime, now_s=100.0 * index + index % 97, is_start=False)
     assert len(uptime.gaps) == 256
     assert all(any(start <= gap[0] and gap[1] <= end for start, end in uptime.gaps) for gap in gaps)
+
+
+def test_forward_step_of_the_clock_after_a_start_is_a_gap():
+    uptime = record_heartbeat(Uptime(1000.0), now_s=1010.0, is_start=True)
+    for now_s in 1015.0, 5000.0, 5005.0:
+        uptime = record_heartbeat(uptime, now_s=now_s, is_start=False)
+    assert uptime.gaps == ((1000, 1010), (1015, 5000))

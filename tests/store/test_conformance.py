@@ -19,7 +19,9 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store import blobs
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NEW_SNAPSHOT
 from dpsplit.store.interface import ABSENT_REVISION, MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Entry, Transaction
+from dpsplit.store.rollback import UPTIME_KEY
 from dpsplit.transport.network import Network
+from tests.support.control_room import poll_until
 from tests.support.deployment import Deployment
 from tests.support.store import open_store, serve_store
 
@@ -102,6 +104,7 @@ async def test_largest_transaction_commits(store):
 
 
 async def test_full_batch_of_the_largest_deletions_commits_and_adds_no_key(store):
+    await poll_until(lambda: store.get_entry(UPTIME_KEY))  # which the first heartbeat adds
     keys = list(await store.scan_prefix(""))
     transactions = [
         Transaction({}, deletes=[f"absent/{batch_index}/{index}" for index in range(MAX_TRANSACTION_KEY_COUNT)])

@@ -34,6 +34,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     puts: dict[str, bytes]
     confirmation: Confirmation | None = None  # of an earlier line
     awaits_confirmation: bool = False  # a later line confirms its commit; up to release 0.3.0 that line could be lost
+    sent_model: tuple[bytes, str] | None = None  # the digest and name of a model whose version a later line holds
 
 
 def append_change(
@@ -42,13 +43,16 @@ def append_change(
     confirmation: Confirmation | None = None,
     *,
     awaits_confirmation: bool = False,
+    sent_model: tuple[bytes, str] | None = None,
 ) -> None:
     path = runtime.data_directory / CHANGE_LOG_FILE_NAME
     if not path.exists():
         create_private_directory(path.parent)
         path.touch(mode=0o600)
         synchronize_directory(path.parent)
-    change = Change(FORMAT_VERSION, runtime.get_wall_time_s(), dict(puts), confirmation, awaits_confirmation)
+    change = Change(
+        FORMAT_VERSION, runtime.get_wall_time_s(), dict(puts), confirmation, awaits_confirmation, sent_model
+    )
     with path.open("ab") as file:
         # The leading newline ends a line that a crash left incomplete.
         file.write(b"\n" + msgspec.json.encode(change))

@@ -1,15 +1,17 @@
 """Decides whose change logs a restore needs, and which of their changes it repeats."""
 
-from collections.abc import Collection, Container, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from dpsplit.accountant import records
-from dpsplit.administration.change_log import Change
+from dpsplit.administration.change_log import Change, read_changes
 from dpsplit.configuration.deployment import Configuration
+from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.identity import Role
+from dpsplit.store.records import decode_record
 from dpsplit.store.statement_records import HEADER_KEY
 from dpsplit.transport.credentials import KEY_FILE_NAME
 
@@ -23,6 +25,31 @@ def decode_actions(
     values: Mapping[str, bytes], prefixes: str | tuple[str, ...] = records.ACTION_PREFIX
 ) -> dict[str, OperatorAction]:
     return {key: records.decode_record(key, values[key], OperatorAction) for key in values if key.startswith(prefixes)}
+
+
+def read_lost_changes(path: Path, lost_keys: Container[str], is_recent: Callable[[float], bool]) -> Iterator[Change]:
+    """Yield the changes of a log that are recent or, whatever the clocks say, belong to a log entry of `lost_keys`."""
+    group = []  # a model's weights and its approval precede their log entry
+    for change in read_changes(path):
+        if change.puts or change.sent_model:
+            group.append(change)
+        if log_keys := [key for key in change.puts if key.startswith(records.LOG_PREFIXES)]:
+            yield from (item for item in group if log_keys[0] in lost_keys or is_recent(item.time_s))
+            group = []
+    yield from (item for item in group if is_recent(item.time_s))
+
+
+def _describe_unlogged_models(changes: Sequence[Change]) -> list[str]:
+    names: dict[bytes, str] = {}
+    for change in changes:
+        names.update([change.sent_model] if change.sent_model else [])
+        for key, value in change.puts.items():
+            if key.startswith(VERSION_PREFIX):
+                names.pop(decode_record(key, value, VersionRecord).statement.digest, None)
+    return [
+        f"commit_model of {name} was never confirmed, and is left out unless the backup has it"
+        for name in names.values()
+    ]
 
 
 def select_changes(changes: Sequence[Change], committed_keys: Container[str]) -> tuple[list[Change], list[str]]:
@@ -55,7 +82,7 @@ def select_changes(changes: Sequence[Change], committed_keys: Container[str]) ->
             descriptions[action.action_id] = f"{action.action} by {action.operator} was never confirmed, and {outcome}"
         if puts:
             selected_changes.append(replace(change, puts=puts))
-    return selected_changes, list(descriptions.values())
+    return selected_changes, [*descriptions.values(), *_describe_unlogged_models(changes)]
 
 
 def find_unlogged_operators(

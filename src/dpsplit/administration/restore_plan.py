@@ -11,12 +11,17 @@ from msgspec.structs import replace
 from dpsplit.accountant import records
 from dpsplit.administration.backup_file import BackupHeader, read_header, read_verified_pages
 from dpsplit.administration.change_log import CHANGE_LOG_FILE_NAME, Change, list_change_logs, read_changes
-from dpsplit.administration.logged_changes import decode_actions, find_unlogged_operators, select_changes
+from dpsplit.administration.logged_changes import (
+    decode_actions,
+    find_unlogged_operators,
+    read_lost_changes,
+    select_changes,
+)
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.store.interface import ROLLBACK_KEY
-from dpsplit.store.records import RESTORE_KEY, decode_record
+from dpsplit.store.records import RESTORE_KEY, RestoreMarker, decode_record
 from dpsplit.store.rollback import UPTIME_KEY, Uptime, record_heartbeat
 from dpsplit.store.statement_records import decode_statement
 from dpsplit.transport.runtime import Runtime
@@ -77,15 +82,22 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
         for action in actions.values()
         if "first_version" in action.changes.get("store", {})
     }
-    changes, committed_keys = [], set(actions)
+    committed_keys, lost_keys, marker = set(actions), set(), RestoreMarker(min_version=0)
+    if RESTORE_KEY in values:
+        marker = decode_record(RESTORE_KEY, values[RESTORE_KEY], RestoreMarker)
     for change in itertools.chain.from_iterable(map(read_changes, log_paths)):
         logged_actions |= decode_actions(change.puts, records.LOG_PREFIXES)
-        if change.puts and any(start_s <= change.time_s <= end_s + CLOCK_MARGIN_S for start_s, end_s in intervals):
-            changes.append(change)
-        if change.confirmation:
-            committed_keys.add(change.confirmation.key)
-            if version := change.confirmation.restore_version:
+        if (confirmation := change.confirmation) and confirmation.deployment_id == header.deployment_id:
+            committed_keys.add(confirmation.key)
+            if confirmation.key not in values and confirmation.restore_version >= marker.min_version:
+                lost_keys.add(confirmation.key)
+            if version := confirmation.restore_version:
                 restore_times_s[version] = min(change.time_s, restore_times_s.get(version, math.inf))
+
+    def is_recent(time_s: float) -> bool:
+        return any(start_s <= time_s <= end_s + CLOCK_MARGIN_S for start_s, end_s in intervals)
+
+    changes = [change for log_path in log_paths for change in read_lost_changes(log_path, lost_keys, is_recent)]
     changes, unconfirmed_actions = select_changes(changes, committed_keys)
     statement = decode_statement(values)
     unlogged_operators = find_unlogged_operators(

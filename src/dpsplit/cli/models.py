@@ -214,6 +214,7 @@ def roll_back_model(
 
 
 def _commit_model(options: _ApprovalOptions, model: "Model", name: str, reason: str, **source: Any) -> Result:
+    from dpsplit.administration.change_log import append_change
     from dpsplit.administration.model_changes import log_model_change
     from dpsplit.approval.approver import (
         Approver,
@@ -236,6 +237,7 @@ def _commit_model(options: _ApprovalOptions, model: "Model", name: str, reason: 
     references = _run_with_registry(runtime, lambda _: list_references(runtime, options.key_directory), reason)
     if (approver or references != [model]) and (faults := list_measured_faults(model, references, options.inspector)):
         raise DpsplitError(f"refused {name}: {'; '.join(faults)}")
+    append_change(runtime, {}, sent_model=(model.digest, ascii(name)))
     statement = _run_with_registry(runtime, lambda registry: registry.commit_model(reason=reason, **source), reason)
     try:
         if approver:
@@ -346,7 +348,13 @@ def create_key(
 ) -> None:
     """Create an approval key, for a deployment of an earlier release or for a data protection officer."""
     from dpsplit.configuration.deployment import append_table, get_configuration_file, load_configuration
-    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
+    from dpsplit.pki.approval_key import (
+        APPROVAL_DIRECTORY_NAME,
+        KEY_FILE_NAME,
+        create_approval_key,
+        format_approval_table,
+        load_approval_key,
+    )
 
     if key_directory:
         table = format_approval_table(create_approval_key(key_directory))
@@ -356,11 +364,12 @@ def create_key(
         if load_configuration(path).approval:
             raise InvalidInputError(f"{path} has an approval.public_key; to replace it, use --key-directory")
         key_directory = path.parent / APPROVAL_DIRECTORY_NAME
-        table = format_approval_table(create_approval_key(key_directory))
+        has_key = (key_directory / KEY_FILE_NAME).exists()  # of an interrupted run, or of an earlier upgrade
+        table = format_approval_table((load_approval_key if has_key else create_approval_key)(key_directory))
         append_table(path, table)
         instruction = f"This table was added to {path}. On other hosts, copy it into"
     print(table.strip())
     print_note(
-        f"wrote the key to {key_directory}; keep it off the servers. {instruction} the dpsplit.toml "
+        f"the key is in {key_directory}; keep it off the servers. {instruction} the dpsplit.toml "
         "of every camera and coordinator, and restart them"
     )

@@ -13,6 +13,7 @@ from dpsplit.configuration.deployment import Configuration
 
 UPTIME_KEY = "store/uptime"
 _MAX_GAP_COUNT = 256
+_MAX_HEARTBEAT_DISTANCE_S = 30
 _WITNESS_FORMAT_VERSION = 1
 _WITNESS_STRUCT = struct.Struct("<QQQ")  # format version, restore version, revision
 
@@ -23,7 +24,8 @@ class Uptime(Struct, frozen=True):
     """`gaps` has the Unix times of the last heartbeat before each start of a member, and of that start.
 
     A directory is replaced only while its member is stopped, so all that a rollback loses happened within a gap.
-    The first gap starts at 0, since the store does not know what preceded it.
+    The first gap starts at 0, since the store does not know what preceded it. A late heartbeat ends a gap too: a
+    machine can resume from a snapshot, or start with the snapshot's time and have its clock corrected afterwards.
     """
 
     heartbeat_at_s: float = 0.0
@@ -32,7 +34,8 @@ class Uptime(Struct, frozen=True):
 
 
 def record_heartbeat(uptime: Uptime, *, now_s: float, is_start: bool) -> Uptime:
-    gaps = [*uptime.gaps, (uptime.heartbeat_at_s, now_s)] if is_start else list(uptime.gaps)
+    ends_gap = is_start or now_s > uptime.heartbeat_at_s + _MAX_HEARTBEAT_DISTANCE_S
+    gaps = [*uptime.gaps, (uptime.heartbeat_at_s, now_s)] if ends_gap else list(uptime.gaps)
     if len(gaps) > _MAX_GAP_COUNT:  # join the two gaps with the least uptime between them
         index = min(range(1, len(gaps) - 1), key=lambda index: gaps[index + 1][0] - gaps[index][1])
         gaps[index : index + 2] = [(gaps[index][0], gaps[index + 1][1])]
