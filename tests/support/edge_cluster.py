@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import socket
 
 import aiohttp
@@ -47,11 +48,13 @@ class RawSession:
         self.ticket, self.sequence, self.epoch, self._cipher = ticket, 0, 1, AESGCM(ticket.key)
         self.socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._address = address
+        self.first_spend = 0
 
     async def exchange_message(self, kind, body=b"", digest=b""):
         """Return the header of the reply, or None if there is none within a second."""
         self.sequence += 1
-        header = RequestHeader(kind, self.sequence, datagrams.get_digest_prefix(digest), COST, COST * self.sequence)
+        spend = self.first_spend + COST * self.sequence
+        header = RequestHeader(kind, self.sequence, datagrams.get_digest_prefix(digest), COST, spend)
         envelope = datagrams.ENVELOPE_STRUCT.pack(self.ticket.protocol_version, self.ticket.session_id, self.sequence)
         plaintext = datagrams.REQUEST_STRUCT.pack(*header._replace(session_epoch=self.epoch, remaining_ms=120)) + body
         self.socket.sendto(
@@ -81,6 +84,7 @@ class EdgeCluster(DetectionCluster):
     def __init__(self, directory, **table_options):
         super().__init__(directory, **table_options)
         self.networks, self.tasks, self._sockets = {}, {}, contextlib.ExitStack()
+        self._first_spends = itertools.count(0, 2**40)  # a device's spend grows across its sessions
         self.monitor = self.deployment.build_runtime(Role.MONITOR)
 
     async def start_server(self, role, name, configuration=None):
@@ -108,6 +112,7 @@ class EdgeCluster(DetectionCluster):
         )
         ticket = await device.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=TIMEOUT_S)
         session = RawSession(ticket, (edge.host, port or ticket.datagram_port))
+        session.first_spend = next(self._first_spends)
         self._sockets.enter_context(session.socket)
         return session
 

@@ -97,6 +97,9 @@ class Worker:
                 self._feed.open_session(command.session_id, command.device_id, command.incarnation, command.camera)
             case worker_messages.RemoveSessions():
                 self._close_sessions([index for index in command.session_ids if index in self._table.sessions])
+            case worker_messages.RaiseSpend():
+                spends = self._table.records["last_spend"]
+                spends[command.session_id] = max(int(spends[command.session_id]), command.cumulative_spend)
             case worker_messages.SetInvitations():
                 self._table.records["invited_round"][command.session_ids] = command.round_numbers
             case worker_messages.LoadModel():
@@ -118,6 +121,8 @@ class Worker:
         frame_rate = self._compute_frame_rate(now_s)
         report = WorkerReport(
             closed_session_ids=self._closed_session_ids,
+            # An identifier is reused only after this report, so its record is intact.
+            closed_session_spends=table.records["last_spend"][self._closed_session_ids].tolist(),
             promoted_session_ids=service.promoted_session_ids,
             unreached_session_count=self._unreached_session_count,
             missing_digest_prefixes=list(service.missing_digest_prefixes),

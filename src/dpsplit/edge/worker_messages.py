@@ -30,6 +30,13 @@ class RemoveSessions(Struct):
     session_ids: list[int]
 
 
+class RaiseSpend(Struct):
+    """An earlier session of the same run has been served up to `cumulative_spend`."""
+
+    session_id: int
+    cumulative_spend: int
+
+
 class SetInvitations(Struct):
     session_ids: list[int]
     round_numbers: list[int]
@@ -60,6 +67,7 @@ class CollectReport(Struct):
 Command = (
     AddSession
     | RemoveSessions
+    | RaiseSpend
     | SetInvitations
     | LoadModel
     | SetAnnouncement
@@ -72,6 +80,7 @@ Command = (
 class WorkerReport(Struct):
     # Since the last report.
     closed_session_ids: list[int] = []
+    closed_session_spends: list[int] = []  # the cumulative spend of each one's newest served release
     promoted_session_ids: list[int] = []  # those that have received their epoch
     unreached_session_count: int = 0  # closed without any datagram
     missing_digest_prefixes: list[int] = []

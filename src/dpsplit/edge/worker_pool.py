@@ -49,6 +49,13 @@ class _Assignment(NamedTuple):
     max_update_cost: int
 
 
+class _Run(NamedTuple):
+    """Orders a device's runs. A restore can repeat an incarnation's number."""
+
+    restore_version: int
+    incarnation: int
+
+
 class WorkerPool:
     """A device has at most one session per edge, on the worker that had the lowest frame rate when it was opened."""
 
@@ -65,6 +72,8 @@ class WorkerPool:
         self._workers: dict[int, WorkerState] = {}  # by index, while they run
         self._failures: dict[int, str] = {}  # by index: why the worker was last replaced
         self._assignments: dict[str, _Assignment] = {}
+        self._session_runs: dict[WorkerState, dict[int, _Run]] = {}  # by session identifier, until its end is reported
+        self._served_spends: dict[str, tuple[_Run, int]] = {}  # by device: of the latest run with a closed session
         self._models = ServedModels()
         self._feed_answers: list[asyncio.Future[bytes]] = []
         self._model_lock = asyncio.Lock()
@@ -139,8 +148,10 @@ class WorkerPool:
             invited_round=invited_round,
             is_standby=request.is_standby,
         )
+        self._session_runs.setdefault(worker, {})[session_id] = _Run(grant.restore_version, grant.incarnation)
         try:
             await worker.client.run_command(command, max_stall_s=MAX_STALL_S)
+            self._send_served_spend(device.name)
         except UnavailableError as error:
             raise UnavailableError(f"a worker of the edge {self._runtime.name} failed: {error}") from error
         return SessionTicket(session_id, key, worker.datagram_port)
@@ -207,6 +218,13 @@ class WorkerPool:
         assignment = self._assignments.pop(device_id)
         assignment.worker.client.send_command(worker_messages.RemoveSessions([assignment.session_id]))
 
+    def _send_served_spend(self, device_id: str) -> None:
+        """Make the device's session continue from the spend that its run's closed sessions have reached."""
+        if (assignment := self._assignments.get(device_id)) and device_id in self._served_spends:
+            run, spend = self._served_spends[device_id]
+            if run == self._session_runs[assignment.worker][assignment.session_id]:
+                assignment.worker.client.send_command(worker_messages.RaiseSpend(assignment.session_id, spend))
+
     async def _supervise_worker(self, index: int) -> None:
         has_started = False
         while True:
@@ -221,7 +239,8 @@ class WorkerPool:
                 _logger.error("replacing worker %d: %s", index, error)
                 self._failures[index] = str(error)
             self.statistics.replaced_worker_count += 1
-            failed_worker = self._workers.pop(index, None)
+            if failed_worker := self._workers.pop(index, None):
+                self._session_runs.pop(failed_worker, None)
             self._assignments = {
                 name: item for name, item in self._assignments.items() if item.worker is not failed_worker
             }
@@ -248,8 +267,11 @@ class WorkerPool:
             self.statistics.add_report(report)
             for digest_prefix in report.missing_digest_prefixes:
                 self._request_model(digest_prefix)
-            for session_id in report.closed_session_ids:
+            for session_id, spend in zip(report.closed_session_ids, report.closed_session_spends, strict=True):
                 device_id = worker.release_session_id(session_id)
                 if self._assignments.get(device_id, ())[:2] == (worker, session_id):
                     del self._assignments[device_id]
+                served_spend = self._session_runs[worker].pop(session_id), spend
+                self._served_spends[device_id] = max(served_spend, self._served_spends.get(device_id, served_spend))
+                self._send_served_spend(device_id)
             await asyncio.sleep(_REPORT_INTERVAL_S)

@@ -1,0 +1,10 @@
+# Bug 765: edges served one grant again in every new session
+
+- Found by: a tester, with a faulty client. The product's own camera does not do this.
+- Symptom: a client that stated its cumulative spend from 0 again was served epsilon 2,960 within a minute, on a budget of 400.
+- Cause: an edge checked that the spend grows only within a session.
+- Fix: a worker reports each closed session's spend. The edge keeps that of each device's latest run, and the run's next session continues from it.
+- Still open: another edge, a restarted edge and a replaced worker know nothing of that spend, a replacing session learns it up to 0.5 s late, and an earlier run's grant is not tracked. A complete check needs state that all edges share on the frame path, where they must serve without the control plane. That was not tried.
+- The same client is now served 792 by two edges.
+- Cost: one entry per device in the edge's control process, and one worker command per repeated session.
+- Tests: tests/edge/test_grant_reuse.py, with an expected failure for the other edge.
