@@ -93,11 +93,15 @@ MonitorRuntime = Annotated["Runtime", OptionGroup(build_monitor_runtime)]
 
 
 def run_calls(runtime: "Runtime", calls: Coroutine[Any, Any, ResultT]) -> ResultT:
+    import asyncio
+
     import uvloop
 
+    from dpsplit.common.event_loop import handle_loop_exception
     from dpsplit.transport.statement_relay import refresh_statement
 
     async def await_calls() -> ResultT:
+        asyncio.get_running_loop().set_exception_handler(handle_loop_exception)
         try:
             await refresh_statement(runtime)
             return await calls

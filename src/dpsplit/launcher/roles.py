@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from dpsplit.common.errors import DpsplitError
+from dpsplit.common.event_loop import handle_loop_exception
 from dpsplit.common.events import Event, Ready
 from dpsplit.common.tasks import TERMINATION_MESSAGE
 from dpsplit.configuration.deployment import load_configuration
@@ -77,6 +78,7 @@ def run_until_terminated(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT | N
     received_signals: list[signal.Signals] = []
 
     async def run_coroutine() -> ResultT | None:
+        asyncio.get_running_loop().set_exception_handler(handle_loop_exception)
         task = asyncio.create_task(coroutine)
 
         def cancel_task(signal_number: signal.Signals) -> None:
