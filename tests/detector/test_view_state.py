@@ -8,6 +8,7 @@ from dpsplit.detector.frames import INPUT_SHAPE, Letterbox
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.detector.view_state import ViewMonitor
 from dpsplit.scenes.clips import SceneSettings, render_clip
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 INTERVAL_S = 4 / 15
 NOISE = np.random.default_rng(0).normal(0, 4, (400, 512, 1)).astype(np.float32)
@@ -114,3 +115,23 @@ def test_bus_is_not_moved_when_it_leaves_its_first_stop_for_a_road_whose_view_ch
         return np.roll(turn_camera(render_frames(is_moving=False)[0], index), (index - 112) * 3 // 2, 0)
 
     assert np.concatenate(observe_stages((30, keep_frame), (30, drive_slowly)))[:, 1].max() < 0.1
+
+
+@pytest.mark.xfail(reason="bug 227: no turn is reported for hours after 10 s of change", raises=OpenBugError)
+def test_turn_is_reported_two_minutes_after_the_view_kept_changing():
+    def pan_camera(frame, index):
+        return np.roll(frame, (24 * index, 30 * index), (0, 1))
+
+    *_, turned = observe_stages((20, keep_frame), (15, pan_camera), (120, keep_frame), (20, turn_camera))
+    with expect_open_bug():
+        assert turned[-1, 1] == 1
+
+
+@pytest.mark.xfail(reason="bug 227: a bus's first short drive is reported as a turn", raises=OpenBugError)
+def test_bus_that_starts_at_a_stop_and_soon_stops_again_is_not_moved():
+    frames = render_frames(is_moving=True)
+    *_, stopped = observe_stages(
+        (16, lambda *_: frames[0]), (8, keep_frame), (20, lambda *_: frames[29]), is_moving=True
+    )
+    with expect_open_bug():
+        assert not stopped[:, 1].any()

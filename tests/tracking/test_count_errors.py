@@ -1,0 +1,113 @@
+"""Scenes whose counts or flags are wrong. A count is acceptable if it is right, or if its time is flagged."""
+
+import numpy as np
+import pytest
+
+from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
+from dpsplit.tracking.counting import TrackCounter
+from dpsplit.tracking.scene_states import CLEAR
+from tests.support.noise import seed_noise
+from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.support.tracking import FULL_PICTURE, build_trajectory, observe_trajectories, park_cars, track_observations
+
+FPS = 15
+LAYOUT = CameraLayout((Line("middle", ((0.5, 1), (0.5, 0))),), (Zone("all", ((0, 0), (1, 0), (1, 1), (0, 1))),))
+TAKEOVER_FLAG_DURATION_S = 6
+
+
+@pytest.fixture(autouse=True)
+def _seed_noise(request):
+    with seed_noise(request.node.name):
+        yield
+
+
+def count_session(observations, layout=LAYOUT, **options):
+    """Return the counts of a new session, and whether each of its frames is flagged."""
+    counter, tracked = TrackCounter(1), track_observations(observations, **options).tracked
+    counter.set_layout(0, layout, FULL_PICTURE)
+    return counter.count_frames(tracked), tracked.frames["state"] != CLEAR
+
+
+def list_unflagged_counts(observations, session_count):
+    """Return the number of crossings of each session that has no flag."""
+    results = (count_session(observations) for _ in range(session_count))
+    return [len(counts.crossings) for counts, is_flagged in results if not is_flagged.any()]
+
+
+@pytest.mark.xfail(reason="bug 222: two people who share one detection count once, unflagged", raises=OpenBugError)
+def test_pair_that_the_detector_merges_is_counted_twice_or_flagged():
+    """The pair has two boxes while it stands, and one box around both people while it walks."""
+    people = [build_trajectory((0, x, 100), (3, x, 100), size=(24, 70)) for x in (30, 48)]
+    pair = build_trajectory((3.01, 39, 100), (9, 220, 100), size=(36, 70))
+    crossing_counts = list_unflagged_counts(observe_trajectories([*people, pair], 10), 20)
+    with expect_open_bug():
+        assert sum(count != 2 for count in crossing_counts) <= 2, crossing_counts
+
+
+@pytest.mark.xfail(reason="bug 222: faint parked cars have too low an occupancy, unflagged", raises=OpenBugError)
+def test_occupancy_of_faint_parked_cars_is_right_or_flagged():
+    cars = [
+        build_trajectory((0, x, 90), (60, x, 90), scores=0.35, class_index=2, size=(32, 22)) for x in (50, 100, 200)
+    ]
+    counts, is_flagged = count_session(observe_trajectories(cars, 60))
+    mean_occupancy = len(counts.occupants) / len(is_flagged)
+    with expect_open_bug():
+        assert is_flagged.mean() > 0.5 or mean_occupancy == pytest.approx(3, rel=0.15)
+
+
+@pytest.mark.xfail(reason="bug 223: a hidden companion who returns is counted twice", raises=OpenBugError)
+def test_hidden_companion_who_returns_under_a_new_track_is_counted_once():
+    segments = [(0, 20, 90), (10, 220, 90)], [(0, 45, 80), (3, 85, 88)], [(4.5, 95, 150), (10, 205, 150)]
+    observations = observe_trajectories([build_trajectory(*segment) for segment in segments], 11)
+    crossing_counts = list_unflagged_counts(observations, 40)
+    with expect_open_bug():
+        assert sum(count > 2 for count in crossing_counts) <= 2, crossing_counts
+
+
+@pytest.mark.xfail(reason="bug 223: a person who starts to walk while hidden is not counted", raises=OpenBugError)
+def test_person_who_starts_to_walk_while_hidden_is_counted():
+    segments = [(0, 118, 90), (4, 118, 90)], [(5, 138, 90), (10, 238, 90)]
+    observations = observe_trajectories([build_trajectory(*segment) for segment in segments], 10)
+    crossing_counts = list_unflagged_counts(observations, 200)
+    with expect_open_bug():
+        assert crossing_counts.count(0) <= 10
+
+
+@pytest.mark.xfail(reason="bug 225: parked cars cross lines after a takeover's flag has ended", raises=OpenBugError)
+def test_parked_cars_have_no_unflagged_crossing_after_a_takeover():
+    layout = CameraLayout(tuple(Line(f"line {x}", ((x / 256, 0), (x / 256, 1))) for x in (72, 108, 180)))
+    observations, crossing_count = observe_trajectories(park_cars(40, 35), 35)[5 * FPS :], 0
+    for _ in range(10):
+        counts, is_flagged = count_session(observations, layout)
+        is_flagged[: TAKEOVER_FLAG_DURATION_S * FPS] = True
+        crossing_count += np.sum(~is_flagged[counts.crossings["frame_index"]])
+    with expect_open_bug():
+        assert crossing_count == 0
+
+
+@pytest.mark.xfail(reason="bug 236: right counts are flagged as low_level", raises=OpenBugError)
+def test_right_counts_at_a_low_level_are_not_flagged():
+    cars = [build_trajectory((s, 30, 90), (s + 5, 226, 90), class_index=2, size=(50, 25)) for s in range(0, 300, 6)]
+    counts, is_flagged = count_session(observe_trajectories(cars, 300), cost=8000)
+    assert len(counts.crossings) == pytest.approx(len(cars), rel=0.1)
+    with expect_open_bug():
+        assert is_flagged.mean() < 0.2, len(counts.crossings)
+
+
+@pytest.mark.xfail(reason="bug 224: a track that splits on a line is counted twice or never", raises=OpenBugError)
+@pytest.mark.parametrize("noise_fraction", [0, 0.01])
+def test_person_who_pauses_on_a_line_has_a_net_count_of_one(noise_fraction):
+    walk = build_trajectory((0, 36, 90), (3, 128, 90), (11, 128, 90), (14, 220, 90), size=(11.5, 32.6))
+    generator, wrong_count = np.random.default_rng(0), 0
+
+    def observe_walk(time_s):
+        row = walk(time_s)
+        return None if row is None else row + generator.normal(0, noise_fraction, 6) * (256, 192, 256, 192, 0, 0)
+
+    for _ in range(50):
+        observations = observe_trajectories([observe_walk], 16, fps=10)
+        for _ in range(10):
+            counts, _ = count_session(observations, fps=10)
+            wrong_count += np.sum(1 - 2 * counts.crossings["direction_index"]) != 1
+    with expect_open_bug():
+        assert wrong_count == 0
