@@ -25,6 +25,7 @@ class Harness:
     def __init__(self, layout=LAYOUT, **options):
         self.time_s, self.frames, self.crossings, self.summaries = 0.01, [], [], []
         self.pictures, self.liveness, self.layout = [], [], encode_message(layout)
+        self.layout_id = 7
         self.worker = ScriptedWorker(get_time_s=lambda: self.time_s, **options)
         self.collect_output()
 
@@ -36,7 +37,7 @@ class Harness:
 
     def collect_output(self, delay_s=0):
         self.time_s += delay_s
-        command = FeedCommand(60 * START_MINUTE, [LayoutUpdate("camera", 7, self.layout)], ["camera"])
+        command = FeedCommand(60 * START_MINUTE, [LayoutUpdate("camera", self.layout_id, self.layout)], ["camera"])
         output = decode_message(self.worker.feed.run_command(command), FeedOutput)
         for content in output.frame_parts:
             part = decode_message(content, FramePart)
@@ -93,6 +94,15 @@ def test_a_gap_is_not_observed():
     harness.collect_output(delay_s=27.5)
     harness.add_frames(WALK[-1:] * 50)
     assert harness.list_observed_seconds() == [*range(70), *range(100, 105)]
+
+
+def test_changes_of_a_zone_lose_no_crossing_of_a_line():
+    harness = Harness()
+    for index, boxes in enumerate(WALK):
+        harness.layout_id += 1
+        harness.layout = encode_message(CameraLayout(LAYOUT.lines, LAYOUT.zones * (index % 2)))
+        harness.add_frames([boxes])
+    assert len(harness.crossings) == 1
 
 
 def test_a_standby_reports_nothing():

@@ -266,3 +266,20 @@ def test_crossing_at_a_low_score_counts_only_if_an_observed_velocity_agrees(segm
     counter.set_layout(0, CameraLayout((UPWARD_LINE,)), FULL_PICTURE)
     crossings = counter.count_frames(TrackedFrames(frames, tracks)).crossings
     assert [DIRECTIONS[index] for index in crossings["direction_index"]] == expected
+
+
+@pytest.mark.parametrize("does_move_index", [False, True])
+def test_update_of_other_shapes_changes_no_crossing_of_a_line(does_move_index):
+    walkers = [build_trajectory((0, 20, 90), (10, 220, 90)), build_trajectory((0, 45, 80), (4, 103, 88))]
+    tracked = track_observations(observe_trajectories(walkers, 11)).tracked
+    lines = (Line("new", ((0.3, 1), (0.3, 0))),) * does_move_index + (UPWARD_LINE,)
+    new_layout, counter = CameraLayout(lines, (Zone("zone", ((0, 0), (1, 0), (1, 1))),)), TrackCounter(1)
+    for update_index in range(len(tracked.frames)):
+        is_earlier = np.arange(len(tracked.frames)) < update_index
+        counter.set_layout(0, CameraLayout((UPWARD_LINE,)), FULL_PICTURE)
+        earlier_count = len(counter.count_frames(tracked, is_earlier).crossings)
+        counter.update_layout(0, new_layout, FULL_PICTURE)
+        is_unchanged_line = counter.count_frames(tracked, ~is_earlier).crossings["line_index"] == len(lines) - 1
+        assert earlier_count + is_unchanged_line.sum() == 2, update_index
+        assert update_index < 60 or is_unchanged_line.all()  # both have passed the new line by then
+        assert update_index > 20 or np.sum(~is_unchanged_line) == 2 * does_move_index

@@ -110,6 +110,18 @@ class TrackCounter:
         record["sides"][: len(sides)] = np.reshape(sides, (-1, 5))
         record["line_count"], record["side_count"], record["slot_bits"] = len(layout.lines), len(sides), 0
 
+    def update_layout(self, session_id: int, layout: CameraLayout, letterbox: Letterbox) -> None:
+        """Replace the session's lines and zones. Crossings in progress continue on the lines whose points stay."""
+        record, paths = self._layouts[session_id], self._paths[session_id]
+        old_record = record.copy()
+        self.set_layout(session_id, layout, letterbox)
+        old_lines, lines = (item["lines"][: item["line_count"]].tolist() for item in (old_record, record))
+        if not any(line in old_lines for line in lines):
+            return
+        record["frame_count"], record["slot_bits"] = old_record["frame_count"], old_record["slot_bits"]
+        old_indexes = np.array([old_lines.index(line) if line in old_lines else -1 for line in lines])
+        _reindex_lines(paths, record["lines"][: len(lines)], old_indexes)
+
     def count_frames(self, tracked: TrackedFrames, is_counted: Array = None) -> Counts:
         """Take every frame that the head outputs, in order. `is_counted` may select some of them."""
         is_counted = np.ones(len(tracked.frames), np.bool_) if is_counted is None else is_counted
@@ -126,6 +138,16 @@ def _map_points(points: Sequence[Point], letterbox: Letterbox) -> list[tuple[flo
     return [
         (left + width * _OUTSIDE_FRACTIONS.get(x, x), top + height * _OUTSIDE_FRACTIONS.get(y, y)) for x, y in points
     ]
+
+
+def _reindex_lines(paths: Array, lines: Array, old_indexes: Array) -> None:
+    """Move the paths' state for each of `lines` from its index in `old_indexes`, which is -1 for a new line."""
+    is_kept, indexes = old_indexes >= 0, np.arange(len(lines))
+    offsets_x, offsets_y = paths["x"][:, None] - lines[:, 0], paths["y"][:, None] - lines[:, 1]
+    distances = lines[:, 2] * offsets_y - lines[:, 3] * offsets_x
+    paths["distances"][:, indexes] = np.where(is_kept, paths["distances"][:, old_indexes], distances)
+    for name in ("hidden_bits", "proxied_bits", "passed_bits", "jump_bits"):
+        paths[name] = (paths[name][:, None] >> old_indexes[is_kept] & 1) @ (1 << indexes[is_kept])
 
 
 @compile_inline

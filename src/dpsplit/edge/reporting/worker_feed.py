@@ -145,7 +145,7 @@ class WorkerFeed:
             stream, update = streams[session_id], pending.pop(session_id)
             if stream.layout_id != update.layout_id:
                 stream.layout_id = update.layout_id
-                self._counter.set_layout(session_id, decode_message(update.layout, CameraLayout), stream.letterbox)
+                self._counter.update_layout(session_id, decode_message(update.layout, CameraLayout), stream.letterbox)
 
     def _prepare_sessions(self, releases: Releases, class_names: tuple[str, ...]) -> None:
         """Tracks continue under a version with the same classes. Identifiers start above those of earlier sessions."""
