@@ -6,6 +6,8 @@
 
 **Fix.** A member without space inspects its copy in the temporary directory. Two members suffice to record the epoch, because all three are asked and at most one forgets. If the full disk is the most recent, another member starts from a copy of it. A member that cannot write asks for no admission, and `status` shows its error. Leaving the full disk out was rejected: it may be the only current one.
 
-**Limit.** If the temporary directory is full too, that disk cannot be read. The store then waits, as for a member that is down, and `status` names the cause.
+**A regression.** The first fix refused to restart with two disks of 170 MB free, which a tester found. Its estimate of the copy included etcd's preallocated logs. The estimate now only guides the choice of the first voter (`test_members_with_little_space_restart`).
+
+**Still open.** If the temporary directory is full too, that disk cannot be read. The store then waits, as for a member that is down, and `status` names the cause. Another member could inspect that disk through `READ_DISK`; this was not tried. `test_two_members_restart_beside_a_host_that_is_full` shows it.
 
 **Test.** `test_two_members_restart_from_the_disk_of_a_third_that_is_full` in `tests/store/test_etcd_recovery.py` times out at bbe796b. Both of the testers' scripts, which fill a real file system, pass.

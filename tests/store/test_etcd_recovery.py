@@ -26,7 +26,13 @@ from tests.store.test_etcd_maintenance import write_configuration
 from tests.support.command import run_command_async
 from tests.support.deployment import wait_until
 from tests.support.edge_cluster import poll_until
-from tests.support.faulty_members import run_member_with_closed_peer_port, run_member_with_full_disk
+from tests.support.faulty_members import (
+    run_member_with_closed_peer_port,
+    run_member_with_full_disk,
+    run_member_with_full_host,
+    run_member_with_little_space,
+)
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
 
@@ -226,3 +232,61 @@ async def test_compaction_continues_after_a_member_that_is_down(deployment, memb
     output = await run_command_async(deployment.directory, "store", "compact", expected_status=1)
     assert f"{members[2].name} uses" in output
     assert f"{members[0].name} was not compacted" in output
+
+
+async def test_members_with_little_space_restart(members, store):
+    await start_members(members)
+    await write_values(store, {"accounts/0": b"1"})
+    await kill_members(members)
+    for member in members:
+        member.run_member = run_member_with_little_space
+    await start_members(members)
+    assert await read_value(store, "accounts/0") == b"1"
+
+
+async def test_only_voter_that_no_learner_reaches_is_replaced(members, store):
+    await start_members(members)
+    await members[2].kill()
+    await write_values(store, {"accounts/0": b"1"})
+    await kill_members(members)
+    members[1].replace_disk()
+    members[0].run_member = run_member_with_closed_peer_port
+    for member in members:
+        member.start()
+    await wait_until(lambda: all(member.is_ready() for member in members[1:]), timeout_s=300)
+    assert await read_value(store, "accounts/0") == b"1"
+
+
+@pytest.mark.xfail(reason="bug 803: a damaged disk wins a restart, and replaces the intact ones", raises=OpenBugError)
+async def test_damaged_value_does_not_outlast_a_restart(members, store):
+    value = b"spend of 9000000"
+    await start_members(members)
+    await write_values(store, {"accounts/0": value})
+    await kill_members(members)
+    directory = MemberDirectory(members[0].directory)
+    with directory.hold_lock() as lock_descriptor:
+        options = {"force-new-cluster": "true", "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}"}
+        process = EtcdProcess(directory.etcd_path, lock_descriptor, options)
+        await wait_for_position(process)
+        for _ in range(10):  # makes this disk the most recent one
+            await process.send_request(rpc.PutRequest(key=b"accounts/0", value=value))
+        await process.send_request(rpc.HashRequest())  # commits the database
+        await process.stop()
+    path = directory.etcd_path / "member/snap/db"
+    path.write_bytes(path.read_bytes().replace(value, b"spend of 1000000"))
+    await start_members(members)
+    stored_value, evidence = await read_value(store, "accounts/0"), await read_value(store, ROLLBACK_KEY)
+    with expect_open_bug():
+        assert stored_value == value or evidence
+
+
+@pytest.mark.xfail(reason="bug 117: a host without any free space blocks a restart", raises=OpenBugError)
+async def test_two_members_restart_beside_a_host_that_is_full(members):
+    await start_members(members)
+    await kill_members(members)
+    members[2].run_member = run_member_with_full_host
+    for member in members:
+        member.start()
+    await wait_until(lambda: members[0].is_ready() or members[0].get_events().count("member_stopped") > 2, 120)
+    with expect_open_bug():
+        assert members[0].is_ready()

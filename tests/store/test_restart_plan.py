@@ -21,6 +21,8 @@ INITIALIZED, RESET, LOST = DiskReport("new", None), DiskReport("new", None, awai
         ([RESTORING, RESTORING, RESTORED], RestartPlan("a", "a", ("c",))),
         ([RESET, RESTORING, RESET], RestartPlan("b", "b")),
         ([INITIALIZED, UNUSED, INITIALIZED], RestartPlan("b", "b")),
+        ([replace(ORIGINAL, has_ample_space=False)] * 3, RestartPlan("a", "a")),
+        ([replace(ORIGINAL, has_ample_space=False), ORIGINAL, ORIGINAL], RestartPlan("b", "b")),
         ([RESET, ORIGINAL, ORIGINAL], RestartPlan("b", "b")),
         ([replace(ORIGINAL, is_writable=False), ORIGINAL, ORIGINAL], RestartPlan("b", "b")),
         ([replace(ORIGINAL, is_writable=False, position=Position(9, 901)), ORIGINAL, LOST], RestartPlan("a", "b")),

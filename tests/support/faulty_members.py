@@ -18,3 +18,14 @@ def run_member_with_full_disk(*arguments):
     error = OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
     with mock.patch.object(MemberDirectory, "write_state", side_effect=error):
         MemberProcess.run_member(*arguments)
+
+
+def run_member_with_little_space(*arguments):
+    with mock.patch("shutil.disk_usage", return_value=mock.Mock(free=170 * 10**6)):
+        MemberProcess.run_member(*arguments)
+
+
+def run_member_with_full_host(*arguments):
+    error = OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    with mock.patch("dpsplit.store.etcd.inspection._copy_data", side_effect=error):
+        run_member_with_full_disk(*arguments)

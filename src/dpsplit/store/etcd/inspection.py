@@ -40,11 +40,12 @@ async def inspect_disk(
 ) -> DiskContent | None:
     """Make the member's most recent data its etcd directory, and describe it. Return None without such data.
 
-    Unless `is_writable`, the copy is made in the system's temporary directory.
+    If the member's own disk is full or not `is_writable`, the copy is made in the system's temporary directory.
     """
     with contextlib.ExitStack() as stack:
         copy_directory = directory.path
-        if not is_writable:
+        has_more_space = shutil.disk_usage(tempfile.gettempdir()).free > shutil.disk_usage(directory.path).free
+        if not is_writable or (has_more_space and not directory.has_space_for_copy()):
             copy_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="dpsplit-store-")))
             lock_descriptor = stack.enter_context(lock_directory(copy_directory, "another inspection"))
         content = await _inspect_data(directory.etcd_path, copy_directory, lock_descriptor)

@@ -7,6 +7,7 @@ import secrets
 import shutil
 import time
 from collections.abc import AsyncIterator
+from urllib.parse import urlsplit
 
 from aetcd import rpc
 from msgspec.structs import replace
@@ -128,7 +129,8 @@ class LocalMember:
         async with self._lock_stopped_member(request.run_id):
             await self.check_etcd_version()
             state = replace(self._directory.read_state(), epoch=request.epoch)
-            is_writable = await self._try_write_state(state) and self._directory.has_space_for_copy()
+            is_writable = await self._try_write_state(state)
+            has_ample_space = is_writable and self._directory.has_space_for_copy()
             try:
                 content = await inspect_disk(self._directory, self._lock_descriptor, is_writable=is_writable)
             except (UnavailableError, OSError) as error:
@@ -137,7 +139,7 @@ class LocalMember:
             self._runtime.emit_event(events.DiskInspected())
             position, lineage = content or (None, None)
             return messages.DiskReport(
-                state.phase, position, self.etcd_version, lineage, state.awaits_restore, is_writable
+                state.phase, position, self.etcd_version, lineage, state.awaits_restore, is_writable, has_ample_space
             )
 
     async def check_disk(self) -> None:
@@ -223,6 +225,7 @@ class LocalMember:
         """Remove the caller's earlier member and any learner, and add the caller as a learner."""
         async with self._membership_lock:
             process, peer_url = self._get_process(request.run_id), request.peer_url or self._peer_urls[caller.name]
+            self._check_current_host(caller.name, peer_url)
             await read_through_log(process, [])
             members = await process.list_members()
             voter_urls = list_voter_urls(members)
@@ -277,6 +280,16 @@ class LocalMember:
         self.run_id, self.learner_id, self._is_serving = secrets.randbits(63), None, False
         if process is not None:
             await process.stop()
+
+    def _check_current_host(self, name: str, peer_url: str) -> None:
+        """The earlier host of a moved member must not replace its successor."""
+        statement, host = self._runtime.fleet.statement, urlsplit(peer_url).hostname
+        is_retired, is_published = (
+            any((server.role, server.name, server.host.lower()) == (Role.STORE, name, host) for server in servers)
+            for servers in (statement.retired_servers, statement.servers)
+        )
+        if is_retired and not is_published:
+            raise ConflictError(f"the fleet statement has moved {name} away from {host}")
 
     async def _set_data_aside(self) -> None:
         path = await asyncio.to_thread(self._directory.set_etcd_data_aside)

@@ -85,7 +85,8 @@ class DiskReport(Struct, frozen=True):
     etcd_version: Version = ()
     lineage: Lineage | None = None  # None without a position, and from a supervisor of release 0.3
     awaits_restore: bool = False
-    is_writable: bool = True  # it has recorded the epoch, and has the space to run etcd
+    is_writable: bool = True  # it has recorded the epoch
+    has_ample_space: bool = True  # for a copy of its data, by an upper estimate
 
 
 class CopyRequest(Struct, frozen=True):

@@ -19,11 +19,12 @@ class RestartPlan(NamedTuple):
     foreign_names: tuple[str, ...] = ()  # whose data belongs to another store, and is set aside first
 
 
-def plan_restart(reports: Mapping[str, DiskReport]) -> RestartPlan:
+def plan_restart(reports: Mapping[str, DiskReport], blocked_name: str = "") -> RestartPlan:
     """If the source has no position, the store is new. All three members are stopped.
 
     A cluster of one member takes that member's minor version, after which no older one can join. So the first voter
-    has the oldest. Data of a mixed cluster has the format of its oldest member.
+    has the oldest. Data of a mixed cluster has the format of its oldest member. If possible, it is neither short of
+    space nor `blocked_name`, which no learner could join.
     """
     foreign_names = _find_foreign_names(reports)
     positions = {
@@ -40,14 +41,16 @@ def plan_restart(reports: Mapping[str, DiskReport]) -> RestartPlan:
     writable_names = [name for name, report in reports.items() if report.is_writable]
     if len(writable_names) < 2:  # the epoch must outlast the loss of one disk
         raise UnavailableError(f"the disks of {', '.join(sorted(reports.keys() - writable_names))} are not writable")
-    oldest_first = sorted(reports, key=lambda name: (name not in writable_names, reports[name].etcd_version[:2]))
+    voter_names = [name for name in writable_names if name != blocked_name]
+    voter_names = [name for name in voter_names if reports[name].has_ample_space] or voter_names
+    oldest_first = sorted(reports, key=lambda name: (name not in voter_names, reports[name].etcd_version[:2]))
     if not positions:
         name = next(name for name in oldest_first if name in new_names)
         return RestartPlan(name, name)
     source_name = max((name for name in oldest_first if name in positions), key=positions.__getitem__)
-    if source_name not in writable_names:
+    if source_name not in voter_names:
         return RestartPlan(source_name, oldest_first[0], foreign_names)
-    versions = {name: reports[name].etcd_version[:2] for name in writable_names if reports[name].etcd_version}
+    versions = {name: reports[name].etcd_version[:2] for name in voter_names if reports[name].etcd_version}
     older_names = (name for name in oldest_first if name in versions and versions[name] < versions.get(source_name, ()))
     return RestartPlan(source_name, next(older_names, source_name), foreign_names)
 

@@ -40,6 +40,7 @@ _MEMBERSHIP_TIMEOUT_S = 5.0
 _ELECTION_TIMEOUT_S = 60.0
 _COPY_TIMEOUT_S = 1800.0
 _FIRST_LEARNER_TIMEOUT_S = 15.0
+_FIRST_SINGLE_VOTER_TIMEOUT_S = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -92,6 +93,8 @@ class _Supervisor:
         self._serving_run_id: int | None = None
         self._restart_count = 0
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
+        self._single_voter_timeout_s = _FIRST_SINGLE_VOTER_TIMEOUT_S
+        self._progressed_at_s = time.monotonic()
         self._learner_timeout_s = _FIRST_LEARNER_TIMEOUT_S
         self._learner_deadline_s: float | None = None
 
@@ -109,7 +112,9 @@ class _Supervisor:
                 if await self._member.reap_exited_process():
                     await asyncio.sleep(_EXIT_DELAY_S)
                 status = await self._member.get_status()
-                if not status.has_quorum:
+                if blocked_name := await self._find_blocked_voter(status):
+                    await self._restart_cluster(blocked_name)
+                elif not status.has_quorum:
                     await self._advance_recovery(status)
                 elif status.is_voter:
                     self._service.space_problem = _describe_space_problem(status)
@@ -139,6 +144,21 @@ class _Supervisor:
             self._is_ready = True
             self._runtime.emit_event(Ready())
         await self._service.refresh_state()
+
+    async def _find_blocked_voter(self, own_status: MemberStatus) -> str:
+        """On the first supervisor, return the only voter if nobody has joined it within a timeout, which doubles."""
+        if own_status.is_voter or self._runtime.name != self._endpoints[0].name:
+            self._progressed_at_s, self._single_voter_timeout_s = time.monotonic(), _FIRST_SINGLE_VOTER_TIMEOUT_S
+        if time.monotonic() < self._progressed_at_s + self._single_voter_timeout_s:
+            return ""
+        self._progressed_at_s = time.monotonic()
+        statuses = await collect_statuses(self._runtime, self._endpoints)
+        if len(statuses) == len(self._endpoints):
+            for endpoint, status in statuses.items():
+                if status.has_quorum and not status.is_voter:
+                    self._single_voter_timeout_s *= 2
+                    return endpoint.name
+        return ""
 
     async def _advance_recovery(self, own_status: MemberStatus) -> None:
         statuses = await collect_statuses(self._runtime, self._others)
@@ -216,7 +236,7 @@ class _Supervisor:
             request = messages.PromoteRequest(voter_status.run_id, member.member_id)
             await self._runtime.client.call_method(voter, messages.PROMOTE_LEARNER, request)
 
-    async def _restart_cluster(self) -> None:
+    async def _restart_cluster(self, blocked_name: str = "") -> None:
         """Every member stops before any disk is read, so that no write is acknowledged afterwards."""
         self._log_state("no member has a quorum; restarting from the most recent disk")
         call_method = self._runtime.client.call_method
@@ -233,7 +253,7 @@ class _Supervisor:
             return await call_method(endpoint, messages.INSPECT_MEMBER, request, timeout_s=START_TIMEOUT_S)
 
         reports = dict(zip(stops, await asyncio.gather(*map(inspect_member, self._endpoints)), strict=True))
-        source_name, name, foreign_names = plan_restart(reports)
+        source_name, name, foreign_names = plan_restart(reports, blocked_name)
         for endpoint in self._endpoints:
             if endpoint.name in foreign_names:
                 run_id = stops[endpoint.name].run_id
@@ -246,6 +266,7 @@ class _Supervisor:
         awaits_restore = any(report.awaits_restore for report in reports.values())
         request = messages.StartRequest(stops[name].run_id, epoch, reports[source_name].position, awaits_restore)
         await call_method(endpoint, messages.START_MEMBER, request, timeout_s=START_TIMEOUT_S)
+        self._progressed_at_s = time.monotonic()
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
 
     def _log_state(self, message: str) -> None:
