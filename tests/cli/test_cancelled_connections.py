@@ -6,24 +6,12 @@ from dpsplit.cli.operator import run_calls
 from dpsplit.protocol.identity import Role
 
 
-async def test_cancellation_at_the_end_of_a_handshake_logs_no_error(deployment, caplog):
-    operator, edge = map(deployment.build_runtime, (Role.OPERATOR, Role.EDGE))
+async def test_write_to_a_closed_tls_transport_is_not_logged(deployment, caplog):
+    async def report_errors():
+        """Report uvloop's error as it was logged in a real run. No deterministic trigger of that race is known."""
+        error = RuntimeError("unable to perform operation on <TCPTransport closed=True>; the handler is closed")
+        for message in "Fatal error on SSL protocol", "another error":
+            asyncio.get_running_loop().call_exception_handler({"message": message, "exception": error})
 
-    async def cancel_connection():
-        class CancellingProtocol(asyncio.Protocol):
-            def connection_made(self, transport):
-                task.cancel()
-
-        loop = asyncio.get_running_loop()
-        server = await loop.create_server(asyncio.Protocol, "127.0.0.1", 0, ssl=edge.credentials.server_context)
-        address, context = server.sockets[0].getsockname(), operator.credentials.client_context
-        task = asyncio.create_task(
-            loop.create_connection(CancellingProtocol, *address, ssl=context, server_hostname=Role.EDGE.server_name)
-        )
-        await asyncio.wait([task])
-        assert task.cancelled()
-        server.close()
-        loop.call_exception_handler({"message": "another error", "exception": RuntimeError()})
-
-    await asyncio.to_thread(run_calls, operator, cancel_connection())
+    await asyncio.to_thread(run_calls, deployment.build_runtime(Role.OPERATOR), report_errors())
     assert [record.getMessage() for record in caplog.records if record.levelname == "ERROR"] == ["another error"]

@@ -80,7 +80,7 @@ async def test_revocation_ends_an_open_connection_and_outlasts_a_restart(fleet, 
                 assert not client.is_connected()
 
 
-@pytest.mark.parametrize("role", [Role.EDGE])
+@pytest.mark.parametrize("role", [Role.EDGE, Role.FEED])
 async def test_publisher_leaves_a_revoked_broker_and_does_not_reconnect(fleet, settings, caplog, role):
     name, refusal = fleet.configuration.get_endpoints(role)[0].name, f"{settings.port}: its key is revoked"
     fleet.deployment.configuration = fleet.configuration.model_copy(update={"feed": settings})

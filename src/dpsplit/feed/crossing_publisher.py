@@ -8,7 +8,7 @@ from dpsplit.common.child_process import ChildProcess, ParentConnection, start_c
 from dpsplit.configuration.endpoints import FeedSettings
 from dpsplit.protocol.camera_layout import DIRECTIONS
 from dpsplit.protocol.count_messages import CountReport, decode_camera, split_line_series
-from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.runtime import Runtime
 
 _MAX_BACKLOG_BYTES = 2**25
 
@@ -32,10 +32,10 @@ class CrossingPublisher:
         elif should_publish:
             child.send_message((edge_name, report, broker.get_max_payload_bytes(prefix + edge_name)))
 
-    async def run_forever(self, credentials: Credentials) -> None:
+    async def run_forever(self, runtime: Runtime) -> None:
         if not self._settings:
             return
-        with connect_broker(self._settings, credentials) as broker:
+        with connect_broker(self._settings, runtime.credentials, fleet=runtime.fleet) as broker:
             async with start_child(_encode_crossings) as child:
                 self._links = broker, child, (prefix := f"{self._settings.topic_prefix}/crossings/")
                 async for edge_name, count, payloads in child.read_messages():

@@ -136,7 +136,7 @@ class _FeedService:
             await run_concurrently(
                 self._maintain_state(),
                 self._keep_time(),
-                self._publisher.run_forever(self._runtime.credentials),
+                self._publisher.run_forever(self._runtime),
                 self._follow_accounts(),
                 self._setups.run_forever(),
                 watch_servers(self._runtime, self._thread, self._catch_up),
