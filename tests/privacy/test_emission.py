@@ -22,7 +22,8 @@ def count_cells(rows):
     return (draw_cells(rows) >= 0).sum(1)
 
 
-@pytest.mark.filterwarnings("error")
+# The garbage collector may close an earlier test's files during this one.
+@pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 @given(
     arrays(
         np.float32, st.tuples(st.integers(0, 200), st.just(6)), elements=st.floats(width=32) | st.floats(0, 1, width=32)
