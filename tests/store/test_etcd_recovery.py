@@ -32,7 +32,6 @@ from tests.support.faulty_members import (
     run_member_with_full_host,
     run_member_with_little_space,
 )
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
 
@@ -257,11 +256,14 @@ async def test_only_voter_that_no_learner_reaches_is_replaced(members, store):
     assert await read_value(store, "accounts/0") == b"1"
 
 
-@pytest.mark.xfail(reason="bug 803: a damaged disk wins a restart, and replaces the intact ones", raises=OpenBugError)
-async def test_damaged_value_does_not_outlast_a_restart(members, store):
+async def test_damaged_value_does_not_outlast_a_restart(deployment, members, store):
     value = b"spend of 9000000"
     await start_members(members)
     await write_values(store, {"accounts/0": value})
+    client = deployment.build_runtime(Role.OPERATOR).client
+    for endpoint in deployment.configuration.store.members:  # every disk gets the value, and a later commit
+        await retry_unavailable(functools.partial(client.call_method, endpoint, GET_ENTRIES, ["accounts/0"]))
+    await client.close()
     await kill_members(members)
     directory = MemberDirectory(members[0].directory)
     with directory.hold_lock() as lock_descriptor:
@@ -275,12 +277,11 @@ async def test_damaged_value_does_not_outlast_a_restart(members, store):
     path = directory.etcd_path / "member/snap/db"
     path.write_bytes(path.read_bytes().replace(value, b"spend of 1000000"))
     await start_members(members)
-    stored_value, evidence = await read_value(store, "accounts/0"), await read_value(store, ROLLBACK_KEY)
-    with expect_open_bug():
-        assert stored_value == value or evidence
+    assert await read_value(store, "accounts/0") == value
+    assert b"disagrees with" in await read_value(store, ROLLBACK_KEY)
+    assert list(members[0].directory.glob("replaced-*/etcd/member/snap/db"))
 
 
-@pytest.mark.xfail(reason="bug 117: a host without any free space blocks a restart", raises=OpenBugError)
 async def test_two_members_restart_beside_a_host_that_is_full(members):
     await start_members(members)
     await kill_members(members)
@@ -288,5 +289,4 @@ async def test_two_members_restart_beside_a_host_that_is_full(members):
     for member in members:
         member.start()
     await wait_until(lambda: members[0].is_ready() or members[0].get_events().count("member_stopped") > 2, 120)
-    with expect_open_bug():
-        assert members[0].is_ready()
+    assert members[0].is_ready()

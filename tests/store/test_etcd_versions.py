@@ -1,21 +1,15 @@
 """The etcd releases that a member accepts."""
 
-import contextlib
-
 import pytest
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.store.etcd.process import read_etcd_version
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
-@pytest.mark.xfail(reason="bug 133: etcd releases that have never run are accepted", raises=OpenBugError)
-def test_unknown_minor_version_is_refused(monkeypatch, tmp_path):
-    (tmp_path / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.9.0\n")
+@pytest.mark.parametrize("version", ["3.4.13", "3.8.0", "3.9.0", "4.0.0"])
+def test_unsupported_version_is_refused(monkeypatch, tmp_path, version):
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
     (tmp_path / "etcd").chmod(0o700)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
-    accepted_version = None
-    with contextlib.suppress(DpsplitError):
-        accepted_version = read_etcd_version()
-    with expect_open_bug():
-        assert accepted_version is None
+    with pytest.raises(DpsplitError, match=r"needs etcd 3\.4\.14 to 3\.7 "):
+        read_etcd_version()

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.store.etcd.messages import DiskReport, Lineage, Position
-from dpsplit.store.etcd.restart_plan import RestartPlan, plan_restart
+from dpsplit.store.etcd.restart_plan import RestartPlan, find_damaged_name, plan_restart
 
 ORIGINAL = DiskReport("voter", Position(9, 900), lineage=Lineage(1, True, True, 0))
 RESTORED = DiskReport("voter", Position(1, 50), lineage=Lineage(2, True, True, 70))
@@ -54,3 +54,40 @@ def test_epoch_needs_two_writable_disks():
     full = replace(ORIGINAL, is_writable=False)
     with pytest.raises(UnavailableError, match="b, c are not writable"):
         plan_restart({"a": ORIGINAL, "b": full, "c": full})
+
+
+async def compare_disks(positions, damaged_revisions, compacted_revision=0):
+    """A disk differs from the others from its revision in `damaged_revisions`."""
+    reports = {name: replace(ORIGINAL, position=Position(*item)) for name, item in zip("abc", positions, strict=True)}
+
+    async def compute_digest(name, revision):
+        assert revision <= reports[name].position.revision
+        if revision < compacted_revision and name != "c":
+            return None
+        return name.encode() if revision >= damaged_revisions.get(name, revision + 1) else b"intact"
+
+    damaged_name = await find_damaged_name(reports, plan_restart(reports), compute_digest)
+    return plan_restart(reports, damaged_name=damaged_name)
+
+
+@pytest.mark.parametrize(
+    ("positions", "damaged_revisions", "expected"),
+    [
+        ([(9, 30), (9, 20), (9, 10)], {}, RestartPlan("a", "a")),
+        ([(9, 30), (9, 20), (9, 10)], {"a": 5}, RestartPlan("b", "b", ("a",))),
+        ([(9, 30), (9, 20), (9, 10)], {"b": 5}, RestartPlan("a", "a", ("b",))),
+        ([(9, 30), (9, 20), (9, 10)], {"c": 5}, RestartPlan("a", "a")),
+        ([(9, 10), (9, 10), (9, 10)], {"a": 10}, RestartPlan("b", "b", ("a",))),
+        ([(9, 30), (8, 20), (8, 20)], {"b": 5}, RestartPlan("a", "a")),
+    ],
+)
+async def test_outvoted_disk_is_set_aside(positions, damaged_revisions, expected):
+    assert await compare_disks(positions, damaged_revisions) == expected
+
+
+@pytest.mark.parametrize(
+    ("third_position", "damaged_revision", "compacted_revision"), [((9, 10), 15, 0), ((8, 10), 5, 0), ((9, 10), 5, 12)]
+)
+async def test_difference_without_a_majority_is_an_error(third_position, damaged_revision, compacted_revision):
+    with pytest.raises(InvalidInputError, match="a and b differ at revision 20"):
+        await compare_disks([(9, 30), (9, 20), third_position], {"a": damaged_revision}, compacted_revision)

@@ -2,8 +2,10 @@
 
 import errno
 import os
+import shutil
 from unittest import mock
 
+from dpsplit.store.etcd import inspection
 from dpsplit.store.etcd.directory import MemberDirectory
 from tests.support.store_cluster import MemberProcess
 
@@ -26,6 +28,16 @@ def run_member_with_little_space(*arguments):
 
 
 def run_member_with_full_host(*arguments):
-    error = OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-    with mock.patch("dpsplit.store.etcd.inspection._copy_data", side_effect=error):
+    """Only the file system in memory has free space."""
+    copy_data, get_disk_usage = inspection._copy_data, shutil.disk_usage
+
+    def copy_to_memory_only(path, copy_path):
+        if not copy_path.is_relative_to("/dev/shm"):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        copy_data(path, copy_path)
+
+    def get_usage(path):
+        return get_disk_usage(path) if str(path).startswith("/dev/shm") else mock.Mock(free=0)
+
+    with mock.patch.object(inspection, "_copy_data", copy_to_memory_only), mock.patch("shutil.disk_usage", get_usage):
         run_member_with_full_disk(*arguments)

@@ -76,12 +76,12 @@ class MemberDirectory:
             self.etcd_path.rename(self.kept_path)
         self.discard_etcd_data()
 
-    def has_space_for_copy(self) -> bool:
+    def has_space_for_copy(self, target_path: Path) -> bool:
         size_bytes = max(
             sum(512 * file_path.stat().st_blocks for file_path in path.rglob("*"))
             for path in (self.etcd_path, self.kept_path)
         )
-        return shutil.disk_usage(self.path).free > size_bytes + _LOG_FILE_BYTES
+        return shutil.disk_usage(target_path).free > size_bytes + _LOG_FILE_BYTES
 
     def set_etcd_data_aside(self) -> Path:
         """Move the etcd directory into a new subdirectory, and return that."""

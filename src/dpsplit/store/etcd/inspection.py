@@ -1,17 +1,21 @@
-"""Reads the position of a stopped member's disk, by running `etcd --force-new-cluster` on a copy of it."""
+"""Reads the position and content of a stopped member's disk, by running `etcd --force-new-cluster` on a copy of it."""
 
 import asyncio
 import contextlib
+import hashlib
+import os
 import re
 import shutil
 import tempfile
 import time
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import IO, Any, NamedTuple
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import lock_directory
-from dpsplit.store.etcd.backend import EPOCH_KEY, read_through_log
+from dpsplit.protocol.codec import encode_message
+from dpsplit.store.etcd.backend import EPOCH_KEY, EtcdBackend, read_through_log
 from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.etcd.messages import Lineage, Position
 from dpsplit.store.etcd.process import PEER_SOCKET_NAME, EtcdProcess, Options, run_program
@@ -24,7 +28,12 @@ _POLL_INTERVAL_S = 0.02
 _MAX_REQUESTS_PER_POLL = 8
 _EMPTY_REVISION = 1
 # Without peer credentials or a peer port, the copy reaches no other member.
-_COPY_OPTIONS: Options = {"force-new-cluster": "true", "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}"}
+_COPY_OPTIONS: Options = {
+    "force-new-cluster": "true",
+    "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}",
+    "auto-compaction-retention": 0,
+}
+_MEMORY_DIRECTORY = Path("/dev/shm")
 # etcd's answer on a learner's disk. No write is acknowledged on account of such a disk.
 _LEARNER_MESSAGE = b"removed all voters"
 _CAUSE_PATTERN = re.compile(rb'^panic: .*|(?<="level":"fatal",).*', re.MULTILINE)
@@ -38,23 +47,34 @@ class DiskContent(NamedTuple):
 async def inspect_disk(
     directory: MemberDirectory, lock_descriptor: int, *, is_writable: bool = True
 ) -> DiskContent | None:
-    """Make the member's most recent data its etcd directory, and describe it. Return None without such data.
-
-    If the member's own disk is full or not `is_writable`, the copy is made in the system's temporary directory.
-    """
-    with contextlib.ExitStack() as stack:
-        copy_directory = directory.path
-        has_more_space = shutil.disk_usage(tempfile.gettempdir()).free > shutil.disk_usage(directory.path).free
-        if not is_writable or (has_more_space and not directory.has_space_for_copy()):
-            copy_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="dpsplit-store-")))
-            lock_descriptor = stack.enter_context(lock_directory(copy_directory, "another inspection"))
-        content = await _inspect_data(directory.etcd_path, copy_directory, lock_descriptor)
-        kept_content = await _inspect_data(directory.kept_path, copy_directory, lock_descriptor)
+    """Make the member's most recent data its etcd directory, and describe it. Return None without such data."""
+    with _open_copy_directory(directory, lock_descriptor, is_writable=is_writable) as target:
+        content = await _inspect_data(directory.etcd_path, *target)
+        kept_content = await _inspect_data(directory.kept_path, *target)
     if kept_content and (content is None or kept_content.position > content.position):
         await asyncio.to_thread(directory.restore_kept_data)
         return kept_content
     await asyncio.to_thread(directory.discard_kept_data)
     return content
+
+
+async def compute_disk_digest(
+    directory: MemberDirectory, lock_descriptor: int, revision: int, *, is_writable: bool
+) -> bytes:
+    """Return a digest of every entry at `revision`. Raise UnavailableError if the disk has compacted that revision."""
+    digest, after_key = hashlib.sha256(), ""
+    with _open_copy_directory(directory, lock_descriptor, is_writable=is_writable) as target:
+        async with _run_copy(directory.etcd_path, *target) as (process, _):
+            await wait_for_position(process)
+            backend = EtcdBackend(lambda: process)
+            with contextlib.suppress(UnicodeDecodeError):  # a damaged key ends the digest early, so that it differs
+                while True:
+                    page = await backend.scan_page("", after_key, revision)
+                    for after_key, entry in page.entries.items():
+                        digest.update(encode_message((after_key, entry.revision, entry.value)))
+                    if page.is_last:
+                        break
+    return digest.digest()
 
 
 async def wait_for_position(process: EtcdProcess) -> Position:
@@ -93,9 +113,34 @@ async def _read_lineage(process: EtcdProcess) -> Lineage:
     return Lineage(response.header.cluster_id, bool(completions), has_served, restore_version)
 
 
-async def _inspect_data(path: Path, copy_directory: Path, lock_descriptor: int) -> DiskContent | None:
-    if not (path / "member" / "wal").exists():
-        return None
+@contextlib.contextmanager
+def _open_copy_directory(
+    directory: MemberDirectory, lock_descriptor: int, *, is_writable: bool
+) -> Iterator[tuple[Path, int]]:
+    """Yield a locked directory and its descriptor: the member's own, else a temporary one on disk, else in memory."""
+    temporary_paths = [path for path in (Path(tempfile.gettempdir()), _MEMORY_DIRECTORY) if os.access(path, os.W_OK)]
+    status = directory.path.stat()
+    prefix = f"dpsplit-store-{status.st_dev}-{status.st_ino}-"
+    for path in temporary_paths:
+        for abandoned_path in path.glob(f"{prefix}*"):  # of a killed supervisor
+            shutil.rmtree(abandoned_path, ignore_errors=True)
+    paths = temporary_paths if temporary_paths and not is_writable else [directory.path, *temporary_paths]
+    path = next(filter(directory.has_space_for_copy, paths), max(paths, key=lambda path: shutil.disk_usage(path).free))
+    if path == directory.path:
+        yield path, lock_descriptor
+        return
+    with (
+        tempfile.TemporaryDirectory(prefix=prefix, dir=path) as name,
+        lock_directory(Path(name), "another inspection") as descriptor,
+    ):
+        yield Path(name), descriptor
+
+
+@contextlib.asynccontextmanager
+async def _run_copy(
+    path: Path, copy_directory: Path, lock_descriptor: int
+) -> AsyncIterator[tuple[EtcdProcess, IO[bytes]]]:
+    """Yield an etcd that runs on a copy of `path`, and its log."""
     copy_path = copy_directory / "inspected"
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(asyncio.to_thread, shutil.rmtree, copy_path, ignore_errors=True)
@@ -103,6 +148,13 @@ async def _inspect_data(path: Path, copy_directory: Path, lock_descriptor: int) 
         log_file = stack.enter_context(tempfile.TemporaryFile(dir=copy_directory))  # noqa: SIM115
         process = EtcdProcess(copy_path, lock_descriptor, _COPY_OPTIONS, log_file)
         stack.push_async_callback(process.stop)
+        yield process, log_file
+
+
+async def _inspect_data(path: Path, copy_directory: Path, lock_descriptor: int) -> DiskContent | None:
+    if not (path / "member" / "wal").exists():
+        return None
+    async with _run_copy(path, copy_directory, lock_descriptor) as (process, log_file):
         try:
             position = await wait_for_position(process)
             # No learner can join a cluster that was forced from an empty log.

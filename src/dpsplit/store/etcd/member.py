@@ -19,7 +19,7 @@ from dpsplit.store.etcd import events, messages
 from dpsplit.store.etcd.backend import EPOCH_KEY, PROBE_KEY, announce_promotion, read_through_log
 from dpsplit.store.etcd.directory import MemberDirectory, MemberState
 from dpsplit.store.etcd.disk_copy import download_disk, read_disk_part
-from dpsplit.store.etcd.inspection import inspect_disk, wait_for_position
+from dpsplit.store.etcd.inspection import compute_disk_digest, inspect_disk, wait_for_position
 from dpsplit.store.etcd.messages import Member, MemberStatus, list_voter_urls
 from dpsplit.store.etcd.process import (
     EtcdProcess,
@@ -30,7 +30,7 @@ from dpsplit.store.etcd.process import (
 )
 from dpsplit.store.etcd.space import clear_space_alarms, compact_database
 from dpsplit.store.etcd.versions import Version, check_upgrade
-from dpsplit.store.interface import COMPLETE_KEY
+from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY
 from dpsplit.transport.runtime import Runtime
 
 _PROBE_TIMEOUT_S = 1.0
@@ -130,7 +130,7 @@ class LocalMember:
             await self.check_etcd_version()
             state = replace(self._directory.read_state(), epoch=request.epoch)
             is_writable = await self._try_write_state(state)
-            has_ample_space = is_writable and self._directory.has_space_for_copy()
+            has_ample_space = is_writable and self._directory.has_space_for_copy(self._directory.path)
             try:
                 content = await inspect_disk(self._directory, self._lock_descriptor, is_writable=is_writable)
             except (UnavailableError, OSError) as error:
@@ -140,6 +140,12 @@ class LocalMember:
             position, lineage = content or (None, None)
             return messages.DiskReport(
                 state.phase, position, self.etcd_version, lineage, state.awaits_restore, is_writable, has_ample_space
+            )
+
+    async def compute_disk_digest(self, caller: Identity, request: messages.DiskDigestRequest) -> bytes:
+        async with self._lock_stopped_member(request.run_id):
+            return await compute_disk_digest(
+                self._directory, self._lock_descriptor, request.revision, is_writable=request.is_writable
             )
 
     async def check_disk(self) -> None:
@@ -201,6 +207,8 @@ class LocalMember:
                 puts = [rpc.PutRequest(key=EPOCH_KEY, value=b"%d" % max(request.epoch, position.epoch + 1))]
                 if not (request.position or request.awaits_restore or self._directory.read_state().awaits_restore):
                     puts.append(rpc.PutRequest(key=COMPLETE_KEY.encode()))
+                if request.disagreement:
+                    puts.append(rpc.PutRequest(key=ROLLBACK_KEY.encode(), value=request.disagreement.encode()))
                 await process.send_request(rpc.TxnRequest(success=[rpc.RequestOp(request_put=put) for put in puts]))
                 await self._correct_peer_url(process)
             except BaseException:

@@ -115,6 +115,13 @@ class StartRequest(Struct, frozen=True):
     epoch: int
     position: Position | None
     awaits_restore: bool = False
+    disagreement: str = ""  # between the disks; it closes the store
+
+
+class DiskDigestRequest(Struct, frozen=True):
+    run_id: int
+    revision: Count
+    is_writable: bool
 
 
 class AdmitRequest(Struct, frozen=True):
@@ -152,6 +159,7 @@ ADMIT_LEARNER = Method("admit_learner", AdmitRequest, AdmitResponse, [Role.STORE
 PROMOTE_LEARNER = Method("promote_learner", PromoteRequest, Empty, [Role.STORE], version=1)
 SET_DISK_ASIDE = Method("set_disk_aside", int, Empty, [Role.STORE])  # takes the run identifier
 COMPUTE_DIGEST = Method("compute_digest", DigestRequest, bytes, [Role.STORE])
+COMPUTE_DISK_DIGEST = Method("compute_disk_digest", DiskDigestRequest, bytes, [Role.STORE])
 COPY_DISK = Method("copy_disk", CopyRequest, Empty, [Role.STORE])
 READ_DISK: Method[DiskPartRequest, DiskPart | None] = Method(
     "read_disk", DiskPartRequest, cast(Any, DiskPart | None), [Role.STORE], max_response_bytes=2 * DISK_PART_BYTES

@@ -28,6 +28,8 @@ from dpsplit.transport.runtime import Runtime
 Options = dict[str, object]
 
 _MIN_VERSION = (3, 4, 14)  # earlier ones cannot force a new cluster from a log that once had a learner
+# From 3.8, etcd writes no snapshot files, for which `LocalMember._create_snapshots` would wait without end.
+_MAX_MINOR_VERSION = (3, 7)
 # etcd takes the host and port of a unix:// URL as a file name in its working directory.
 _CLIENT_SOCKET_NAME = "client:0"
 PEER_SOCKET_NAME = "peer:0"
@@ -79,17 +81,18 @@ def run_program(*command: str) -> subprocess.CompletedProcess[str]:
 
 
 def read_etcd_version() -> Version:
-    """Return the version of the installed etcd. Raise if it is missing or too old."""
+    """Return the version of the installed etcd. Raise if it is missing, too old or too new."""
     for program, package in ("etcd", "etcd-server"), ("setpriv", "util-linux"):
         if shutil.which(program) is None:
             raise DpsplitError(f'store.kind = "etcd" needs `{program}` on PATH; run `apt install {package}`')
     result = run_program("etcd", "--version")
     match = re.search(r"^etcd Version: (\d+)\.(\d+)\.(\d+)", result.stdout, re.MULTILINE)
-    if not match or (version := tuple(map(int, match.groups()))) < _MIN_VERSION:
+    version = tuple(map(int, match.groups())) if match else ()
+    if version < _MIN_VERSION or version[:2] > _MAX_MINOR_VERSION:
         first_line = (result.stdout + result.stderr).partition("\n")[0]
         raise DpsplitError(
-            f'store.kind = "etcd" needs etcd {format_version(_MIN_VERSION)} or later first on PATH; '
-            f"`{shutil.which('etcd')} --version` printed {first_line!r}"
+            f'store.kind = "etcd" needs etcd {format_version(_MIN_VERSION)} to {format_version(_MAX_MINOR_VERSION)} '
+            f"first on PATH; `{shutil.which('etcd')} --version` printed {first_line!r}"
         )
     return version
 

@@ -5,8 +5,9 @@ highest position holds every acknowledged write, among the disks of the current 
 belongs to another store, whatever its position.
 """
 
+import asyncio
 import collections
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import NamedTuple
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
@@ -16,17 +17,17 @@ from dpsplit.store.etcd.messages import DiskReport
 class RestartPlan(NamedTuple):
     source_name: str  # whose disk is the most recent
     voter_name: str  # who starts the cluster, if necessary from a copy of that disk
-    foreign_names: tuple[str, ...] = ()  # whose data belongs to another store, and is set aside first
+    foreign_names: tuple[str, ...] = ()  # whose data is damaged or of another store, and is set aside first
 
 
-def plan_restart(reports: Mapping[str, DiskReport], blocked_name: str = "") -> RestartPlan:
+def plan_restart(reports: Mapping[str, DiskReport], blocked_name: str = "", damaged_name: str = "") -> RestartPlan:
     """If the source has no position, the store is new. All three members are stopped.
 
     A cluster of one member takes that member's minor version, after which no older one can join. So the first voter
     has the oldest. Data of a mixed cluster has the format of its oldest member. If possible, it is neither short of
     space nor `blocked_name`, which no learner could join.
     """
-    foreign_names = _find_foreign_names(reports)
+    foreign_names = _find_foreign_names(reports) + ((damaged_name,) if damaged_name else ())
     positions = {
         name: report.position for name, report in reports.items() if report.position and name not in foreign_names
     }
@@ -53,6 +54,38 @@ def plan_restart(reports: Mapping[str, DiskReport], blocked_name: str = "") -> R
     versions = {name: reports[name].etcd_version[:2] for name in voter_names if reports[name].etcd_version}
     older_names = (name for name in oldest_first if name in versions and versions[name] < versions.get(source_name, ()))
     return RestartPlan(source_name, next(older_names, source_name), foreign_names)
+
+
+async def find_damaged_name(
+    reports: Mapping[str, DiskReport], plan: RestartPlan, compute_digest: Callable[[str, int], Awaitable[bytes | None]]
+) -> str:
+    """Compare the source with the next most recent disk. If they differ, return the one that the third outvotes.
+
+    `compute_digest(name, revision)` returns None if the disk cannot show that revision. Revisions are comparable only
+    within an epoch. The second disk's revision covers every acknowledged write.
+    """
+    source_position = reports[plan.source_name].position
+    revisions = {
+        name: report.position.revision
+        for name, report in reports.items()
+        if source_position and report.position and report.position.epoch == source_position.epoch
+        if name not in plan.foreign_names
+    }
+    names = sorted(revisions, key=lambda name: (name != plan.source_name, -revisions[name]))
+    if len(names) < 2:
+        return ""
+    digests = await asyncio.gather(*(compute_digest(name, revisions[names[1]]) for name in names[:2]))
+    if None in digests or digests[0] == digests[1]:
+        return ""
+    if len(names) > 2:
+        digests = await asyncio.gather(*(compute_digest(name, revisions[names[2]]) for name in names))
+        if None not in digests and digests[:2].count(digests[2]) == 1:
+            return names[0] if digests[1] == digests[2] else names[1]
+    raise InvalidInputError(
+        f"the disks of the etcd members {names[0]} and {names[1]} differ at revision {revisions[names[1]]}, and the "
+        "third disk confirms neither. Nothing was changed: run `dpsplit store rejoin NAME` for the member whose disk "
+        "is damaged, or run `dpsplit restore`"
+    )
 
 
 def _is_lost(report: DiskReport, sources: Collection[DiskReport]) -> bool:

@@ -10,7 +10,7 @@ import logging
 import time
 from collections.abc import Collection, Sequence
 
-from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import StoreEndpoint
@@ -23,7 +23,7 @@ from dpsplit.store.etcd.inspection import START_TIMEOUT_S
 from dpsplit.store.etcd.member import LocalMember
 from dpsplit.store.etcd.messages import MemberStatus, collect_statuses, list_voter_urls
 from dpsplit.store.etcd.process import get_peer_address
-from dpsplit.store.etcd.restart_plan import plan_restart
+from dpsplit.store.etcd.restart_plan import find_damaged_name, plan_restart
 from dpsplit.store.etcd.slow_leader import watch_disk_latency
 from dpsplit.store.etcd.space import clear_space_alarms
 from dpsplit.store.etcd.versions import check_upgrade
@@ -62,6 +62,7 @@ async def run_supervisor(runtime: Runtime) -> None:
             messages.INSPECT_MEMBER: member.inspect_member,
             messages.SET_DISK_ASIDE: member.set_disk_aside,
             messages.COMPUTE_DIGEST: agreement.compute_digest,
+            messages.COMPUTE_DISK_DIGEST: member.compute_disk_digest,
             messages.READ_DISK: member.read_disk,
             messages.COPY_DISK: member.copy_disk,
             messages.COMPACT_MEMBER: member.compact_member,
@@ -92,6 +93,7 @@ class _Supervisor:
         self._is_ready = False
         self._serving_run_id: int | None = None
         self._restart_count = 0
+        self._disagreement = ""
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
         self._single_voter_timeout_s = _FIRST_SINGLE_VOTER_TIMEOUT_S
         self._progressed_at_s = time.monotonic()
@@ -253,7 +255,22 @@ class _Supervisor:
             return await call_method(endpoint, messages.INSPECT_MEMBER, request, timeout_s=START_TIMEOUT_S)
 
         reports = dict(zip(stops, await asyncio.gather(*map(inspect_member, self._endpoints)), strict=True))
-        source_name, name, foreign_names = plan_restart(reports, blocked_name)
+
+        async def compute_digest(name: str, revision: int) -> bytes | None:
+            endpoint = next(endpoint for endpoint in self._endpoints if endpoint.name == name)
+            request = messages.DiskDigestRequest(stops[name].run_id, revision, reports[name].is_writable)
+            try:
+                return await call_method(endpoint, messages.COMPUTE_DISK_DIGEST, request, timeout_s=_COPY_TIMEOUT_S)
+            except ConflictError:  # its supervisor has restarted
+                raise
+            except DpsplitError as error:  # the revision is compacted, or its release lacks the method
+                _logger.warning("the disk of %s is not compared at revision %d: %s", name, revision, error)
+                return None
+
+        if damaged_name := await find_damaged_name(reports, plan_restart(reports, blocked_name), compute_digest):
+            self._disagreement = f"the disk of the etcd member {damaged_name} disagrees with the other two"
+            _logger.error("%s", self._disagreement)
+        source_name, name, foreign_names = plan_restart(reports, blocked_name, damaged_name)
         for endpoint in self._endpoints:
             if endpoint.name in foreign_names:
                 run_id = stops[endpoint.name].run_id
@@ -264,8 +281,10 @@ class _Supervisor:
             copy_request = messages.CopyRequest(stops[name].run_id, source_name, stops[source_name].run_id)
             await call_method(endpoint, messages.COPY_DISK, copy_request, timeout_s=_COPY_TIMEOUT_S)
         awaits_restore = any(report.awaits_restore for report in reports.values())
-        request = messages.StartRequest(stops[name].run_id, epoch, reports[source_name].position, awaits_restore)
+        position = reports[source_name].position
+        request = messages.StartRequest(stops[name].run_id, epoch, position, awaits_restore, self._disagreement)
         await call_method(endpoint, messages.START_MEMBER, request, timeout_s=START_TIMEOUT_S)
+        self._disagreement = ""
         self._progressed_at_s = time.monotonic()
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
 
