@@ -8,7 +8,8 @@
 letters.
 
 **Fix.** Any other character than a letter separates words, and reordered letters and common synonyms are refused too.
-An unrelated word for an option is still ignored, as the manual says.
+A tester then showed that `DailyHours`, `CameraFPS` and `PrivacyProfile` still passed, so an option's word now also
+counts inside a longer one. No list of synonyms is complete, so every ignored column is named too.
 
 **Cost.** More columns must be renamed or removed.
 

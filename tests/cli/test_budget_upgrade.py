@@ -114,7 +114,9 @@ async def test_earlier_ledger_is_frozen_and_each_budget_opens_with_its_own_plan(
         assert "exhausted: spent" in result.stderr and "earlier budget: capped" in result.stderr
         assert await reserve_budget(directory, "bus") == (FRAME_LIMIT, 64_000, False)
         assert await reserve_budget(directory, "spent") == (FRAME_LIMIT, 0, True)
-        run_command("budget", "open", "capped", "bus", "--yes", cwd=directory)
+        run_command("budget", "open", "capped", "--training-rho", 99, "--yes", cwd=directory, expected_status=2)
+        (directory / "fleet.csv").write_text("device_id,training_rho\ncapped,99\nbus,99\n")
+        run_command("budget", "open", "--csv", "fleet.csv", "--yes", cwd=directory)
         rows = read_rows(directory)
     for key in "feature_rho", "feature_rho_spent", "training_rho", "training_rho_spent":
         assert select_column(rows, key) == select_column(earlier_rows, key)

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.administration.operator_client import open_operator_client
-from dpsplit.cli import policy
+from dpsplit.cli import budget, policy
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.revocation import revoke_credentials
@@ -125,3 +125,22 @@ async def test_publish_applies_no_change_that_its_prompt_did_not_list(fleet, mon
     with pytest.raises(ConflictError, match="nothing was changed"):
         await asyncio.to_thread(policy.fleet_app, ["publish", "--config", str(fleet.directory)], standalone_mode=False)
     assert "unlisted" in await fleet.run_command("fleet", "show")
+
+
+async def test_raise_does_not_overwrite_a_total_that_was_chosen_during_its_prompt(fleet, monkeypatch):
+    await fleet.run_command("enroll", "local", "bus")
+
+    async def read_total():
+        return (await fleet.run_command("budget", "show", "--json"))["devices"][0]["feature_epsilon"]
+
+    chosen_total = round(1.1 * await read_total())
+
+    def choose_total(*_, **__):
+        arguments = "budget", "raise", "bus", "--feature-epsilon", chosen_total, "--reason", "test", "--yes"
+        asyncio.run(fleet.run_command(*arguments))
+
+    monkeypatch.setattr(budget, "confirm_changes", choose_total)
+    arguments = ["raise", "--all", "--lifetime-years", "20", "--reason", "test", "--config", str(fleet.directory)]
+    with pytest.raises(ConflictError, match="since the preview"):
+        await asyncio.to_thread(budget.app, arguments, standalone_mode=False)
+    assert await read_total() == chosen_total

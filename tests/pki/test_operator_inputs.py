@@ -16,11 +16,30 @@ def build_account(configuration, options):
     return ledger.create_account("bus-1", bytes(32), options.build_plan(configuration.privacy, configuration.fleet))
 
 
-@pytest.mark.parametrize("column", ["Hours/Day", "fsp", "Frames/s", "Frame rate", "Rate (fps)", "Life (years)"])
+@pytest.mark.parametrize(
+    "column",
+    [
+        "Hours/Day",
+        "fsp",
+        "Frames/s",
+        "Frame rate",
+        "Rate (fps)",
+        "Life (years)",
+        "DailyHours",
+        "CameraFPS",
+        "PrivacyProfile",
+    ],
+)
 def test_column_that_resembles_an_option_is_refused(tmp_path, column):
     (path := tmp_path / "fleet.csv").write_text(f"Device ID,{column}\nbus-1,5\n")
     with pytest.raises(InvalidInputError, match="rename it to"):
         read_device_table(path)
+
+
+def test_ignored_columns_are_named(tmp_path, caplog):
+    (path := tmp_path / "fleet.csv").write_text("device_id,Neighbourhood,Uptime\nbus-1,north,8\n")
+    assert read_device_table(path) == {"bus-1": BudgetOptions()}
+    assert "ignored: 'neighbourhood', 'uptime'" in caplog.text
 
 
 async def test_one_name_in_two_roles_keeps_both_bundles(deployment, tmp_path):

@@ -28,7 +28,7 @@ def plan_openings(
     *,
     is_named: bool,
 ) -> PlanChanges:
-    """Give each closed account a budget for the rest of its planned lifetime."""
+    """Give each closed account a budget for the rest of its planned lifetime. Its training budget stays."""
     changes = PlanChanges({}, {})
     for device_id, options in selection.items():
         account = accounts[device_id]
@@ -57,7 +57,8 @@ def plan_openings(
         if usage.is_custom:  # as many frames at the cap as its earlier budget had
             cap = get_cached_profile(configuration.privacy, usage.profile).cap
             budget = min(budget, account.frozen.feature_budget * cap // FROZEN_CAPS[own_usage.profile])
-        changes.plans[device_id] = _build_plan(account, options, usage, frame_count, budget)
+        plan = _build_plan(account, options, usage, frame_count, budget)
+        changes.plans[device_id] = replace(plan, training_budget=account.training_budget)
     return changes
 
 

@@ -7,6 +7,7 @@ is idempotent: an interrupted command is completed by repeating it.
 import asyncio
 import contextlib
 import logging
+import operator
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Mapping
@@ -183,20 +184,18 @@ class OperatorClient:
             self.build_action("revoke", reason),
         )
 
-    async def open_budgets(self, plans: Mapping[str, BudgetPlan], *, reason: str = "") -> list[str]:
-        return await self._update_accounts(
-            plans,
-            lambda device_id, account: ledger.open_budget(_require_account(device_id, account), plans[device_id]),
-            self.build_action("open_budget", reason),
-        )
+    async def open_budgets(
+        self, plans: Mapping[str, BudgetPlan], *, previewed: Mapping[str, Account] | None = None, reason: str = ""
+    ) -> list[str]:
+        transition = _build_plan_transition(ledger.open_budget, plans, previewed)
+        return await self._update_accounts(plans, transition, self.build_action("open_budget", reason))
 
-    async def raise_budgets(self, plans: Mapping[str, BudgetPlan], *, reason: str = "") -> list[str]:
+    async def raise_budgets(
+        self, plans: Mapping[str, BudgetPlan], *, previewed: Mapping[str, Account] | None = None, reason: str = ""
+    ) -> list[str]:
         """Raise each device's totals to those of its plan. A total that is higher already stays."""
-        return await self._update_accounts(
-            plans,
-            lambda device_id, account: ledger.raise_budget(_require_account(device_id, account), plans[device_id]),
-            self.build_action("raise_budget", reason),
-        )
+        transition = _build_plan_transition(ledger.raise_budget, plans, previewed)
+        return await self._update_accounts(plans, transition, self.build_action("raise_budget", reason))
 
     async def set_offloading_stopped(self, is_stopped: bool, *, reason: str = "") -> None:
         action = self.build_action("stop_offloading" if is_stopped else "resume_offloading", reason)
@@ -315,6 +314,23 @@ class OperatorClient:
 def build_log_put(action: OperatorAction) -> dict[str, bytes]:
     """Return the write that appends `action` to the log, for the transaction that makes its change."""
     return {f"{records.ACTION_PREFIX}{action.action_id}/{min(action.changes, default='')}": encode_message(action)}
+
+
+def _build_plan_transition(
+    apply_plan: Callable[[Account, BudgetPlan], Account],
+    plans: Mapping[str, BudgetPlan],
+    previewed: Mapping[str, Account] | None,
+) -> _Transition:
+    """The transition changes no account whose plan differs from that in `previewed`, from which `plans` derive."""
+    get_plan = operator.attrgetter(*ledger.PLAN_TOTAL_NAMES, "usage", "is_revoked")
+
+    def change_plan(device_id: str, account: Account | None) -> Account:
+        new_account = apply_plan(_require_account(device_id, account), plans[device_id])
+        if previewed and new_account != account and get_plan(account) != get_plan(previewed[device_id]):
+            raise ConflictError(f"another command has changed device {device_id} since the preview; repeat this one")
+        return new_account
+
+    return change_plan
 
 
 def _build_transaction(

@@ -115,15 +115,18 @@ def open_budgets(
     from dpsplit.accountant.plan_changes import plan_openings
     from dpsplit.monitoring.budget_preview import describe_openings
 
+    if selection.options.training_rho is not None:
+        raise InvalidInputError("--training-rho: training budgets carry over; use `dpsplit budget raise`")
     accounts, plans, note = _plan_changes(runtime, selection, plan_openings, "opened")
     if plans:
         confirm_changes(
             f"These cameras ({len(plans):,}) will release under the guarantees below, which cannot be undone. The "
-            "bound for a whole frame becomes stronger, and that for a face weaker. Earlier spend stays on record.",
+            "bound for a whole frame becomes stronger, and that for a face weaker. Earlier spend stays on record, "
+            "and training budgets stay as they are.",
             describe_openings(runtime.configuration, accounts, plans),
             is_confirmed=is_confirmed,
         )
-    changed_ids = run_with_client(runtime, lambda client: client.open_budgets(plans, reason=reason))
+    changed_ids = run_with_client(runtime, lambda client: client.open_budgets(plans, previewed=accounts, reason=reason))
     return describe_changes("opened", changed_ids, len(accounts), note)
 
 
@@ -145,7 +148,9 @@ def raise_budgets(
             describe_raises(runtime.configuration, accounts, plans),
             is_confirmed=is_confirmed,
         )
-    changed_ids = run_with_client(runtime, lambda client: client.raise_budgets(plans, reason=reason))
+    changed_ids = run_with_client(
+        runtime, lambda client: client.raise_budgets(plans, previewed=accounts, reason=reason)
+    )
     return describe_changes("raised", changed_ids, len(accounts), note)
 
 

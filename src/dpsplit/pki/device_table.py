@@ -5,6 +5,7 @@ import difflib
 import functools
 import io
 import itertools
+import logging
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -33,6 +34,8 @@ _NON_DEVICE_PATTERN = re.compile(
     r"|totaa?le?|somme|device[ _-]?id",
     re.IGNORECASE,
 )
+
+_logger = logging.getLogger(__name__)
 
 
 def read_device_table(path: Path) -> dict[str, BudgetOptions]:
@@ -119,12 +122,18 @@ def _check_header(header: list[str]) -> None:
         ]
         if matches:
             raise InvalidInputError(f"unknown column {column!r}; rename it to {matches[0]}, or remove it")
+    if ignored_columns := [column for column in columns if column not in _COLUMNS]:
+        _logger.warning("these columns of the table are ignored: %s", ", ".join(map(repr, ignored_columns)))
 
 
 def _resembles_column(column: str, name: str) -> bool:
     """Return whether `column` shares a word with `name`, has its letters in another order, or is a synonym of it."""
     words = re.findall(r"[a-z]+", column)
-    shares_word = not (set(name.split("_")) - {"per", "day"}).isdisjoint(words)
+    # A header such as CameraFPS has no separator. "rho" alone is also a part of unrelated words.
+    shares_word = any(
+        word in words or (word in column and word not in ("rho", "id"))
+        for word in set(name.split("_")) - {"per", "day"}
+    )
     return shares_word or sorted(column) == sorted(name) or "".join(words).startswith(_SYNONYM_PREFIXES.get(name, ()))
 
 
