@@ -41,3 +41,14 @@ def test_a_pause_of_the_service_confirms_no_step():
         clock.add_vote(f"edge-{index}", 1e9, None)
     clock.update_time()
     assert clock.get_time_s() == 1e9 + time_s
+
+
+def test_a_service_that_starts_with_its_edges_takes_their_median_at_once():
+    assert run_clock([600] * 40, [[0] * 40] * 3) == [0] * 40
+
+
+def test_the_time_of_any_edge_is_continued_although_a_restarted_edge_votes_first():
+    clock = FeedClock(lambda: 1e9 + 600, lambda: 0)
+    clock.add_vote("edge-0", 1e9 + 900, None)
+    clock.add_vote("edge-1", 1e9 + 900, 1e9)
+    assert clock.get_time_s() == 1e9

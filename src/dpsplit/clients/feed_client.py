@@ -32,6 +32,8 @@ _CHANGE_FAILOVER_DELAY_S = 5  # of two services that apply one change, the secon
 _MAX_CHANGE_ATTEMPT_COUNT = 4
 _START_TIMEOUT_S = 10
 _FRAME_TIMEOUT_S = 10
+_MAX_REORDERING_S = 3.5  # a session that its device has left forwards its last frames after 2 s
+_MAX_REMEMBERED_FRAME_COUNT = 1000
 
 _preferred_names: weakref.WeakKeyDictionary[RpcClient, str] = weakref.WeakKeyDictionary()
 _logger = logging.getLogger(__name__)
@@ -103,10 +105,12 @@ class FeedReader:
         self._device_id = device_id or runtime.name
         self._cursor = 0
         self._newest_release = (0, 0)
+        self._waiting_frames: dict[tuple[int, int], tuple[float, TrackedFrame]] = {}  # by release, with their arrival
+        self._known_releases: dict[tuple[int, int], None] = {}  # oldest first
         self._has_new_frame = asyncio.Event()
 
     async def start(self) -> None:
-        """Return once the edges forward the camera's frames. `run` delivers those that follow."""
+        """Return once the edges forward the camera's frames. `run` may already be running."""
         deadline_s, cause = time.monotonic() + _START_TIMEOUT_S, "no edge reports to the feed service"
         while time.monotonic() < deadline_s:
             try:
@@ -118,23 +122,32 @@ class FeedReader:
         raise UnavailableError(f"the feed of {self._device_id} did not start within {_START_TIMEOUT_S} s: {cause}")
 
     async def run(self, on_frame: Callable[[TrackedFrame], None]) -> NoReturn:
-        """Call `on_frame` once per frame, in the order of release, until cancelled."""
+        """Call `on_frame` once per frame, until cancelled.
+
+        Frames are in the order of release, except one that is over `_MAX_REORDERING_S` later than its successor.
+        """
         is_failure_logged = False
         while True:
             await asyncio.sleep(REPORT_INTERVAL_S)
             try:
-                response = await self._read_frames()
+                await self._read_frames()
+                is_failure_logged = False
             except DpsplitError as error:
                 if not is_failure_logged:
                     _logger.warning("cannot read the feed: %s", error)
                 is_failure_logged = True
-                continue
-            is_failure_logged = False
-            for frame in response.frames:
-                if (frame.incarnation, frame.sequence) > self._newest_release:
-                    self._newest_release = (frame.incarnation, frame.sequence)
-                    on_frame(frame)
-                    self._has_new_frame.set()
+            self._deliver_frames(on_frame)
+
+    def _deliver_frames(self, on_frame: Callable[[TrackedFrame], None]) -> None:
+        for release, (received_at_s, frame) in sorted(self._waiting_frames.items()):
+            incarnation, sequence = self._newest_release
+            follows_gap = incarnation > 0 and release > (incarnation, sequence + 1)
+            if follows_gap and time.monotonic() < received_at_s + _MAX_REORDERING_S:
+                return
+            del self._waiting_frames[release]
+            self._newest_release = max(self._newest_release, release)
+            on_frame(frame)
+            self._has_new_frame.set()
 
     async def wait_for_frame(self, incarnation: int, sequence: int) -> bool:
         """Return whether `run` delivered that release, or a later one, before the timeout."""
@@ -150,4 +163,9 @@ class FeedReader:
         request = ReadFramesRequest(self._device_id, self._cursor)
         response = await call_feed_service(self._runtime, READ_FRAMES, request, timeout_s=DEFAULT_TIMEOUT_S)
         self._cursor = response.cursor
+        for frame in response.frames:
+            if (release := (frame.incarnation, frame.sequence)) not in self._known_releases:
+                self._known_releases[release], self._waiting_frames[release] = None, (time.monotonic(), frame)
+            if len(self._known_releases) > _MAX_REMEMBERED_FRAME_COUNT:
+                del self._known_releases[next(iter(self._known_releases))]
         return response

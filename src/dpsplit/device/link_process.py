@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from dpsplit.clients.feed_client import FeedReader
 from dpsplit.common.child_process import ParentConnection, pack_message
 from dpsplit.common.errors import DpsplitError
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.device import link_messages, transitions
 from dpsplit.device.driver import Driver
@@ -39,6 +39,7 @@ _QUIET_INTERVAL_S = 0.008
 # Orders a timer after the driver's timer for the same time.
 _TIMER_MARGIN_S = 0.0001
 _MAX_CAPACITY_WAIT_S, _MAX_SERVICE_START_DELAY_S = 10.0, 2.0
+_MAX_FEED_START_DELAY_S = 5.0
 _TRANSIENT_REASONS = (Reason.STARTING, Reason.EDGE_UNREACHABLE, Reason.BUDGET_UNAVAILABLE)
 
 _logger = logging.getLogger(__name__)
@@ -136,7 +137,9 @@ class _LinkProcess:
         self._is_stopping = False
 
     async def run(self) -> None:
-        tasks = [asyncio.create_task(coroutine) for coroutine in (self._driver.run(), self._report_online_state())]
+        tasks = [asyncio.create_task(coroutine) for coroutine in (self._run_driver(), self._report_online_state())]
+        if self._feed:
+            tasks.append(asyncio.create_task(self._feed.run(self._writer.send_message)))
 
         async def run_source() -> None:
             await self._issue_ticks()
@@ -153,6 +156,13 @@ class _LinkProcess:
             await self._runtime.client.close()
             self._parent.socket.setblocking(True)
             self._writer.flush_backlog()
+
+    async def _run_driver(self) -> None:
+        """Open no session before the edges forward this camera's frames, since the feed would lack the first ones."""
+        if self._feed:
+            with contextlib.suppress(DpsplitError):  # `_report_online_state` reports it
+                await wait_with_timeout(self._feed.start(), _MAX_FEED_START_DELAY_S)
+        await self._driver.run()
 
     def _send_message(self, message: object) -> None:
         self._writer.send_message(message)
@@ -200,8 +210,6 @@ class _LinkProcess:
             self._writer.send_message(link_messages.LinkOnline(error))
         else:
             self._writer.send_message(link_messages.LinkOnline(None))
-        if self._feed and not self._driver.failure:
-            await self._feed.run(self._writer.send_message)
 
     async def _issue_ticks(self) -> None:
         ticker = self._ticker

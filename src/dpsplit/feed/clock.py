@@ -1,5 +1,6 @@
 """The time of counts, and the time by which they expire. Neither trusts one machine's wall clock. No I/O."""
 
+import math
 import statistics
 import time
 from collections.abc import Callable
@@ -22,29 +23,55 @@ class FeedClock:
         self._updated_at_s, self._disagreement_s = get_monotonic_time_s(), 0.0
         self._offset_s = get_wall_time_s() - self._updated_at_s
         self._votes: dict[str, tuple[float, float]] = {}  # the monotonic time and the offset, by edge
+        self._is_confirmed = False  # the time continues that of an edge, or most of several clocks have agreed with it
+        self._first_vote_at_s, self._resumed_at_s = math.inf, -math.inf
 
     def get_time_s(self) -> float:
         return self._get_monotonic_time_s() + self._offset_s
 
+    def is_settled(self, edge_count: int) -> bool:
+        """Return False while the first vote of one of `edge_count` edges is expected, and may still step the time."""
+        waited_s = self._get_monotonic_time_s() - self._first_vote_at_s
+        return self._is_confirmed or len(self._votes) >= edge_count or waited_s > _STEP_CONFIRMATION_S
+
     def add_vote(self, edge_name: str, wall_time_s: float, feed_time_s: float | None) -> None:
-        """A service that has just started continues the time that the edges had from it, or from another."""
-        now_s = self._get_monotonic_time_s()
-        if not self._votes and feed_time_s is not None and abs(feed_time_s - self.get_time_s()) > _MAX_CORRECTION_S:
-            self._offset_s = feed_time_s - now_s
-        self._votes[edge_name] = now_s, wall_time_s - now_s
+        """A service that has just started continues the edges' `feed_time_s`, or else takes the median at once."""
+        now_s, is_first_vote = self._get_monotonic_time_s(), edge_name not in self._votes
+        was_paused = now_s > self._updated_at_s + _MAX_UPDATE_INTERVAL_S or now_s < self._resumed_at_s + 1
+        if is_first_vote and feed_time_s is None and was_paused:  # the vote may have waited in a socket
+            return
+        self._votes[edge_name], self._first_vote_at_s = (now_s, wall_time_s - now_s), min(now_s, self._first_vote_at_s)
+        if self._is_confirmed or not is_first_vote:
+            return
+        if feed_time_s is None:
+            self._offset_s, offsets_s = self._compute_median_offset(now_s), self._list_offsets(now_s)
+            agreeing_count = sum(abs(offset_s - self._offset_s) <= _MAX_CORRECTION_S for offset_s in offsets_s)
+            self._is_confirmed = 2 * agreeing_count > len(offsets_s)
+        else:
+            self._is_confirmed = True
+            if abs(feed_time_s - self.get_time_s()) > _MAX_CORRECTION_S:
+                self._offset_s = feed_time_s - now_s
 
     def update_time(self) -> None:
-        """Call this about every second. The clock's own time breaks a tie."""
-        now_s = self._get_monotonic_time_s()
-        offsets_s = [offset_s for time_s, offset_s in self._votes.values() if now_s - time_s < _VOTE_LIFETIME_S]
-        offsets_s.append(own_offset_s := self._get_wall_time_s() - now_s)
-        target_s = statistics.median(offsets_s if len(offsets_s) % 2 else [*offsets_s, self._offset_s])
-        if abs(target_s - own_offset_s) <= _MAX_CORRECTION_S:  # votes arrive with a delay
-            target_s = own_offset_s
+        """Call this about every second."""
+        target_s = self._compute_median_offset(now_s := self._get_monotonic_time_s())
         self._disagreement_s += min(now_s - self._updated_at_s, _MAX_UPDATE_INTERVAL_S)
+        if now_s > self._updated_at_s + _MAX_UPDATE_INTERVAL_S:
+            self._resumed_at_s = now_s
         self._updated_at_s = now_s
         if abs(target_s - self._offset_s) <= _MAX_CORRECTION_S or self._disagreement_s > _STEP_CONFIRMATION_S:
             self._offset_s, self._disagreement_s = target_s, 0.0
+
+    def _list_offsets(self, now_s: float) -> list[float]:
+        """Return the offset of this machine's wall clock, and then those of the recent votes."""
+        offsets_s = [offset_s for time_s, offset_s in self._votes.values() if now_s - time_s < _VOTE_LIFETIME_S]
+        return [self._get_wall_time_s() - now_s, *offsets_s]
+
+    def _compute_median_offset(self, now_s: float) -> float:
+        """The clock's own time breaks a tie. Votes arrive with a delay, so this machine's replaces a close one."""
+        offsets_s = self._list_offsets(now_s)
+        median_s = statistics.median(offsets_s if len(offsets_s) % 2 else [*offsets_s, self._offset_s])
+        return offsets_s[0] if abs(median_s - offsets_s[0]) <= _MAX_CORRECTION_S else median_s
 
 
 def advance_retention_time(time_s: float, now_s: float, elapsed_s: float) -> float:

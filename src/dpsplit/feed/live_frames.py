@@ -21,7 +21,7 @@ MAX_DEVICE_WATCHED_COUNT = 192  # devices that read their own feed leave room fo
 _WATCH_TIMEOUT_S = 10
 _EDGE_TIMEOUT_S = 3
 _MAX_FIRST_FRAME_AGE_S = 2
-_MAX_FRAME_COUNT = 300
+_MAX_FRAME_COUNT = 400
 _MAX_RESPONSE_FRAME_COUNT = 60
 # An edge learns of a watch from one report's acknowledgement, and its workers have it two reports later.
 _PROPAGATION_REPORT_COUNT = 3
@@ -51,7 +51,11 @@ class LiveFrames:
 
     def list_watched_devices(self, edge_name: str) -> list[str]:
         """Return the cameras whose frames the edges must forward, for the acknowledgement of one edge's report."""
-        self._report_times_s[edge_name] = now_s = time.monotonic()
+        now_s = time.monotonic()
+        if now_s > max(self._report_times_s.values(), default=now_s) + _EDGE_TIMEOUT_S:
+            for watch in self._watches.values():  # this process was paused or cut off, so no reader could renew one
+                watch.read_at_s = now_s
+        self._report_times_s[edge_name] = now_s
         self._report_counts[edge_name] += 1
         self._watches = {
             name: watch for name, watch in self._watches.items() if now_s < watch.read_at_s + _WATCH_TIMEOUT_S

@@ -174,7 +174,8 @@ class _FeedService:
         watched_ids = self._live_frames.list_watched_devices(caller.name)
         has_all_moves = caller.name in self._current_edge_names
         moved_ids = self._moved_ids.get(caller.name, [])
-        return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves)
+        is_settled = self._clock.is_settled(len(self._runtime.fleet.get_endpoints(Role.EDGE)))
+        return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves, is_settled)
 
     def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
         if not (count := len(stored.report.crossings)):

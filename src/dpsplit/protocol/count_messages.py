@@ -35,7 +35,7 @@ MAX_PAGE_BYTES = 32 * 2**20
 _RUN_TAG_BIT_COUNT, _RANDOM_BIT_COUNT = 26, 36  # of a stream's identifier
 
 # The reasons for which a camera cannot count. Stored series use these indexes, so a new flag goes last.
-FLAGS = ("covered", "moved", "crowded", "low_level", "low_frame_rate", "weak_tracks", "takeover")
+FLAGS = ("covered", "moved", "crowded", "low_level", "low_frame_rate", "weak_tracks", "takeover", "clock_step")
 OBSERVATION_SERIES = 0
 MOVE_SERIES = 63 << 2
 SERIES_COUNT = 1 << 14

@@ -89,6 +89,7 @@ class LivenessResponse(Struct):
     watched_device_ids: list[str]
     moved_device_ids: list[str]  # whose lines no operator has checked since their cameras were moved
     has_all_moves: bool = True  # false while the service lacks the store's setups or this edge's reports
+    is_time_settled: bool = True  # false while the clocks of further edges may still outvote the service's
 
 
 class ReadFramesRequest(Struct, frozen=True):

@@ -23,6 +23,7 @@ from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.edge.reporting.saved_context import SavedContext, build_context
+from dpsplit.edge.reporting.time_spans import TimeSpans
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -42,6 +43,8 @@ _MIN_CLOCK_CORRECTION_S = 0.25
 _REPORT_PHASE_S = REPORT_INTERVAL_S + 0.05  # the summaries of a second have arrived by then
 # One exchange with the workers, the next report, and a poll of each feed service.
 _FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
+# A camera reports one turn for under 70 s (detector/view_state.py), and a further turn only prolongs that state.
+_MAX_MOVE_DURATION_S = 72
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
 _logger = logging.getLogger(__name__)
@@ -59,7 +62,9 @@ class EdgeFeed:
         self._layouts = LayoutTable()
         self._unsent_layout_ids: set[str] = set()
         self._moved_ids: set[str] = set()  # whose last move is not acknowledged
-        self._moving_streams: dict[str, int] = {}  # by device: the stream whose latest frames have the state `moved`
+        # By device: the stream whose latest frames have the state `moved`, and when it last reported a move.
+        self._moving_streams: dict[str, tuple[int, float]] = {}
+        self._time_spans = TimeSpans([])
         self._has_saved_context = False
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
@@ -110,19 +115,23 @@ class EdgeFeed:
         with contextlib.suppress(InvalidInputError):  # the context is empty until a service has answered
             context = decode_message(content, SavedContext)
             self._moved_ids, self._has_saved_context = set(context.moved_device_ids), True
+            self._time_spans = TimeSpans(context.time_spans)
             self._clock_offset_s = context.compute_feed_time(self._runtime.get_wall_time_s()) - time.monotonic()
 
     def _encode_context(self) -> bytes:
         if not (self._is_synchronized or self._has_saved_context):
             return b""
         feed_time_s = time.monotonic() + self._clock_offset_s
-        return encode_message(build_context(self._moved_ids, feed_time_s, self._runtime.get_wall_time_s()))
+        wall_time_s = self._runtime.get_wall_time_s()
+        return encode_message(build_context(self._moved_ids, feed_time_s, wall_time_s, self._time_spans.spans))
 
     def _mark_move(self, summary: StreamSummary) -> None:
         device_id = summary.device_id
-        was_moving = self._moving_streams.get(device_id) == summary.stream_id
-        if summary.frame_count and summary.view_state == "moved" and summary.layout_id and not was_moving:
-            summary.starts_move, self._moving_streams[device_id] = True, summary.stream_id
+        stream_id, moved_at_s = self._moving_streams.get(device_id, (None, 0.0))
+        was_moving = stream_id == summary.stream_id
+        is_same_move = was_moving and abs(summary.time_s - moved_at_s) < _MAX_MOVE_DURATION_S
+        if summary.frame_count and summary.view_state == "moved" and summary.layout_id and not is_same_move:
+            summary.starts_move, self._moving_streams[device_id] = True, (summary.stream_id, summary.time_s)
             self._moved_ids.add(device_id)
         elif summary.view_state != "moved" and was_moving:
             del self._moving_streams[device_id]
@@ -138,6 +147,7 @@ class EdgeFeed:
                 self._shape_names[layout_id] = count_messages.get_shape_names(decode_message(content, CameraLayout))
             layouts.append(LayoutUpdate(device_id, self._layout_ids[content], content))
         watched_ids = sorted({name for queue in self._queues.values() for name in queue.watched_device_ids})
+        self._time_spans.record_time(time.monotonic(), self._clock_offset_s)
         return FeedCommand(self._clock_offset_s, layouts, watched_ids, needs_snapshot)
 
     def _add_output(self, output: FeedOutput) -> None:
@@ -146,6 +156,7 @@ class EdgeFeed:
             self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
         for summary in output.summaries:
             self._mark_move(summary)
+            summary.repeats_time = self._time_spans.is_repeated(summary.time_s)
             self._builder.add_summary(summary, output.class_names)
         for crossing in output.crossings:
             self._builder.add_crossing(crossing, output.class_names)
@@ -169,7 +180,6 @@ class EdgeFeed:
             self._release_source(endpoint)
 
     async def _send_liveness(self, endpoint: Endpoint, queue: LivenessQueue) -> NoReturn:
-        has_failed = False
         while True:
             sent_at_s = time.monotonic()
             report = LivenessReport(
@@ -183,12 +193,11 @@ class EdgeFeed:
             try:
                 response = await self._runtime.client.call_method(endpoint, REPORT_LIVENESS, report)
                 self._apply_response(endpoint, response, sent_at_s)
-                queue.watched_device_ids, has_failed = response.watched_device_ids, False
+                queue.record_answer(response.watched_device_ids)
             except DpsplitError as error:
-                if not has_failed:
+                if not queue.has_failed:
                     _logger.warning("counts wait on this edge's disk until %s answers: %s", endpoint.name, error)
-                queue.watched_device_ids, has_failed = [], True
-                queue.restore_streams(report.streams)
+                queue.record_failure(report.streams)
                 self._release_source(endpoint)
             await asyncio.sleep(sent_at_s + REPORT_INTERVAL_S - time.monotonic())
 
@@ -199,10 +208,12 @@ class EdgeFeed:
     def _apply_response(self, endpoint: Endpoint, response: LivenessResponse, sent_at_s: float) -> None:
         if self._source not in (None, endpoint):
             return
-        min_offset_s, max_offset_s = response.time_s - time.monotonic(), response.time_s - sent_at_s
-        if not min_offset_s - _MIN_CLOCK_CORRECTION_S < self._clock_offset_s < max_offset_s + _MIN_CLOCK_CORRECTION_S:
-            self._clock_offset_s = min_offset_s
-        self._is_synchronized, self._source = True, None if response.layout_buckets is None else endpoint
+        if response.is_time_settled or not (self._is_synchronized or self._has_saved_context):
+            min_offset_s, max_offset_s = response.time_s - time.monotonic(), response.time_s - sent_at_s
+            margin_s, self._is_synchronized = _MIN_CLOCK_CORRECTION_S, response.is_time_settled
+            if not min_offset_s - margin_s < self._clock_offset_s < max_offset_s + margin_s:
+                self._clock_offset_s = min_offset_s
+        self._source = None if response.layout_buckets is None else endpoint
         self._moved_ids = set(response.moved_device_ids) | (set() if response.has_all_moves else self._moved_ids)
         if response.layout_buckets:
             self._unsent_layout_ids |= self._layouts.apply_buckets(response.layout_buckets)

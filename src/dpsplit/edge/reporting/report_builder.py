@@ -67,6 +67,8 @@ class ReportBuilder:
             _add_flag(records, "moved", summary.observed_seconds)
         if summary.follows_gap and summary.frame_count:
             _add_flag(records, "low_frame_rate", summary.observed_seconds or _mark_seconds(summary))
+        if summary.repeats_time and summary.observed_seconds:
+            _add_flag(records, "clock_step", summary.observed_seconds)
         if summary.is_takeover and summary.observed_seconds:
             _add_flag(records, "takeover", summary.observed_seconds)
         if summary.observed_seconds and summary.view_state != "covered":

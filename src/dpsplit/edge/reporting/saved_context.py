@@ -15,6 +15,7 @@ class SavedContext(Struct):
     boot_id: str
     boot_offset_s: float  # the feed's time minus CLOCK_BOOTTIME
     wall_offset_s: float  # the feed's time minus this machine's wall time
+    time_spans: list[tuple[float, float]] = []  # `TimeSpans.spans`
 
     def compute_feed_time(self, wall_time_s: float) -> float:
         """Until the machine reboots, a step of its wall clock has no effect."""
@@ -23,10 +24,11 @@ class SavedContext(Struct):
         return wall_time_s + self.wall_offset_s
 
 
-def build_context(moved_device_ids: set[str], feed_time_s: float, wall_time_s: float) -> SavedContext:
-    """The offsets are rounded, so that an unchanged context needs no write."""
-    boot_offset_s = round(feed_time_s - time.clock_gettime(time.CLOCK_BOOTTIME), 1)
-    return SavedContext(sorted(moved_device_ids), _read_boot_id(), boot_offset_s, round(feed_time_s - wall_time_s, 1))
+def build_context(
+    moved_device_ids: set[str], feed_time_s: float, wall_time_s: float, time_spans: list[tuple[float, float]]
+) -> SavedContext:
+    boot_offset_s = feed_time_s - time.clock_gettime(time.CLOCK_BOOTTIME)
+    return SavedContext(sorted(moved_device_ids), _read_boot_id(), boot_offset_s, feed_time_s - wall_time_s, time_spans)
 
 
 @functools.cache

@@ -1,0 +1,9 @@
+# Bug 720: a backward step of the clock stored two minutes as one, without a flag
+
+**Found by** a tester. After a step of 60 s, one row had 47 crossings against 24 in the control, and `observed_s` 60.
+
+**Cause.** Edges used the same minutes again. Totals add, but sets of seconds unite.
+
+**Fix.** An edge saves the spans of time in which it has dated counts, and gives the flag `clock_step` to seconds that it observes again, also after a restart. The counts before the step had the wrong date, and nothing says since when, so they cannot be moved. Counting nothing until the clock has caught up was rejected: it discards right counts for as long as the step was. Steps of up to 2.5 s, and a span's last 2.5 s, have no flag. The edge's context is now written with every report.
+
+**Test.** `test_a_minute_that_is_counted_twice_is_flagged` in `tests/edge/test_feed_time.py`.

@@ -1,0 +1,77 @@
+"""What an edge's control process adds to its workers' summaries, on a simulated clock."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from dpsplit.edge.reporting import edge_feed
+from dpsplit.edge.reporting.exchange import FeedOutput
+from dpsplit.protocol.count_messages import NumberedReport, compress_report, list_moves
+from dpsplit.protocol.feed_messages import LivenessResponse
+from tests.feed.test_state import CLASS_NAMES, SHAPE_NAMES, START_MINUTE, open_service
+from tests.support.reports import build_summary
+
+START_S = 60 * START_MINUTE
+
+
+class Edge:
+    def __init__(self, directory, monkeypatch):
+        self.monotonic_time_s, self.reports, self.feed = 0, [], None
+        self._runtime = SimpleNamespace(data_directory=directory, get_wall_time_s=lambda: START_S)
+        monkeypatch.setattr(edge_feed, "time", SimpleNamespace(monotonic=lambda: self.monotonic_time_s))
+
+    async def restart(self):
+        if self.feed:
+            empty_report = self.feed._builder.take_report()
+            await self.feed._outbox.add_report(empty_report, empty_report, self.feed._encode_context())
+            self.feed._outbox.close()
+        self.feed = edge_feed.EdgeFeed(self._runtime)
+        self.feed._shape_names.update(SHAPE_NAMES)
+        await self.feed._load_saved_state()
+
+    def set_time(self, time_s, **fields):
+        """Apply a service's answer, and return the time that the workers then get."""
+        self.feed._apply_response("feed", LivenessResponse(time_s, {}, [], [], **fields), self.monotonic_time_s)
+        return self.monotonic_time_s + self.feed._build_command(needs_snapshot=False).clock_offset_s
+
+    def add_seconds(self, start_s, second_count, **fields):
+        for time_s in range(start_s, start_s + second_count):
+            self.monotonic_time_s += 1
+            self.set_time(time_s + 1)
+            self.feed._add_output(FeedOutput([], CLASS_NAMES, [], [build_summary(time_s, **fields)], [], [], []))
+            self.reports.append(self.feed._builder.take_report())
+
+
+@pytest.fixture
+async def edge(tmp_path, monkeypatch):
+    await (edge := Edge(tmp_path, monkeypatch)).restart()
+    yield edge
+    edge.feed._outbox.close()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("step_s", "expected_flags"), [(-60, ["", "clock_step", ""]), (0, [""] * 3), (30, [""] * 3)])
+async def test_a_minute_that_is_counted_twice_is_flagged(edge, step_s, expected_flags, is_restarted):
+    edge.add_seconds(START_S, 120)
+    if is_restarted:
+        await edge.restart()
+    edge.add_seconds(START_S + 120 + step_s, 120)
+    with open_service() as service:
+        contents = map(compress_report, edge.reports)
+        service.store_reports([NumberedReport(1, number, content) for number, content in enumerate(contents, 1)])
+        series = service.query_gate(0, 1, 2, 3)
+    assert (series.flags or [""] * 3) == expected_flags
+    assert step_s >= 0 or series.flagged_s[1] >= 57
+
+
+async def test_a_restarted_edge_keeps_its_time_until_that_of_the_service_has_settled(edge):
+    edge.set_time(START_S)
+    await edge.restart()
+    assert edge.set_time(START_S + 600, is_time_settled=False) == pytest.approx(START_S, abs=60)
+    assert edge.set_time(START_S + 600) == START_S + 600
+
+
+@pytest.mark.parametrize(("duration_s", "expected_move_count"), [(70, 1), (100, 2)])
+async def test_a_state_moved_that_outlasts_one_turn_is_a_further_move(edge, duration_s, expected_move_count):
+    edge.add_seconds(START_S, duration_s, view_state="moved")
+    assert sum(len(list_moves(report)) for report in edge.reports) == expected_move_count
