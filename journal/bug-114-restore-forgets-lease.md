@@ -4,6 +4,8 @@
 
 **Cause.** A lease that began after the backup is recorded nowhere else, and its board learns of the restore only at its next renewal.
 
-**Open; no code was tried.** Treating every account as leased is sound, but keeps each camera that cannot prove that it held the last lease local for 20 minutes after every restore. A stored grant is no such proof, since both boards can hold one. Keeping the holder at the edges needs a protocol change.
+**Fixed for a board that was waiting.** It knows that another board held the lease. If the store's restore version then changes, it opens nothing until the holder has a lease again, or for 20 minutes.
 
-**Tests.** An expected failure in `tests/administration/test_restore_bounds.py`.
+**Open for a board that starts after the restore.** Nobody has told it of the lease. Treating every account as leased is sound, but keeps each camera that starts within 20 minutes of a restore local, to guard against a duplicated key. A stored grant is no proof of the lease, since both boards can hold one. The overlap ends at the first board's next renewal, within 5 minutes, and both boards are charged. Left to try: edges that tell their cameras of a restore, which would shorten the overlap to seconds.
+
+**Tests.** `test_waiting_board_outwaits_a_lease_that_a_restore_has_lost` and an expected failure, in `tests/administration/test_restore_bounds.py`.

@@ -4,6 +4,8 @@
 
 **Cause.** The upgrade table omitted them. Release 0.2 stored only the planned frames, so one year of 24 hours a day and five years of 4.8 hours are the same account.
 
-**Open; no code was tried.** The fields and options belong in the upgrade table, and do not return. The lifetime cannot be recovered from the stored account; a raise by name can state it.
+**Fix.** The upgrade table of 0.3 lists the fields and options. They do not return, so the testers' script, which asks for them, still exits 1.
+
+**Open; no fix is possible for the lifetime.** 0.2's log holds the same totals as the account (`_LOGGED_FIELDS` at 8aa761b), so nothing records it. A raise by name can state it.
 
 **Tests.** An expected failure in `tests/accountant/test_frozen_ledger.py`.

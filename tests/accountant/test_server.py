@@ -138,7 +138,7 @@ async def test_racing_uploads_of_one_round_get_one_receipt(deployment, device_ru
         *(device_run.charge_update(parameters, bytes([index]) * 32, index % 2) for index in range(6)),
         return_exceptions=True,
     )
-    assert sorted(type(result).__name__ for result in results) == ["ConflictError"] * 5 + ["Signed"]
+    assert sorted(type(result).__name__ for result in results) == ["ChargeUpdateResponse"] + ["ConflictError"] * 5
     assert (await read_account(operator)).training_spend == 500_000
 
 

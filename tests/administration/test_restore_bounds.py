@@ -8,15 +8,19 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
+from dpsplit.accountant.server import run_accountant
 from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.administration.model_changes import log_model_change
-from dpsplit.administration.operator_client import Enrollment
+from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.clients.registry_client import RegistryClient
-from dpsplit.common.errors import ConflictError
+from dpsplit.common.errors import ConflictError, InvalidInputError
+from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint
 from dpsplit.coordinator.registry import Registry
 from dpsplit.coordinator.server import run_coordinator
+from dpsplit.device import account_link
+from dpsplit.device.spend_record import SpendRecord
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.pki.helper_keys import HelperKeys
@@ -26,11 +30,19 @@ from dpsplit.protocol.budget_messages import MAX_GRANT_S, OPEN_INCARNATION, Open
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import run_store
 from dpsplit.transport.runtime import Runtime
-from tests.support.accountant import DeviceRun, open_operator
+from tests.support.accountant import SMALL_PLAN, DeviceRun, LinkedRun, enroll_devices, open_operator
 from tests.support.backups import replace_store
-from tests.support.command import COMMAND, run_command_async
-from tests.support.deployment import run_role
+from tests.support.command import (
+    COMMAND,
+    run_command,
+    run_command_async,
+    run_init_command,
+    start_command,
+    wait_for_text,
+)
+from tests.support.deployment import run_role, wait_until
 from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.support.releases import SECOND_RELEASE_COMMIT, extract_release
 from tests.support.rounds import UploadFactory
 from tests.support.store import serve_account_roles, serve_store
 
@@ -78,7 +90,7 @@ async def test_each_logged_rollback_adds_the_round_that_it_can_have_aborted(depl
     assert result.max_training_charge == (2 + 3) * 62_500
 
 
-@pytest.mark.xfail(reason="bug 113: a restore charges only the rounds of the present settings", raises=OpenBugError)
+@pytest.mark.xfail(reason="bug 113: only the device records rounds beyond the present settings", raises=OpenBugError)
 async def test_restore_covers_a_coordinator_that_opened_more_rounds(deployment, backup_path):
     factory, run = UploadFactory(deployment), DeviceRun(deployment.build_runtime(Role.DEVICE, "a"))
     async with serve_account_roles(deployment):
@@ -92,7 +104,9 @@ async def test_restore_covers_a_coordinator_that_opened_more_rounds(deployment, 
         assert result.max_training_charge >= spend
 
 
-@pytest.mark.xfail(reason="bug 114: a restore forgets a lease that began after the backup", raises=OpenBugError)
+@pytest.mark.xfail(
+    reason="bug 114: a board that starts after a restore does not wait for a lost lease", raises=OpenBugError
+)
 async def test_second_board_waits_for_a_lease_that_the_backup_lacks(deployment, backup_path):
     run = DeviceRun(deployment.build_runtime(Role.DEVICE, "a"))
     async with serve_account_roles(deployment):
@@ -154,3 +168,119 @@ def test_known_file_keeps_the_frames_that_the_lost_time_cannot_have_reached():
     restored = restore_account(replace(ACCOUNT, frame_limits={b"file": 5}))
     with expect_open_bug():
         assert restored.frame_limits[b"file"] < ledger.MAX_COUNT
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "is_disk_lost",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="bug 702: after a return to release 0.2, only the device records the spend", raises=OpenBugError
+            ),
+        ),
+    ],
+)
+async def test_return_to_the_second_release_keeps_the_spend_in_epsilon(tmp_path, is_disk_lost):
+    directory, earlier = tmp_path / "fleet", extract_release(SECOND_RELEASE_COMMIT, tmp_path)
+    run_init_command(directory, **earlier)
+    with start_command("up", directory, log_path=directory / "up.log", **earlier):
+        wait_for_text(directory / "up.log", "are ready")
+        run_command("enroll", "local", "bus", cwd=directory, **earlier)
+        run_command("backup", "earlier.backup", cwd=directory, **earlier)
+    shutil.copytree(log_directory := directory / "data/operator", tmp_path / "logs")
+    configuration = load_configuration(directory)
+
+    async def open_and_spend_budget():
+        async with (
+            run_role(run_store, Runtime(configuration, Role.STORE, "store-0")),
+            contextlib.AsyncExitStack() as stack,
+            run_role(run_accountant, accountant := Runtime(configuration, Role.ACCOUNTANT, "accountant-0")),
+            open_operator_client(Runtime(configuration, Role.OPERATOR, "operator")) as operator,
+        ):
+            device = Runtime(configuration, Role.DEVICE, "bus")
+            for runtime in accountant, device:
+                stack.push_async_callback(runtime.client.close)
+            await operator.open_budgets({"bus": build_default_plan(configuration)})
+            assert await LinkedRun(device).request_grant(64_000) == 64_000
+            return (await operator.read_accounts())["bus"].feature_spend
+
+    assert await open_and_spend_budget() == 64_000
+    shutil.rmtree(log_directory)
+    shutil.copytree(tmp_path / "logs", log_directory)
+    run_command("restore", "earlier.backup", cwd=directory, **earlier)
+    if is_disk_lost:
+        shutil.rmtree(configuration.get_data_directory(Role.DEVICE, "bus"))
+    spend = await open_and_spend_budget()
+    with expect_open_bug() if is_disk_lost else contextlib.nullcontext():
+        assert spend == 2 * 64_000
+
+
+async def test_device_that_is_enrolled_again_keeps_its_spend(deployment, backup_path):
+    runtime = deployment.build_runtime(Role.DEVICE, "c")
+    async with serve_account_roles(deployment):
+        await enroll_devices(deployment, ["c"], SMALL_PLAN)
+        assert await LinkedRun(runtime).request_grant(700) == 700
+    shutil.rmtree(deployment.configuration.data_directory / "operator")
+    await replace_store(deployment, backup_path, is_change_log_lost=True)
+    async with serve_account_roles(deployment), open_operator(deployment) as operator:
+        await operator.enroll_devices({"c": Enrollment(runtime.credentials.identity.key_digest, SMALL_PLAN)})
+        assert await LinkedRun(runtime).request_grant(700) == 300
+
+
+def test_damaged_or_foreign_spend_record_is_ignored(deployment):
+    runtimes = [deployment.build_runtime(Role.DEVICE, name) for name in "ab"]
+    for runtime in runtimes:
+        runtime.data_directory.mkdir(parents=True)
+    (record := SpendRecord(runtimes[0], "feature")).observe_spend(100)
+    record.save_spend()
+    [path] = runtimes[0].data_directory.iterdir()
+    shutil.copy(path, runtimes[1].data_directory)
+    assert [SpendRecord(runtime, "feature").spend for runtime in runtimes] == [100, 0]
+    path.write_bytes(path.read_bytes().replace(bytes([100]), bytes([101]), 1))
+    assert SpendRecord(runtimes[0], "feature").spend == 0
+
+
+@pytest.mark.parametrize("lost_lease_s", [600, 0])
+async def test_waiting_board_outwaits_a_lease_that_a_restore_has_lost(
+    deployment, backup_path, monkeypatch, lost_lease_s
+):
+    monkeypatch.setattr(account_link, "_LEASE_RETRY_DELAY_S", 0.01)
+    monkeypatch.setattr(account_link, "_LOST_LEASE_S", lost_lease_s)
+    runtime, responses = deployment.build_runtime(Role.DEVICE, "a"), []
+    link = LinkedRun(runtime).link
+    call_accountants = link._call_accountants
+
+    async def call_and_record(*arguments):
+        result = await call_accountants(*arguments)
+        responses.append(result[0])
+        return result
+
+    link._call_accountants = call_and_record
+    async with asyncio.TaskGroup() as task_group:
+        async with serve_account_roles(deployment):
+            await (holder := DeviceRun(runtime)).open_incarnation(board_id=b"1" * 32)
+            await holder.reserve_budget(10, lease_s=MAX_GRANT_S)
+            task = task_group.create_task(link.open_incarnation(None))
+            await wait_until(lambda: any(response.is_leased for response in responses))
+        await replace_store(deployment, backup_path)
+        async with serve_account_roles(deployment):
+            await wait_until(lambda: task.done() or sum(not response.is_leased for response in responses) > 5)
+            is_opened = task.done()
+            task.cancel()
+    assert is_opened == (lost_lease_s == 0)
+
+
+@pytest.mark.xfail(reason="bug 804: a restore accepts an outdated copy of a change log", raises=OpenBugError)
+async def test_outdated_change_log_loses_no_enrolment(deployment, backup_path):
+    [log_path] = deployment.configuration.data_directory.glob("operator/*/changes.jsonl")
+    outdated_content = log_path.read_bytes()
+    async with serve_account_roles(deployment):
+        await enroll_devices(deployment, ["c"])
+    log_path.write_bytes(outdated_content)
+    with contextlib.suppress(InvalidInputError):
+        result = await replace_store(deployment, backup_path)
+        with expect_open_bug():
+            assert result.device_count == 3

@@ -7,7 +7,10 @@ from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from dpsplit.accountant.ledger import Account
+from dpsplit.accountant.records import get_account_key
 from dpsplit.accountant.server import run_accountant
 from dpsplit.aggregation.masking import build_mechanism
 from dpsplit.detector.model import load_packaged_model
@@ -16,15 +19,18 @@ from dpsplit.device.link_messages import ComputeUpdate, DiscardTrainingFrames, U
 from dpsplit.device.trainer import UPLOAD_FILE_NAME, Schedule, Trainer, draw_schedule
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.privacy.accounting import compute_update_cost
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import SEND_UPLOAD, SYNC_EDGE, RoundAnnouncement, SyncEdgeRequest
+from dpsplit.store.interface import Transaction
 from dpsplit.transport.network import Network
 from dpsplit.transport.rpc_server import serve_methods
 from tests.support.accountant import enroll_devices, open_operator
 from tests.support.deployment import Deployment, run_role, wait_until
+from tests.support.edge_cluster import poll_until
 from tests.support.rounds import UploadFactory
-from tests.support.store import serve_store
+from tests.support.store import open_store, serve_store
 
 DEVICE_ID = "camera"
 UPDATE_COST = compute_update_cost(noise_multiplier=2.0)
@@ -144,6 +150,22 @@ async def test_failover_and_restart_resend_identical_bytes_for_one_charge(harnes
     assert all(harness.events["charge_update"])  # the upload was on the disk before each charge
     assert len(harness.events["upload_created"]) == 1
     assert await harness.read_spend() == UPDATE_COST
+
+
+@pytest.mark.parametrize("affordable_count", [1, 2])
+async def test_charge_that_the_store_has_lost_is_repeated_by_the_device(harness, affordable_count):
+    async with open_store(harness.deployment) as store:
+        account = decode_message((await store.get_entry(key := get_account_key(DEVICE_ID))).value, Account)
+        earlier_state = {key: encode_message(replace(account, training_budget=affordable_count * UPDATE_COST))}
+        for round_number in 1, 2:
+            await store.commit_transaction(Transaction({}, earlier_state))
+            await harness.announce_round(round_number)
+            async with harness.run_trainer() as trainer:
+                trainer.observe_invitation(round_number)
+                expected_count = min(round_number, affordable_count)
+                await wait_until(lambda: len(harness.sent_uploads) >= expected_count)  # noqa: B023
+                assert await poll_until(harness.read_spend, bool) == expected_count * UPDATE_COST
+    assert len(harness.sent_uploads) == affordable_count
 
 
 async def test_crash_before_the_charge_sends_the_stored_bytes_later(harness):

@@ -5,7 +5,12 @@ import secrets
 
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.administration.operator_client import open_operator_client
+from dpsplit.detector.view import CameraView
+from dpsplit.device.account_link import AccountLink
+from dpsplit.device.budget import Budget
+from dpsplit.device.frames import Camera
 from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
+from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol import budget_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import verify_statement
@@ -21,6 +26,24 @@ async def enroll_devices(deployment, device_ids, plan=None):
 
 def open_operator(deployment, **runtime_options):
     return open_operator_client(deployment.build_runtime(Role.OPERATOR, **runtime_options))
+
+
+class LinkedRun:
+    """One run of a device's own `AccountLink`, with the files in its data directory."""
+
+    def __init__(self, runtime):
+        runtime.data_directory.mkdir(parents=True, exist_ok=True)
+        budget = Budget(
+            compute_limits(runtime.configuration.privacy.build_profile(), fps=15), fps=15, is_recorded=False
+        )
+        camera, self.inputs = Camera(view=CameraView(fps=15, warp_secret=None)), []
+        self.link = AccountLink(runtime, camera, budget, handle_input=self.inputs.append, on_stricter_settings=print)
+
+    async def request_grant(self, total):
+        """Open an incarnation, and return the total that it is granted."""
+        await self.link.open_incarnation(None)
+        await self.link._reserve_budget(budget_messages.ReserveBudgetRequest(self.inputs[-1].incarnation, total, 0))
+        return self.inputs[-1].granted_total
 
 
 class DeviceRun:

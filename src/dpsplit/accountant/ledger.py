@@ -208,6 +208,17 @@ def is_grant_recorded(account: Account | None, grant: Grant) -> bool:
     return (account.incarnation, account.incarnation_total) >= (grant.incarnation, grant.cumulative_total)
 
 
+def raise_spend(account: Account, *, feature_spend: int = 0, training_spend: int = 0) -> Account:
+    """Charge what the device knows to be spent. That exceeds the account's only if the store has lost charges."""
+    if feature_spend <= account.feature_spend and training_spend <= account.training_spend:
+        return account
+    return replace(
+        account,
+        feature_spend=max(account.feature_spend, min(feature_spend, account.feature_budget)),
+        training_spend=max(account.training_spend, min(training_spend, account.training_budget)),
+    )
+
+
 def reserve_budget(account: Account, request: ReserveBudgetRequest, *, is_offloading_stopped: bool = False) -> Account:
     """Raise the run's total to `request.cumulative_total`, or to what fits, and charge the difference."""
     if request.incarnation != account.incarnation or not account.nonce:
@@ -215,6 +226,7 @@ def reserve_budget(account: Account, request: ReserveBudgetRequest, *, is_offloa
             f"incarnation {request.incarnation} of device {account.device_id} is not open; "
             f"the account is at incarnation {account.incarnation}"
         )
+    account = raise_spend(account, feature_spend=request.known_spend)
     available_budget = 0 if is_offloading_stopped else account.unreserved_budget
     charge = max(0, min(request.cumulative_total - account.incarnation_total, available_budget))
     frame_limits = account.frame_limits

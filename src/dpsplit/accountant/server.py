@@ -16,7 +16,13 @@ from dpsplit.accountant.fleet_reader import FleetReader
 from dpsplit.accountant.lease_clock import LeaseClock
 from dpsplit.accountant.ledger import Account
 from dpsplit.clients.edge_list import EdgeList
-from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import (
+    BudgetExhaustedError,
+    DpsplitError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from dpsplit.common.events import Event, Ready
 from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.protocol import budget_messages, messages
@@ -121,6 +127,7 @@ class _Accountant:
             frame_limit=max(account.frame_limits.get(key or b"", 0) for key in source_ids),
             is_leased=ledger.is_leased(account, request) and not is_lease_expired,
             required_profile=ledger.find_required_profile(account, request),
+            restore_version=restore_version,
         )
 
     async def close_incarnation(
@@ -154,9 +161,12 @@ class _Accountant:
             remaining_frame_count=max(0, account.planned_frame_count - frame_count),
             is_closed=account.is_closed,
             min_approval_serial=self._runtime.fleet.statement.min_approval_serial,
+            feature_spend=account.feature_spend,
         )
 
-    async def charge_update(self, caller: Identity, request: budget_messages.ChargeUpdateRequest) -> Signed:
+    async def charge_update(
+        self, caller: Identity, request: budget_messages.ChargeUpdateRequest
+    ) -> budget_messages.ChargeUpdateResponse:
         trust = self._runtime.credentials.trust
         parameters = verify_statement(request.round_parameters, messages.RoundParameters, trust)
         try:
@@ -168,13 +178,22 @@ class _Accountant:
         )
         if receipt.round_number > self._stored_round_number:
             self._stored_round_number = await self._round_batcher.submit_item(None)
-        await self._update_account(
-            caller,
-            lambda account, _: ledger.charge_update(
-                account, receipt, cost=cost, stored_round_number=self._stored_round_number
-            ),
-        )
-        return self._signer.sign_statement(receipt)
+
+        def raise_spend(account: Account, _: bool) -> Account:
+            return ledger.raise_spend(account, training_spend=request.known_spend)
+
+        try:
+            account, _ = await self._update_account(
+                caller,
+                lambda account, _: ledger.charge_update(
+                    raise_spend(account, _), receipt, cost=cost, stored_round_number=self._stored_round_number
+                ),
+            )
+        except BudgetExhaustedError:
+            await self._update_account(caller, raise_spend)  # or the coordinator would keep inviting the device
+            raise
+        signed = self._signer.sign_statement(receipt)
+        return budget_messages.ChargeUpdateResponse(signed.body, signed.signature, account.training_spend)
 
     async def _report_rollback(self, evidence: str) -> None:
         await self._store.report_rollback(evidence)

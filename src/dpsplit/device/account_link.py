@@ -22,6 +22,7 @@ from dpsplit.device.board import HardwareLock, get_suspended_s
 from dpsplit.device.budget import Budget, compute_grant_s
 from dpsplit.device.frames import Camera
 from dpsplit.device.problem_log import ProblemLog
+from dpsplit.device.spend_record import SpendRecord
 from dpsplit.privacy.profiles import PROFILE_EPSILONS
 from dpsplit.protocol import budget_messages
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -36,6 +37,7 @@ GRANT_FILE_NAME = "grant-1.msgpack"  # the number is the format's version
 _FRAME_LIMIT_FILE_NAME = "frame-limit-1-{}.txt"
 _MAX_RETRY_DELAY_S = 30.0
 _LEASE_RETRY_DELAY_S = 5.0
+_LOST_LEASE_S = budget_messages.MAX_GRANT_S + 5.0  # with a margin for the rates of the clocks
 _CLOSE_TIMEOUT_S = 1.0
 _WRITE_TIMEOUT_S = 3.0
 _MAX_RENEWAL_ADVANCE_FRACTION = 0.25
@@ -98,6 +100,7 @@ class AccountLink:
         for path in (self._frame_limit_path, rgb_limit_path):
             with contextlib.suppress(OSError, ValueError):
                 self._frame_limit = max(self._frame_limit, int(read_small_file(path)))
+        self._spend_record = SpendRecord(runtime, "feature")
         self._is_low = asyncio.Event()
         self._incarnation = 0
         self.has_grant = asyncio.Event()
@@ -128,6 +131,9 @@ class AccountLink:
             stored_version=stored_version,
             rgb_source_id=self._rgb_source_id,
         )
+        # A restore can forget the lease that this board waits for. That lease then ends within `MAX_GRANT_S`.
+        leased_restore_version: int | None = None
+        lost_lease_ends_at_s = math.inf
         while True:
             response, _ = await self._call_accountants(budget_messages.OPEN_INCARNATION, request)
             if response.is_opened:
@@ -144,9 +150,15 @@ class AccountLink:
                 self._on_stricter_settings(self._privacy)
                 request = replace(request, settings=self._camera.build_settings(self._privacy))
             if response.is_leased:
+                leased_restore_version, lost_lease_ends_at_s = response.restore_version, math.inf
+            elif leased_restore_version not in (None, response.restore_version):
+                lost_lease_ends_at_s = min(lost_lease_ends_at_s, time.monotonic() + _LOST_LEASE_S)
+            is_lease_unknown = time.monotonic() < lost_lease_ends_at_s < math.inf
+            if response.is_leased or is_lease_unknown:
                 self._problems.log_problem("another board uses this device's key; results are local until it stops")
                 await asyncio.sleep(_LEASE_RETRY_DELAY_S * random.uniform(0.5, 1))
-            request = replace(request, expected_incarnation=response.incarnation)
+            if not is_lease_unknown:  # a request for an incarnation from before the restore opens nothing
+                request = replace(request, expected_incarnation=response.incarnation)
 
     async def close_incarnation(self) -> None:
         """End the lease, so that a rebooted or another board can start at once. The run must release nothing more."""
@@ -196,9 +208,9 @@ class AccountLink:
                 raise PermissionDeniedError(f"the accountant returned another run's grant: {grant}")
 
         frame_limit = self._camera.extend_frame_limit(request.frame_limit)
-        response, sent_at_s = await self._call_accountants(
-            budget_messages.RESERVE_BUDGET, replace(request, frame_limit=frame_limit), verify_grant
-        )
+        sent_request = replace(request, frame_limit=frame_limit, known_spend=self._spend_record.spend)
+        response, sent_at_s = await self._call_accountants(budget_messages.RESERVE_BUDGET, sent_request, verify_grant)
+        self._spend_record.observe_spend(response.feature_spend)
         grant = decode_message(response.grant.body, budget_messages.Grant)
         if frame_limit > self._frame_limit and request.can_release(grant.cumulative_total):
             await self._save_frame_limit(frame_limit)
@@ -213,8 +225,11 @@ class AccountLink:
         self._runtime.fleet.report_number(grant.statement_number)
         if response.grant != self._stored_grant:
             self._stored_grant = response.grant
-            content = encode_message(response.grant)
-            await self._save_state("grant", lambda: write_file_atomically(self._grant_path, content))
+            await self._save_state("grant", self._write_grant)
+
+    def _write_grant(self) -> None:
+        self._spend_record.save_spend()
+        write_file_atomically(self._grant_path, encode_message(self._stored_grant))
 
     async def _save_frame_limit(self, frame_limit: int) -> None:
         def write_limit() -> None:

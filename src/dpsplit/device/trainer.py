@@ -19,6 +19,7 @@ from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model
 from dpsplit.device.events import ParentSelected, UploadCreated, UploadSent, UploadStored
 from dpsplit.device.link_messages import ComputeUpdate, DiscardTrainingFrames, UpdateComputed
+from dpsplit.device.spend_record import SpendRecord
 from dpsplit.device.uploads import StoredUpload, build_upload, check_round
 from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -91,6 +92,7 @@ class Trainer:
         self._get_edge = get_edge
         self._accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
         self._path = runtime.data_directory / UPLOAD_FILE_NAME
+        self._spend_record = SpendRecord(runtime, "training")
         self._invited_round = 0
         self._has_invitation_changed = asyncio.Event()
         self._has_edge_changed = asyncio.Event()
@@ -241,9 +243,12 @@ class Trainer:
         """Pay only while an edge shows the invitation, so that an aborted round or a lost link costs nothing."""
         while self._invited_round != round_number or self._get_edge() is None:  # noqa: ASYNC110
             await asyncio.sleep(_POLL_INTERVAL_S)
-        request = ChargeUpdateRequest(stored.parameters, stored.upload_digest)
+        request = ChargeUpdateRequest(stored.parameters, stored.upload_digest, self._spend_record.spend)
         timeout_s = min(self._settings.interval_s / 6, DEFAULT_TIMEOUT_S)  # a failover fits the round's last fifth
         receipt = await self._accountants.call_until_answered(CHARGE_UPDATE, request, timeout_s=timeout_s)
+        self._spend_record.observe_spend(receipt.training_spend)
+        with contextlib.suppress(OSError):  # the upload is paid for
+            await asyncio.to_thread(self._spend_record.save_spend)
         return stored.attach_receipt(receipt)
 
     async def _send_upload(self, upload: Upload) -> None:

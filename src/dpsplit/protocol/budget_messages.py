@@ -71,6 +71,7 @@ class OpenIncarnationResponse(Struct, frozen=True):
     frame_limit: Count = 0  # earlier runs may have released the source's frames below this index
     is_leased: bool = False  # another board holds the lease
     required_profile: str | None = None  # the enrolled profile, if its cap is below that of the request's settings
+    restore_version: Count = 0  # as in a grant
 
 
 class CloseIncarnationRequest(Struct, frozen=True):
@@ -91,6 +92,7 @@ class ReserveBudgetRequest(Struct, frozen=True):
     spent_total: Count = 0  # the part of the earlier grants that the run has used
     lease_s: Annotated[int, Meta(ge=1, le=MAX_GRANT_S)] = MIN_LEASE_S
     min_release_cost: Count = 0
+    known_spend: Count = 0  # the highest `feature_spend` that the device has been told
 
     def can_release(self, granted_total: int) -> bool:
         """If false, no frame leaves before a later reservation, so `frame_limit` is not stored."""
@@ -105,11 +107,19 @@ class ReserveBudgetResponse(Struct, frozen=True):
     remaining_frame_count: Count  # the rest of the planned lifetime, as of the request's `frame_count`
     is_closed: bool = False  # the budget waits for `dpsplit budget open`
     min_approval_serial: Count = 0  # of the fleet statement, which an edge and the network could withhold
+    feature_spend: Count = 0  # of the account
 
 
 class ChargeUpdateRequest(Struct, frozen=True):
     round_parameters: Signed
     upload_digest: Digest
+    known_spend: Count = 0  # the highest `training_spend` that the device has been told
+
+
+class ChargeUpdateResponse(Signed, frozen=True):
+    """The signed receipt. The signature does not cover the further field."""
+
+    training_spend: Count = 0  # of the account
 
 
 OPEN_INCARNATION = Method(
@@ -119,4 +129,4 @@ CLOSE_INCARNATION = Method("close_incarnation", CloseIncarnationRequest, Empty, 
 RESERVE_BUDGET = Method(
     "reserve_budget", ReserveBudgetRequest, ReserveBudgetResponse, [Role.DEVICE], uses_datagrams=True
 )
-CHARGE_UPDATE = Method("charge_update", ChargeUpdateRequest, Signed, [Role.DEVICE], uses_datagrams=True)
+CHARGE_UPDATE = Method("charge_update", ChargeUpdateRequest, ChargeUpdateResponse, [Role.DEVICE], uses_datagrams=True)

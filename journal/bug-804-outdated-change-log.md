@@ -1,0 +1,9 @@
+# Bug 804: a restore accepts an outdated copy of a change log
+
+**Found by** a developer, while fixing bug 108. A copy that reaches back to the backup, but lacks its own end, looks like the log of an operator who has not acted since. With `--change-log-lost`, a restore within minutes of other restores can also repeat a number, because only the clock bounds it.
+
+**What covers it.** The servers keep the latest fleet statement, and so its revocations and switches. A camera that is enrolled or opened again brings its own record of its spend (bug 113), which `test_device_that_is_enrolled_again_keeps_its_spend` shows.
+
+**Open.** The lost enrolments and raises must be repeated by hand, and nothing names them. A prefix of a log is itself a valid log, so no check of the file can tell. Left to try: a signed, recent end mark from each operator's machine, which would be a new command.
+
+**Test.** An expected failure in `tests/administration/test_restore_bounds.py`.
