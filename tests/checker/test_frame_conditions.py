@@ -217,6 +217,14 @@ def test_mechanism_with_less_noise_than_its_charge_is_caught_in_the_pooled_sampl
         assert_violation(condition, fragment)
 
 
+@pytest.mark.parametrize("has_dropout", [True, False])
+def test_reserved_cell_of_a_missed_tick_needs_the_dropout(script, monkeypatch, sample_every_release, has_dropout):
+    weaken_sampler(monkeypatch, dropout_threshold=int(has_dropout))
+    record_frames(script, defect="missed ticks", frame_count=70, names=[f"camera-{index}" for index in range(36)])
+    conditions = {violation["condition"] for violation in check_history(script.directory).violations}
+    assert conditions == (set() if has_dropout else {"P3", "B9"})
+
+
 def test_level_whose_epsilon_exceeds_its_cost_is_a_violation(script, assert_violation, monkeypatch):
     monkeypatch.setitem(LAYOUT.levels, 32_000, weaken_level(LAYOUT.levels[32_000], decoy_threshold=0.99))
     record_frames(script)

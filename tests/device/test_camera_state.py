@@ -210,13 +210,15 @@ def test_live_camera_keeps_its_ticks_and_extrapolates_only_if_the_network_is_too
     assert len(observed_times_s) > 0.4 * frame_count
 
 
-def test_repeated_live_frame_keeps_its_tick_and_releases_no_cell():
-    camera = Camera(SourceKind.LIVE, candidates=[(9, 9, 30, 60, 1, 0)])
+@pytest.mark.parametrize(("source_kind", "expected_cell"), [(SourceKind.LIVE, None), (SourceKind.FILE, -1)])
+def test_repeated_live_frame_keeps_its_tick_and_releases_no_cell(source_kind, expected_cell):
+    """None is a missed tick, whose time an edge does not count as observed."""
+    camera = Camera(source_kind, candidates=[(9, 9, 30, 60, 1, 0)])
     for index in range(20):
         camera.issue_request()
         camera.machine.submit_frame(Frame(index, index / 15, camera.now_s, np.zeros((192, 256, 3)), is_repeated=True))
         camera.deliver_outcome()
-    assert [answer.clean_cells.max() for answer in camera.list_answers()] == [-1] * 20
+    assert [np.max(answer.clean_cells) for answer in camera.list_answers()] == [expected_cell] * 20
     assert [result.reason for result in camera.results] == [Reason.REPEATED_FRAME] * 20
 
 

@@ -83,7 +83,19 @@ def test_report_of_a_missed_tick_is_noised_like_any_cell():
         assert stats.binomtest(sum(entry.reports_miss for entry in releases), count, expected).pvalue > 1e-6
         is_sent = np.array([LAYOUT.cell_count in np.frombuffer(entry.payload, level.index_dtype) for entry in releases])
         is_reported = np.array([entry.reports_miss for entry in releases])
-        assert not is_sent[~is_reported].any() and is_sent[is_reported].mean() > 0.75
+        is_full = np.array([not entry.payload.endswith(b"\xff\xff") for entry in releases])
+        assert not is_sent[~is_reported].any() and is_sent[is_reported & ~is_full].all()
+        # A full payload omits the cell in about one release of 10,000.
+        assert stats.binomtest(int(is_sent.sum()), count, expected).pvalue > 1e-6
+
+
+def test_payload_and_report_of_a_miss_are_functions_of_the_sampled_cells(monkeypatch):
+    """The bound is proved for `sample_cells`, so nothing after it may read whether the tick was missed."""
+    for sampled_cells in ([], [5], [LAYOUT.cell_count], [5, LAYOUT.cell_count]):
+        monkeypatch.setattr(release, "sample_cells", lambda *_, cells=sampled_cells: np.array(cells, np.intp))
+        missed, encoded = (create_release(cells, cost=8000, layout=LAYOUT) for cells in (None, build_clean_cells([7])))
+        assert missed == encoded
+    assert all(level.cell_count == LAYOUT.cell_count + 1 for level in LAYOUT.levels.values())
 
 
 @pytest.mark.parametrize("class_count", [1, 3, 6, 20, 128])

@@ -268,6 +268,7 @@ class ScriptedDevice(ScriptedProcess):
         self.sequence += defect != "reused sequence"
         self.spend += 0 if defect == "uncounted cost" else cost
         clean_cells = select_cells(OBSERVATION, layout=LAYOUT, sequence=self.sequence)
+        clean_cells = None if self.defect == "missed ticks" else clean_cells
         release = create_release(clean_cells, cost=cost, layout=LAYOUT)
         if self.defect == "true cells first":
             first_cell = clean_cells[:1].astype("<u2").tobytes()

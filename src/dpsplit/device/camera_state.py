@@ -221,7 +221,8 @@ class CameraStateMachine:
             return None
         self._bucket.spend_tokens(request.release_cost)
         if frame.is_repeated:
-            return np.full(MAX_CELL_COUNT, NO_CELL, np.int32)
+            # A missed tick makes the time missing from the counts. In a file it would also slow down the ticks.
+            return np.full(MAX_CELL_COUNT, NO_CELL, np.int32) if self._source_kind is SourceKind.FILE else None
         objects, layout = self.detector.draw_objects(pending.observation), pending.model.spec.layout
         return encode_objects(objects, layout=layout, sequence=request.sequence)
 

@@ -69,7 +69,7 @@ class Frame(NamedTuple):
     pixels: NDArray[np.uint8]
     labels: NDArray[np.float32] | None = None
     has_source_time: bool = True  # if False, the time of the frame's tick replaces `timestamp_s`
-    is_repeated: bool = False  # the source has delivered it before, so its release holds decoys only
+    is_repeated: bool = False  # the source has delivered it before, so its release holds none of its cells
 
 
 class Reason(enum.StrEnum):

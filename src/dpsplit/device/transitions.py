@@ -38,7 +38,7 @@ class FrameExpected(Input, frozen=True):
 
 
 class FrameEncoded(Input, frozen=True):
-    """The answer to `EncodeFrame`, and the only input that derives from pixels. None gives decoys only."""
+    """The answer to `EncodeFrame`, and the only input that derives from pixels. None stands for a missed tick."""
 
     tick_number: int
     clean_cells: CleanCells | None
