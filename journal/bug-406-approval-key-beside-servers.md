@@ -4,5 +4,6 @@
 - Symptom: after `init` and `up`, the key was in the servers' directory, and the report listed "That key is on no server" as enforced.
 - Cause: the sentence was a constant. No code enforced or checked it.
 - Fix: the report states the requirement among its limits, and starts with a warning while the key is in the deployment's directory.
-- Still open: `init` writes the key there. Another default directory would be on the same machine and readable by the same user, so that was not tried.
-- Tests: tests/pki/test_approval_key_location.py, with an expected failure for the open part.
+- Second fix: `init` and `models create-key` write the key to the user's state directory, so no copy, share or backup of the servers' files contains it. A link from `approval/` would have kept scripts working, but `scp -r` follows links. One machine cannot keep a key from its own user, so the report also warns while that machine holds a server's data.
+- Cost: a script that expects `approval/` after `init` needs `--key-directory`. Existing deployments are unchanged.
+- Tests: tests/pki/test_approval_key_location.py.

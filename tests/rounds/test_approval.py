@@ -31,7 +31,7 @@ from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_packaged_model
 from dpsplit.device.models import HeldModel, ModelUpdater, load_first_model
-from dpsplit.pki.approval_key import format_public_key, load_approval_key
+from dpsplit.pki.approval_key import find_key_directory, format_public_key, load_approval_key
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.protocol.approval import Approval, sign_approval
 from dpsplit.protocol.codec import encode_message
@@ -359,21 +359,23 @@ async def test_version_written_into_the_store_is_never_signed(cluster):
 def test_init_creates_a_key_that_no_server_has_and_create_key_adds_one_later(tmp_path):
     directory = tmp_path / "fleet"
     run_command("init", directory)
-    key_path, configuration_path = directory / "approval/key.pem", directory / "dpsplit.toml"
+    configuration_path = directory / "dpsplit.toml"
+    key_path = find_key_directory(load_configuration(directory), directory) / "key.pem"
     assert load_configuration(directory).approval.public_key == format_public_key(load_approval_key(key_path.parent))
     paths = [path for path in directory.rglob("*") if path.is_file() and key_path.read_bytes() in path.read_bytes()]
-    assert (paths, key_path.stat().st_mode & 0o077) == ([key_path], 0)
+    assert (paths, key_path.stat().st_mode & 0o077) == ([], 0)
     assert "--key-directory" in run_command("models", "create-key", cwd=directory, expected_status=2).stderr
     key_path.unlink()
     configuration_path.write_text(configuration_path.read_text().partition("[approval]")[0])
     run_command("models", "create-key", cwd=directory)
-    assert load_configuration(directory).approval.public_key == format_public_key(load_approval_key(key_path.parent))
+    key_directory = find_key_directory(load_configuration(directory), directory)
+    assert load_configuration(directory).approval.public_key == format_public_key(load_approval_key(key_directory))
+    assert not key_directory.is_relative_to(directory)
 
 
 @pytest.mark.parametrize("comment_bytes", [0, 2**17])
 def test_create_key_keeps_the_configuration_linked_and_readable(tmp_path, comment_bytes):
     run_command("init", directory := tmp_path / "fleet")
-    (directory / "approval/key.pem").unlink()
     link_path, shared_path = directory / "dpsplit.toml", directory / "shared.toml"
     shared_path.write_text(link_path.read_text().partition("[approval]")[0] + "#" * comment_bytes)
     shared_path.chmod(0o644)

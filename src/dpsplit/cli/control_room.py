@@ -16,7 +16,7 @@ from dpsplit.cli.operator import (
     run_calls,
 )
 from dpsplit.cli.output import JsonOption, Result, describe_changes, format_table, format_time, print_note, print_table
-from dpsplit.common.errors import DpsplitError
+from dpsplit.common.errors import DpsplitError, InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.protocol.control_room_messages import CameraStatus
@@ -178,15 +178,26 @@ def create_sign_in_link(
 
 def serve_page(
     runtime: MonitorRuntime,
-    host: Annotated[str, typer.Option(help="Whoever reaches this address can read the page.")] = "127.0.0.1",
+    host: Annotated[str, typer.Option(help="Unless it is loopback, anyone can read the page.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65535)] = 8470,
+    user_names: Annotated[
+        list[str] | None, typer.Option("--allow-user", help="Also serve this local user, such as a proxy's.")
+    ] = None,
 ) -> None:
     """Serve the control room's page: the fleet, every camera, live tracks, counts and outages."""
+    import pwd
+
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
     from dpsplit.monitoring.status_page import run_status_page
 
+    try:
+        user_ids = [int(name) if name.isdecimal() else pwd.getpwnam(name).pw_uid for name in user_names or ()]
+    except KeyError as error:
+        raise InvalidInputError(f"--allow-user: {error.args[0]}") from error
     configure_logging("page")
-    run_until_terminated(run_status_page(runtime, host=host, port=port, on_ready=_print_page_address))
+    run_until_terminated(
+        run_status_page(runtime, host=host, port=port, on_ready=_print_page_address, allowed_user_ids=user_ids)
+    )
 
 
 async def serve_deployment_page(configuration: ConfigurationGroup) -> None:

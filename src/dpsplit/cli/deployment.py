@@ -27,14 +27,30 @@ def create_deployment(
     is_detection_only: Annotated[
         bool, typer.Option("--detection-only", help="Run no training rounds, even once a helper is configured.")
     ] = False,
+    key_directory: Annotated[
+        Path | None, typer.Option(help="For the approval key. [default: under $XDG_STATE_HOME/dpsplit/approval/]")
+    ] = None,
 ) -> Result:
-    """Create a deployment's configuration, certificate authority, server credentials and store."""
+    """Create a deployment's configuration, certificate authority, server credentials, store and approval key."""
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
     from dpsplit.common.parallel import count_cores
     from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, load_configuration
     from dpsplit.configuration.settings import read_toml_file
     from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
+    from dpsplit.pki.approval_key import create_approval_key, create_user_approval_key
 
-    file_content = None
+    file_content, key_path = None, None
+
+    def create_key() -> Ed25519PrivateKey:
+        nonlocal key_path
+        if key_directory:
+            key_path = str(key_directory)
+            return create_approval_key(key_directory)
+        key, default_directory = create_user_approval_key(directory)
+        key_path = str(default_directory)
+        return key
+
     if template_path is None:
         table = build_deployment_table(
             edge_count=edge_count or 1,
@@ -50,10 +66,15 @@ def create_deployment(
         load_configuration(template_path)
         file_content = template_path.read_bytes()
         table = read_toml_file(template_path)
-    initialize_deployment(directory, table, file_content=file_content, copies_model=template_path is None)
+    initialize_deployment(
+        directory, table, file_content=file_content, copies_model=template_path is None, create_key=create_key
+    )
     configuration_path = directory / CONFIGURATION_FILE_NAME
     hint = "docs/deployment.md says what each host gets" if template_path else f"next: dpsplit up {directory}"
-    return Result({"configuration": str(configuration_path)}, f"created {configuration_path}\n{hint}")
+    if key_path:
+        hint = f"the approval key is in {key_path}; back it up, and keep it off the servers\n{hint}"
+    values = {"configuration": str(configuration_path), "key_directory": key_path}
+    return Result(values, f"created {configuration_path}\n{hint}")
 
 
 def create_helper(

@@ -48,16 +48,17 @@ VersionArgument = Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, 
 
 def _find_key_directory(
     key_directory: Annotated[
-        Path | None, typer.Option(help="The approval key's directory. [default: approval/ beside the configuration]")
+        Path | None, typer.Option(help="The approval key's directory. [default: the one that `init` has created]")
     ] = None,
     configuration_path: ConfigurationOption = Path(),
 ) -> Path:
-    from dpsplit.configuration.deployment import get_deployment_directory
-    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, load_approval_key
+    from dpsplit.configuration.deployment import get_deployment_directory, load_configuration
+    from dpsplit.pki.approval_key import find_key_directory, load_approval_key
 
     if key_directory:
         load_approval_key(key_directory)
-    return key_directory or get_deployment_directory(configuration_path) / APPROVAL_DIRECTORY_NAME
+        return key_directory
+    return find_key_directory(load_configuration(configuration_path), get_deployment_directory(configuration_path))
 
 
 @dataclasses.dataclass
@@ -343,7 +344,7 @@ def _describe_verdict(verdict: "Verdict") -> Result:
 def create_key(
     configuration_path: ConfigurationOption = Path(),
     key_directory: Annotated[
-        Path | None, typer.Option(help="Create it here, and only print its table. [default: approval/]")
+        Path | None, typer.Option(help="Create it here, and only print its table. [default: as for `init`]")
     ] = None,
 ) -> None:
     """Create an approval key, for a deployment of an earlier release or for a data protection officer."""
@@ -352,6 +353,7 @@ def create_key(
         APPROVAL_DIRECTORY_NAME,
         KEY_FILE_NAME,
         create_approval_key,
+        create_user_approval_key,
         format_approval_table,
         load_approval_key,
     )
@@ -364,8 +366,11 @@ def create_key(
         if load_configuration(path).approval:
             raise InvalidInputError(f"{path} has an approval.public_key; to replace it, use --key-directory")
         key_directory = path.parent / APPROVAL_DIRECTORY_NAME
-        has_key = (key_directory / KEY_FILE_NAME).exists()  # of an interrupted run, or of an earlier upgrade
-        table = format_approval_table((load_approval_key if has_key else create_approval_key)(key_directory))
+        if (key_directory / KEY_FILE_NAME).exists():  # of an earlier upgrade
+            key = load_approval_key(key_directory)
+        else:
+            key, key_directory = create_user_approval_key(path.parent)
+        table = format_approval_table(key)
         append_table(path, table)
         instruction = f"This table was added to {path}. On other hosts, copy it into"
     print(table.strip())

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import textwrap
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -47,9 +48,23 @@ def create_privacy_report(
 
 
 def _list_approval_key_warnings(configuration_path: Path) -> list[str]:
-    from dpsplit.configuration.deployment import get_deployment_directory
-    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, KEY_FILE_NAME
+    from dpsplit.configuration.deployment import get_deployment_directory, load_configuration
+    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, KEY_FILE_NAME, get_user_key_directory
+    from dpsplit.protocol.identity import Role
 
+    configuration = load_configuration(configuration_path)
+    has_server = any(
+        os.path.exists(configuration.get_data_directory(role, endpoint.name))  # noqa: PTH110 (it may be unreadable)
+        for role in Role
+        for endpoint in configuration.get_endpoints(role)
+    )
+    if has_server and configuration.approval:
+        directory = get_user_key_directory(configuration.approval.public_key)
+        if os.path.exists(directory / KEY_FILE_NAME):  # noqa: PTH110
+            return [
+                "The approval key is on a machine that also holds a server's data, so a server that runs as the same "
+                f"user can approve models. Move {directory} to the machine of whoever approves models."
+            ]
     # A directory that belongs to another user is assumed to hold the key.
     with contextlib.suppress(PermissionError):
         if not (get_deployment_directory(configuration_path) / APPROVAL_DIRECTORY_NAME / KEY_FILE_NAME).exists():

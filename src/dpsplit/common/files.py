@@ -247,3 +247,8 @@ def _open_temporary_file(path: Path) -> BinaryIO:
     if path.exists() and path.stat().st_uid == path.parent.stat().st_uid:
         inherit_directory_owner(temporary_path)
     return file
+
+
+def get_state_directory() -> Path:
+    """Return the directory of this user's secrets that belong to no deployment's directory."""
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state", "dpsplit")

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.common.files import read_small_file, write_file_atomically
+from dpsplit.common.files import get_state_directory, read_small_file, write_file_atomically
 from dpsplit.transport.credentials import HOST_KEY_PREAMBLE
 
 MACHINE_ID_PATH = Path("/etc/machine-id")
@@ -35,7 +35,7 @@ def derive_warp_secret(key_path: Path) -> bytes:
 
 def load_temporary_warp_secret() -> bytes:
     """Return the secret that all temporary clusters of this user share, since each of them has a new key."""
-    path = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state", "dpsplit", _FILE_NAME)
+    path = get_state_directory() / _FILE_NAME
     try:
         if not path.exists():
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -1,14 +1,17 @@
 """Creates a deployment's directory: its configuration file, authority, approval key, credentials and empty store."""
 
+import shutil
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pydantic
 import tomli_w
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from dpsplit.administration.statement_publisher import write_initial_addresses
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.common.files import write_file_atomically
+from dpsplit.common.files import create_private_directory, write_file_atomically
 from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, Configuration, load_configuration
 from dpsplit.configuration.privacy import FleetSettings
 from dpsplit.configuration.rounds import RoundSettings
@@ -90,12 +93,19 @@ def format_configuration(table: dict[str, Any]) -> str:
 
 
 def initialize_deployment(
-    directory: Path, table: dict[str, Any], *, file_content: bytes | None = None, copies_model: bool = False
+    directory: Path,
+    table: dict[str, Any],
+    *,
+    file_content: bytes | None = None,
+    copies_model: bool = False,
+    create_key: Callable[[], Ed25519PrivateKey] | None = None,
 ) -> Configuration:
     """Create the deployment of `table` in `directory`, and return its configuration. Nothing is overwritten.
 
     The configuration file gets `file_content`, by default `table` with comments. It is written last, so a directory
     that has one is complete. With `copies_model`, `model.path` names a copy, which no later training overwrites.
+    `create_key` creates the approval key if `table` names none. Without it, the key is in `directory`, which suits only
+    a temporary deployment.
     """
     try:
         configuration = parse_table(table, directory)
@@ -103,10 +113,34 @@ def initialize_deployment(
         raise InvalidInputError(describe_validation_error(error)) from error
     configuration_path, authority_directory = directory / CONFIGURATION_FILE_NAME, directory / AUTHORITY_DIRECTORY_NAME
     store_directory = configuration.data_directory / Role.STORE
-    for path in (configuration_path, authority_directory, configuration.credentials_directory, store_directory):
+    new_directories = authority_directory, configuration.credentials_directory, store_directory
+    for path in (configuration_path, *new_directories):
         if path.exists():
             raise InvalidInputError(f"{path} exists; a new deployment never replaces an existing one")
-    authority = Authority.create(authority_directory)
+    approval_table = ""
+    if configuration.approval is None:
+        key = create_key() if create_key else create_approval_key(directory / APPROVAL_DIRECTORY_NAME)
+        approval_table = format_approval_table(key)
+    create_private_directory(directory)
+    authority_directory.mkdir(mode=0o700)  # of two concurrent commands, one fails here
+    try:
+        _create_credentials_and_store(configuration, Authority.create(authority_directory))
+        if copies_model and configuration.model.path:
+            model = load_model(configuration.model.path)
+            model_path = directory.resolve() / f"model-{model.digest.hex()[:12]}.safetensors"
+            write_file_atomically(model_path, model.content)
+            table = table | {"model": table["model"] | {"path": str(model_path)}}
+        file_content = file_content or format_configuration(table).encode()
+        write_file_atomically(configuration_path, file_content + approval_table.encode())
+    except BaseException:  # so that the command can be repeated
+        if not configuration_path.exists():
+            for path in new_directories:
+                shutil.rmtree(path, ignore_errors=True)
+        raise
+    return load_configuration(configuration_path)
+
+
+def _create_credentials_and_store(configuration: Configuration, authority: Authority) -> None:
     for role, name in ((Role.OPERATOR, OPERATOR_NAME), (Role.MONITOR, MONITOR_NAME)):
         authority.issue_credentials(configuration.get_credentials_directory(role, name), role, name)
     for role in set(Role) - {Role.AGGREGATION_HELPER}:
@@ -117,16 +151,6 @@ def initialize_deployment(
     write_initial_addresses(configuration, OPERATOR_NAME)
     for member in configuration.store.members:
         initialize_store(configuration, member.name)
-    if copies_model and configuration.model.path:
-        model = load_model(configuration.model.path)
-        model_path = directory.resolve() / f"model-{model.digest.hex()[:12]}.safetensors"
-        write_file_atomically(model_path, model.content)
-        table = table | {"model": table["model"] | {"path": str(model_path)}}
-    file_content = file_content or format_configuration(table).encode()
-    if configuration.approval is None:
-        file_content += format_approval_table(create_approval_key(directory / APPROVAL_DIRECTORY_NAME)).encode()
-    write_file_atomically(configuration_path, file_content)
-    return load_configuration(configuration_path)
 
 
 def initialize_synthetic_deployment(directory: Path, table: dict[str, Any]) -> Configuration:

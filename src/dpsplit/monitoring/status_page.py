@@ -9,9 +9,10 @@ import importlib.resources
 import ipaddress
 import json
 import logging
+import os
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import PurePath
 from typing import Any, NoReturn
 
@@ -30,6 +31,7 @@ from dpsplit.common.errors import (
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH
 from dpsplit.monitoring import counts
+from dpsplit.monitoring.local_users import LocalUserCheck
 from dpsplit.monitoring.status import StatusPoller
 from dpsplit.protocol import camera_layout
 from dpsplit.protocol import control_room_messages as messages
@@ -83,9 +85,14 @@ def is_host_allowed(request: web.BaseRequest, listen_host: str) -> bool:
         return False
 
 
-async def run_status_page(runtime: Runtime, *, host: str, port: int, on_ready: Callable[[str], None]) -> NoReturn:
-    """Serve until cancelled. `on_ready` receives the page's address."""
-    page = _Page(runtime, host)
+async def run_status_page(
+    runtime: Runtime, *, host: str, port: int, on_ready: Callable[[str], None], allowed_user_ids: Collection[int] = ()
+) -> NoReturn:
+    """Serve until cancelled. `on_ready` receives the page's address.
+
+    On a loopback address, only this process's user, root and `allowed_user_ids` are served.
+    """
+    page = _Page(runtime, host, LocalUserCheck({0, os.geteuid(), *allowed_user_ids}))
     # A call ends with the browser's request, so a change that the browser has abandoned is not sent again.
     server = web.Server(page.handle_request, access_log=None, handler_cancellation=True)
     runner = web.ServerRunner(server, shutdown_timeout=0.1)
@@ -95,6 +102,7 @@ async def run_status_page(runtime: Runtime, *, host: str, port: int, on_ready: C
             await web.TCPSite(runner, host, port).start()
         except OSError as error:
             raise DpsplitError(f"the page cannot listen on {host}:{port}: {error}") from error
+        page.is_loopback = all(ipaddress.ip_address(address[0]).is_loopback for address in runner.addresses)
         on_ready(str(URL.build(scheme="http", host=host, port=runner.addresses[0][1], path="/")))
         await page.follow_status()
     finally:
@@ -103,8 +111,10 @@ async def run_status_page(runtime: Runtime, *, host: str, port: int, on_ready: C
 
 
 class _Page:
-    def __init__(self, runtime: Runtime, listen_host: str) -> None:
+    def __init__(self, runtime: Runtime, listen_host: str, user_check: LocalUserCheck) -> None:
         self._runtime, self._listen_host = runtime, listen_host
+        self._user_check = user_check
+        self.is_loopback = True
         self._poller = StatusPoller(runtime)
         self._has_status = asyncio.Event()
         self._token_times_s: dict[str, float] = {}  # when the feed service last accepted each
@@ -140,6 +150,8 @@ class _Page:
     async def _answer_request(self, request: web.BaseRequest) -> web.Response:
         if not is_host_allowed(request, self._listen_host):
             raise PermissionDeniedError(f"the Host header must be localhost, {self._listen_host} or an IP address")
+        if self.is_loopback and not await self._user_check.is_allowed(request.transport):
+            raise PermissionDeniedError("another user runs this page; see --allow-user of `dpsplit serve page`")
         method = _METHODS_BY_PATH.get(request.path)
         if request.method not in (allowed_methods := ("POST",) if method else ("GET", "HEAD")):
             return web.Response(status=405, headers={"Allow": ", ".join(allowed_methods)})
