@@ -1,12 +1,14 @@
 """Whole rounds on real servers, without faults of the servers."""
 
 import asyncio
+import types
 
 import numpy as np
 import pytest
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.coordinator import leader, model_builder
+from dpsplit.coordinator import leader, model_builder, round_backoff
+from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.detector.model import parse_model
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.health_messages import GET_HEALTH
@@ -18,7 +20,7 @@ from tests.support.approval import sign_model
 from tests.support.deployment import wait_until
 from tests.support.edge_cluster import poll_until
 from tests.support.open_bugs import OpenBugError, expect_open_bug
-from tests.support.round_cluster import run_round_cluster
+from tests.support.round_cluster import INTERVAL_S, run_round_cluster
 from tests.support.rounds import build_wrapped_vector
 
 
@@ -231,7 +233,6 @@ async def test_round_aborts_after_a_long_outage_of_the_helper(cluster, monkeypat
     assert "the aggregation helper is unavailable" in outcome.reason
 
 
-@pytest.mark.xfail(reason="bug 518: rounds that must abort keep inviting devices, which pay", raises=OpenBugError)
 async def test_no_device_is_invited_after_three_rounds_had_the_same_few_uploads(cluster):
     device_ids = await cluster.connect_devices(200)
     for round_number in (1, 2, 3):
@@ -240,5 +241,79 @@ async def test_no_device_is_invited_after_three_rounds_had_the_same_few_uploads(
     status = await poll_until(
         cluster.registry.get_status, lambda status: status.open_round or "abort" in status.idle_reason
     )
+    assert status.open_round is None
+    await cluster.fill_round(4, device_ids)
+    assert (await cluster.close_round(4)).state == "committed"
+
+
+async def test_delay_after_aborts_is_unhealthy_and_ends_with_a_resume(tmp_path, monkeypatch):
+    async with run_round_cluster(tmp_path, monkeypatch) as cluster:
+        monkeypatch.setattr(round_backoff, "time", types.SimpleNamespace(monotonic=lambda: 0))
+        await cluster.connect_devices(200)
+        for round_number in (1, 2, 3):
+            await cluster.wait_for_round(round_number)
+            await cluster.close_round(round_number)
+        cluster.wall_time_s += 100 * INTERVAL_S
+        await wait_for_idle_reason(cluster, "the last 3 rounds aborted")
+        async with open_operator(cluster.deployment) as operator:
+            coordinator = cluster.deployment.configuration.coordinators[0]
+            health = await operator.runtime.client.call_method(coordinator, GET_HEALTH, Empty(), timeout_s=60)
+            assert "rounds resume" in health.problem
+            await operator.set_training_paused(False)
+        await cluster.wait_for_round(4)
+
+
+@pytest.mark.parametrize(
+    ("abort_count", "lacks_uploads", "present_count", "expected_delay_s"),
+    [
+        (2, True, 0, 0),
+        (3, True, 199, 600),
+        (3, True, 200, 0),
+        (4, False, 200, 1200),
+        (50, True, 0, 32 * 600),
+    ],
+)
+def test_delay_doubles_unless_enough_other_devices_can_upload(
+    abort_count, lacks_uploads, present_count, expected_delay_s, monkeypatch
+):
+    monkeypatch.setattr(round_backoff, "time", types.SimpleNamespace(monotonic=lambda: 0))
+    backoff = round_backoff.RoundBackoff(600)
+    for _ in range(abort_count):
+        backoff.record_abort("", lacks_uploads=lacks_uploads, statement_number=1)
+    reason = backoff.describe_delay(present_count=present_count, statement_number=1)
+    assert f"in {expected_delay_s} s" in reason if expected_delay_s else not reason
+    backoff.record_commit()
+    assert not backoff.describe_delay(present_count=0, statement_number=1)
+
+
+@pytest.mark.parametrize("method_name", ["write_blob", "commit_transition"])
+async def test_no_device_is_invited_after_a_pause_that_arrives_while_a_round_opens(cluster, monkeypatch, method_name):
+    run_method, leaders = getattr(RoundLog, method_name), []
+    open_round = leader.Leader._open_round
+
+    async def record_leader(self, *arguments):
+        leaders.append(self)
+        return await open_round(self, *arguments)
+
+    async def run_after_pause(*arguments):
+        monkeypatch.setattr(RoundLog, method_name, run_method)
+        async with open_operator(cluster.deployment) as operator:
+            await operator.set_training_paused(True)
+        await wait_until(lambda: leaders[-1]._runtime.fleet.statement.is_training_paused)
+        return await run_method(*arguments)
+
+    monkeypatch.setattr(leader.Leader, "_open_round", record_leader)
+    monkeypatch.setattr(RoundLog, method_name, run_after_pause)
+    await wait_until(lambda: leaders)
+    [device_id, *_] = await cluster.connect_devices(200)
+    await wait_until(lambda: "paused" in leaders[-1].idle_reason or cluster.edges[0].get_invited_round(device_id))
+    assert cluster.edges[0].get_invited_round(device_id) == 0
+    assert (await cluster.registry.get_status()).open_round is None
+
+
+@pytest.mark.xfail(reason="bug 518: a zero update counts towards the 200 devices", raises=OpenBugError)
+async def test_round_without_any_gradient_commits_no_version(cluster):
+    await cluster.fill_round(1, await cluster.connect_devices(200), update=None)
+    outcome = await cluster.close_round(1)
     with expect_open_bug():
-        assert status.open_round is None
+        assert outcome.state == "aborted"

@@ -38,6 +38,7 @@ from dpsplit.coordinator.planning import (
     plan_round,
 )
 from dpsplit.coordinator.registry import Candidate, Registry
+from dpsplit.coordinator.round_backoff import RoundBackoff
 from dpsplit.coordinator.round_log import RoundLog, StoredRound, build_transition
 from dpsplit.detector.model import Model
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
@@ -56,7 +57,7 @@ from dpsplit.store.interface import Store
 from dpsplit.store.records import read_restore_marker
 from dpsplit.transport.runtime import Runtime
 
-OPERATOR_ABORT_PREFIX = "an operator committed"
+OPERATOR_ABORT_PREFIX = "an operator"
 _RETRY_DELAY_S = 0.2
 _MAX_STEP_DURATION_S = 300
 _ANSWER_TIMEOUT_S = 5
@@ -86,6 +87,7 @@ class Leader:
         self._step_started_at_s = time.monotonic()
         self._step_error = ""
         self._helper_failed_at_s: float | None = None
+        self._backoff, self._backoff_reason = RoundBackoff(self._settings.interval_s), ""
 
     @property
     def upload_count(self) -> int:
@@ -94,6 +96,8 @@ class Leader:
     def check_progress(self) -> None:
         if (duration_s := time.monotonic() - self._step_started_at_s) > _MAX_STEP_DURATION_S:
             raise UnavailableError(f"the leader has been in one step of a round for {duration_s:.0f} s")
+        if self._backoff_reason and self._backoff_reason == self.idle_reason:
+            raise UnavailableError(self._backoff_reason)
 
     def list_warnings(self) -> list[str]:
         """Describe what the leader cannot reach, which a monitor on another link may not notice."""
@@ -132,6 +136,8 @@ class Leader:
         if current and not current.record.has_ended and current.record.round_number < marker.min_round_number:
             await self._abort_round(current, "the store was restored from a backup of this round")
             return
+        if current and current.record.state == "committed":
+            self._backoff.record_commit()
         if current is None or current.record.state != "open":
             self._collector = None
             self._districts.announce_state(latest_version, current.record.round_number if current else 0, None)
@@ -143,7 +149,9 @@ class Leader:
             if self.idle_reason:
                 await asyncio.sleep(compute_poll_interval(self._settings.interval_s))
         elif latest_version != current.parameters.parent_version:
-            await self._abort_round(current, f"{OPERATOR_ABORT_PREFIX} version {latest_version} during the round")
+            await self._abort_round(
+                current, f"{OPERATOR_ABORT_PREFIX} committed version {latest_version} during the round"
+            )
         elif current.record.format_version < round_state.FORMAT_VERSION:
             await self._abort_round(current, "it was opened before an upgrade")
         elif current.record.state == "open":
@@ -171,7 +179,7 @@ class Leader:
         wall_time_s = self._runtime.get_wall_time_s()
         closes_at_s = compute_closing_time(wall_time_s, interval_s)
         if closes_at_s is None or (previous is None and wall_time_s < 0):
-            return "the next round opens at the next multiple of rounds.interval_s"
+            return self._backoff_reason or "the next round opens at the next multiple of rounds.interval_s"
         if error_text := self._runtime.fleet.source_error:  # without an accountant, no device could be charged
             raise UnavailableError(error_text)
         if self._runtime.fleet.statement.is_training_paused:
@@ -193,6 +201,13 @@ class Leader:
         if plan is None:
             await asyncio.sleep(interval_s / 10)  # limits the scans of every account
             return f"fewer than {MIN_CONTRIBUTOR_COUNT} of the online devices have training budget left"
+        self._backoff_reason = self._backoff.describe_delay(
+            present_count=len(plan.invited_ids - absences.keys()), statement_number=self._runtime.fleet.statement.number
+        )
+        if self._backoff_reason:
+            self.idle_reason = self._backoff_reason
+            await asyncio.sleep(interval_s / 10)
+            return self._backoff_reason
         if closes_at_s != compute_closing_time(self._runtime.get_wall_time_s(), interval_s):
             return "the round's time passed while it was planned"
         parameters = RoundParameters(
@@ -233,6 +248,9 @@ class Leader:
                 return
             is_own_round = record.parameters == self._planned_parameters
             absences = await self._log.read_absences(record) if is_own_round else None
+            if is_own_round and self._runtime.fleet.statement.is_training_paused:  # No edge knows of the round yet.
+                await self._abort_round(current, f"{OPERATOR_ABORT_PREFIX} paused the rounds before it was announced")
+                return
             # From here on the monotonic clock times the round, so a step of the wall clock cannot prolong it.
             remaining_s = min(record.closes_at_s - self._runtime.get_wall_time_s(), self._settings.interval_s)
             open_round = OpenRound(verified_round, time.monotonic() + remaining_s, invited_ids)
@@ -252,7 +270,9 @@ class Leader:
         if fixed_sum is None:
             upload_count = len(collector.open_round.table.summed_ids)
             reason = f"{upload_count} valid uploads arrived, and a round needs {MIN_CONTRIBUTOR_COUNT}"
-            await self._abort_round(current, reason, collector.open_round.table.list_rejected_ids())
+            table = collector.open_round.table
+            lacks_uploads = len(table.valid_headers) < MIN_CONTRIBUTOR_COUNT
+            await self._abort_round(current, reason, table.list_rejected_ids(), lacks_uploads=lacks_uploads)
             return
         self._helper_failed_at_s = None
         blob_digest = await self._log.write_blob(
@@ -348,9 +368,14 @@ class Leader:
             raise error
         await self._abort_round(current, f"{cause}: {error}")
 
-    async def _abort_round(self, current: StoredRound, reason: str, rejected_ids: tuple[str, ...] = ()) -> None:
+    async def _abort_round(
+        self, current: StoredRound, reason: str, rejected_ids: tuple[str, ...] = (), *, lacks_uploads: bool = False
+    ) -> None:
         outcome = self._build_outcome(current, rejected_ids, state="aborted", reason=reason[:400])
         await self._log.commit_transition(current, round_state.abort_round(current.record), outcome)
+        if not reason.startswith(OPERATOR_ABORT_PREFIX):
+            number = self._runtime.fleet.statement.number
+            self._backoff.record_abort(outcome.reason, lacks_uploads=lacks_uploads, statement_number=number)
         self._report_rejections(outcome.round_number, rejected_ids)
         _logger.warning("round %d aborted: %s", outcome.round_number, reason)
         self._runtime.emit_event(events.RoundAborted(outcome.round_number, reason=reason))

@@ -19,6 +19,7 @@ from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.model_cache import ModelCache
 from dpsplit.coordinator.reachability import Reachability
 from dpsplit.coordinator.registry import RECENT_VERSION_COUNT, Candidate, Registry
+from dpsplit.coordinator.round_backoff import MIN_ABORT_COUNT
 from dpsplit.coordinator.round_log import RoundLog, describe_outcome_faults
 from dpsplit.coordinator.serving import Serving
 from dpsplit.protocol import round_messages
@@ -45,7 +46,6 @@ from dpsplit.transport.runtime import Runtime
 
 _RESTORE_POLL_INTERVAL_S = 2
 _RECENT_OUTCOME_COUNT = 20
-_UNHEALTHY_ABORT_COUNT = 3
 
 _logger = logging.getLogger(__name__)
 
@@ -98,10 +98,12 @@ class _Coordinator:
         """Raise UnavailableError while rounds keep aborting, since each one is charged."""
         current = await self._log.read_round()
         last_round = current.record.round_number - (not current.record.has_ended) if current else 0
-        outcomes = await self._log.list_outcomes(last_round - _UNHEALTHY_ABORT_COUNT + 1, last_round)
-        failures = [item for item in outcomes if item.state == "aborted" and OPERATOR_ABORT_PREFIX not in item.reason]
+        outcomes = await self._log.list_outcomes(last_round - MIN_ABORT_COUNT + 1, last_round)
+        failures = [
+            item for item in outcomes if item.state == "aborted" and not item.reason.startswith(OPERATOR_ABORT_PREFIX)
+        ]
         oldest_s = self._runtime.get_wall_time_s() - 2 * self._runtime.configuration.rounds.interval_s
-        if len(failures) == _UNHEALTHY_ABORT_COUNT and failures[-1].ended_at_s > oldest_s:
+        if len(failures) == MIN_ABORT_COUNT and failures[-1].ended_at_s > oldest_s:
             raise UnavailableError(f"the last {len(failures)} rounds aborted, the latest since {failures[-1].reason}")
 
     async def _initialize_registry(self) -> None:
