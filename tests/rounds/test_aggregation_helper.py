@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import shutil
+from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -8,12 +9,20 @@ from msgspec.structs import replace
 
 from dpsplit.aggregation.field import ELEMENT_SIZE_BYTES, decode_elements
 from dpsplit.aggregation.masking import sum_masks, unmask_sum
+from dpsplit.aggregation_helper import witness
 from dpsplit.aggregation_helper.server import open_helper_store, run_aggregation_helper
+from dpsplit.aggregation_helper.witness import AnswerWitness
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
-from dpsplit.protocol.round_messages import GET_ANSWERED_ROUND, GET_MASK_SUM, GET_VERIFIER_SHARES, HeaderList
+from dpsplit.protocol.round_messages import (
+    GET_ANSWERED_ROUND,
+    GET_HELPER_EPOCH,
+    GET_MASK_SUM,
+    GET_VERIFIER_SHARES,
+    HeaderList,
+)
 from tests.support.deployment import run_role
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.rounds import UploadFactory, list_device_ids
@@ -23,6 +32,9 @@ class HelperClient:
     def __init__(self, deployment):
         self.deployment = deployment
         self.factory = UploadFactory(deployment)
+        self.factory.helper_epoch = AnswerWitness(
+            deployment.build_runtime(Role.AGGREGATION_HELPER).credentials.role_key
+        ).epoch
         self.runtime = deployment.build_runtime(Role.COORDINATOR)
 
     def serve_helper(self):
@@ -172,8 +184,10 @@ async def test_other_roles_and_malformed_requests_are_refused(client, deployment
             )
 
 
-@pytest.mark.xfail(reason="bug 515: a helper with an older disk answers a round again", raises=OpenBugError)
-async def test_store_that_lost_its_answer_answers_no_second_set_of_devices(client, deployment, tmp_path):
+@pytest.mark.parametrize("memory_state", ["kept", "lost", "unwritable"])
+async def test_store_that_lost_its_answer_answers_no_second_set_of_devices(
+    client, deployment, tmp_path, monkeypatch, memory_state
+):
     request, data_directory = (
         client.build_request(201),
         deployment.build_runtime(Role.AGGREGATION_HELPER).data_directory,
@@ -184,11 +198,34 @@ async def test_store_that_lost_its_answer_answers_no_second_set_of_devices(clien
     await client.runtime.client.close()
     shutil.rmtree(data_directory)
     shutil.copytree(tmp_path / "copy", data_directory)
+    if memory_state != "kept":
+        monkeypatch.setattr(witness, "MEMORY_DIRECTORY", tmp_path if memory_state == "lost" else Path("/proc"))
     async with client.serve_helper():
         with contextlib.suppress(ConflictError):
             answers.append(await client.call_method(GET_MASK_SUM, replace(request, headers=request.headers[1:])))
-    with expect_open_bug():
         assert len(answers) == 1
+        client.factory.helper_epoch = await client.call_method(GET_HELPER_EPOCH, Empty())
+        await client.call_method(GET_MASK_SUM, client.build_request(round_number=2))
+
+
+async def test_stored_answer_is_repeated_after_a_reboot(client, tmp_path, monkeypatch):
+    request = client.build_request()
+    async with client.serve_helper():
+        answer = await client.call_method(GET_MASK_SUM, request)
+    await client.runtime.client.close()
+    monkeypatch.setattr(witness, "MEMORY_DIRECTORY", tmp_path)
+    async with client.serve_helper():
+        assert await client.call_method(GET_MASK_SUM, request) == answer
+
+
+def test_two_processes_with_one_key_record_one_manifest(tmp_path, monkeypatch):
+    monkeypatch.setattr(witness, "MEMORY_DIRECTORY", tmp_path)
+    first, second = AnswerWitness(b"key"), AnswerWitness(b"key")
+    first.record_answer(1, first.epoch, b"first")
+    with pytest.raises(ConflictError, match="round 1 has been answered"):
+        second.record_answer(1, second.epoch, b"second")
+    with pytest.raises(ConflictError, match="upgrade dpsplit on the coordinators"):
+        second.record_answer(2, b"", b"second")
 
 
 @pytest.mark.xfail(reason="bug 516: an upload has little noise under its mask", raises=OpenBugError)

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.aggregation.round_state import CLOSE_EVENTS, FixedSum
+from dpsplit.aggregation_helper import witness
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.coordinator import collector, election, leader
 from dpsplit.coordinator.round_log import RoundLog
@@ -19,7 +20,8 @@ from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from dpsplit.transport.network import Network
 from tests.support.deployment import wait_until
-from tests.support.round_cluster import Crash, run_round_cluster
+from tests.support.edge_cluster import poll_until
+from tests.support.round_cluster import INTERVAL_S, Crash, run_round_cluster
 
 
 class HookedNetwork(Network):
@@ -69,6 +71,23 @@ async def test_crash_between_two_steps_commits_the_round_once(cluster, event_nam
     cluster.closed_round = 1
     await restart_task
     await check_single_commit(cluster, device_ids)
+
+
+async def test_reboot_of_the_helper_aborts_the_open_round_at_its_next_upload(cluster, tmp_path, monkeypatch):
+    device_ids = await cluster.connect_devices(200)
+    await cluster.wait_for_round(1)
+    await cluster.stop_role(Role.AGGREGATION_HELPER)
+    monkeypatch.setattr(witness, "MEMORY_DIRECTORY", tmp_path)
+    await cluster.start_role(Role.AGGREGATION_HELPER)
+    await cluster.fill_round(1, device_ids[:1])
+    assert "before the helper's machine last started" in (await cluster.wait_for_outcome(1)).reason
+    status = await poll_until(
+        cluster.registry.get_status, lambda status: status.open_round or "multiple" in status.idle_reason
+    )
+    assert status.open_round is None
+    cluster.wall_time_s += INTERVAL_S
+    await cluster.fill_round(2, device_ids)
+    assert (await cluster.close_round(2)).state == "committed"
 
 
 def raise_unavailable_error():

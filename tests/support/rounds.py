@@ -36,13 +36,14 @@ class UploadFactory:
     def __init__(self, deployment):
         credentials = deployment.build_runtime(Role.ACCOUNTANT).credentials
         self.helper_key = deployment.configuration.get_helper_key()
+        self.helper_epoch = b""
         self.trust = credentials.trust
         self.accountant_signer = Signer(credentials)
         self.coordinator_signer = Signer(deployment.build_runtime(Role.COORDINATOR).credentials)
 
     def build_round(self, round_number=1, *, value_count=64, clip_norm=1.0, noise_multiplier=2.0, planned_count=200):
         parameters = RoundParameters(
-            round_number, 1, bytes(32), value_count, clip_norm, noise_multiplier, planned_count
+            round_number, 1, bytes(32), value_count, clip_norm, noise_multiplier, planned_count, self.helper_epoch
         )
         return self.verify_round(parameters)
 

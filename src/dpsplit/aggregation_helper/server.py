@@ -1,6 +1,7 @@
 """The aggregation helper: it reveals one noised sum of masks per round, and never receives a masked value.
 
-Its store holds the answer of the latest round only. Every earlier round is refused permanently.
+Its store holds the answer of the latest round only. Every earlier round is refused permanently. A disk can be
+rolled back, so each new answer also needs the `AnswerWitness`.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from dpsplit.aggregation import events
 from dpsplit.aggregation.field import PRIME, encode_elements
 from dpsplit.aggregation.masking import VerifiedRound, build_manifest, sum_masks
 from dpsplit.aggregation.round_state import check_contributors
+from dpsplit.aggregation_helper.witness import AnswerWitness
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.protocol import round_messages
@@ -122,9 +124,11 @@ class _AggregationHelper:
                 "it must be the value that `dpsplit init-helper` printed"
             )
         self._cache: MaskCache | None = None
+        self._witness = AnswerWitness(runtime.credentials.role_key)
         self._lock = asyncio.Lock()
         self.handlers: Handlers = {
             round_messages.GET_ANSWERED_ROUND: self._get_answered_round,
+            round_messages.GET_HELPER_EPOCH: self._get_epoch,
             round_messages.GET_VERIFIER_SHARES: self._get_verifier_shares,
             round_messages.GET_MASK_SUM: self._get_mask_sum,
         }
@@ -138,9 +142,15 @@ class _AggregationHelper:
         record, _ = await read_record(self._store, ANSWER_KEY, AnswerRecord)
         return record.round_number if record else 0
 
+    async def _get_epoch(self, caller: Identity, request: Empty) -> bytes:
+        return self._witness.epoch
+
     async def _get_verifier_shares(self, caller: Identity, request: HeaderList) -> list[bytes]:
         async with self._lock:
-            return await asyncio.to_thread(self._get_cache(request.parameters).add_headers, request.headers)
+            cache = self._get_cache(request.parameters)
+            # The round can then abort before more devices pay.
+            self._witness.check_epoch(cache.round.round_number, cache.round.parameters.helper_epoch)
+            return await asyncio.to_thread(cache.add_headers, request.headers)
 
     async def _get_mask_sum(self, caller: Identity, request: HeaderList) -> bytes:
         async with self._lock:
@@ -156,6 +166,8 @@ class _AggregationHelper:
                 )
             if record is None or record.round_number < round_number:
                 answer = await asyncio.to_thread(cache.compute_answer, request.headers)
+                epoch = cache.round.parameters.helper_epoch
+                await asyncio.to_thread(self._witness.record_answer, round_number, epoch, manifest_digest)
                 await delete_earlier_blobs(self._store, _BLOB_PREFIX, last_round_number)
                 record = AnswerRecord(round_number, manifest_digest, await put_blob(self._store, blob_prefix, answer))
                 transaction = Transaction({ANSWER_KEY: revision}, {ANSWER_KEY: encode_message(record)})

@@ -47,6 +47,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, RoundParameters
 from dpsplit.protocol.round_messages import (
     GET_ANSWERED_ROUND,
+    GET_HELPER_EPOCH,
     GET_MASK_SUM,
     MAX_LISTED_REJECTION_COUNT,
     HeaderList,
@@ -87,6 +88,7 @@ class Leader:
         self._step_started_at_s = time.monotonic()
         self._step_error = ""
         self._helper_failed_at_s: float | None = None
+        self._refused_close_s: float | None = None
         self._backoff, self._backoff_reason = RoundBackoff(self._settings.interval_s), ""
 
     @property
@@ -178,13 +180,14 @@ class Leader:
         parent = await self._prepare_model(latest_version)
         wall_time_s = self._runtime.get_wall_time_s()
         closes_at_s = compute_closing_time(wall_time_s, interval_s)
-        if closes_at_s is None or (previous is None and wall_time_s < 0):
+        if closes_at_s is None or closes_at_s == self._refused_close_s or (previous is None and wall_time_s < 0):
             return self._backoff_reason or "the next round opens at the next multiple of rounds.interval_s"
         if error_text := self._runtime.fleet.source_error:  # without an accountant, no device could be charged
             raise UnavailableError(error_text)
         if self._runtime.fleet.statement.is_training_paused:
             return "an operator has paused the rounds"
         answered_round = await self._runtime.client.call_method(self._helpers[0], GET_ANSWERED_ROUND, Empty())
+        helper_epoch = await self._runtime.client.call_method(self._helpers[0], GET_HELPER_EPOCH, Empty())
         finished_round_count = previous.record.ordinal if previous else 0
         round_number = max(min_round_number, answered_round + 1, previous.record.round_number + 1 if previous else 1)
         budgets = await self._read_budgets()
@@ -218,6 +221,7 @@ class Leader:
             clip_norm=self._settings.clip_norm,
             noise_multiplier=plan.noise_multiplier,
             planned_count=len(plan.invited_ids),
+            helper_epoch=helper_epoch,
         )
         record = round_state.RoundRecord(
             round_number=parameters.round_number,
@@ -258,12 +262,19 @@ class Leader:
             self._opened_rounds.put_nowait(current)
         collector, self.idle_reason = self._collector, ""
         self._districts.announce_state(current.parameters.parent_version, record.round_number, collector.open_round)
-        if collector.open_round.remaining_s > 0:
-            await collector.advance_collection()
-            return
+        is_collecting = collector.open_round.remaining_s > 0
         try:
+            if is_collecting:
+                await collector.advance_collection()
+                return
             fixed_sum = await collector.sum_districts()
+        except ConflictError as error:
+            self._refused_close_s = record.closes_at_s  # A restore charges for one round per interval.
+            await self._abort_round(current, f"the aggregation helper refused the round: {error}")
+            return
         except DpsplitError as error:
+            if is_collecting:
+                raise
             await self._handle_helper_failure(current, error)
             return
         current = await self._record_participation(current, collector.open_round)

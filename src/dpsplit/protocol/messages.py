@@ -34,6 +34,7 @@ class RoundParameters(Statement, frozen=True):
     clip_norm: float
     noise_multiplier: float
     planned_count: Count
+    helper_epoch: bytes = b""  # the aggregation helper answers only the rounds of its current epoch
 
 
 class ModelVersion(Statement, frozen=True):

@@ -223,6 +223,7 @@ SUM_UPLOADS = Method("sum_uploads", SumUploadsRequest, bytes, [Role.COORDINATOR]
 
 # Served by the aggregation helper. The verifier share of an invalid header is empty.
 GET_ANSWERED_ROUND = Method("get_answered_round", Empty, int, [Role.COORDINATOR, Role.OPERATOR, Role.MONITOR])
+GET_HELPER_EPOCH = Method("get_helper_epoch", Empty, bytes, [Role.COORDINATOR])
 GET_VERIFIER_SHARES = Method(
     "get_verifier_shares",
     HeaderList,
