@@ -1,15 +1,20 @@
 """Edges that lack the serving version, because they are cut off from the coordinators."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
+from dpsplit.common.errors import DpsplitError
+from dpsplit.detector.model import load_packaged_model
 from dpsplit.edge.balancing import Balancer
+from dpsplit.edge.model_cache import ModelCache
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import GetModelResponse, ModelVersion
+from dpsplit.protocol.signatures import Signer
 from tests.support.approval import build_trained_model, serve_model
 from tests.support.deployment import wait_until
 from tests.support.edge_cluster import EdgeCluster
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 async def test_device_keeps_no_standby_that_knows_a_rollbacks_weights_by_their_earlier_number(tmp_path, monkeypatch):
@@ -18,7 +23,7 @@ async def test_device_keeps_no_standby_that_knows_a_rollbacks_weights_by_their_e
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
         link = running.device.driver._link
         await wait_until(lambda: link._standby)
-        cluster.networks["edge-1"].unreachable_roles.add(Role.COORDINATOR)
+        cluster.networks["edge-1"].unreachable_roles.update([Role.COORDINATOR, Role.EDGE])
         await serve_model(cluster.deployment, source_version=1)
         await running.detect_until(lambda result: result.model_version == 2)
         await wait_until(lambda: link._standby is None and link.edge and link.edge.name == "edge-0")
@@ -26,7 +31,6 @@ async def test_device_keeps_no_standby_that_knows_a_rollbacks_weights_by_their_e
         await wait_until(lambda: link._standby)
 
 
-@pytest.mark.xfail(reason="bug 519: devices stay on an outdated edge while the others are full", raises=OpenBugError)
 async def test_devices_of_an_outdated_edge_learn_of_a_version_although_other_edges_are_full(tmp_path, monkeypatch):
     monkeypatch.setattr(Balancer, "compute_spare_frame_rate", lambda balancer: 0)
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster:
@@ -37,5 +41,17 @@ async def test_devices_of_an_outdated_edge_learn_of_a_version_although_other_edg
         session, loop = await cluster.open_session(await cluster.enroll_device()), asyncio.get_running_loop()
         end_s = loop.time() + cluster.configuration.rounds.interval_s
         reply = await session.release_until(lambda reply: loop.time() > end_s)
-    with expect_open_bug():
-        assert reply.latest_version == 2 or reply.should_move
+    assert reply.latest_version == 2
+
+
+@pytest.mark.parametrize("cause", ["neither installed here nor approved", "does not have its signed digest"])
+async def test_edge_loads_no_unapproved_or_altered_model_from_a_peer(deployment, cause):
+    model, runtime = build_trained_model(), deployment.build_runtime(Role.EDGE)
+    signer = Signer(deployment.build_runtime(Role.COORDINATOR).credentials)
+    statement = signer.sign_statement(ModelVersion(2, model.digest, 1, "round"))
+    content = model.content if "approved" in cause else load_packaged_model().content
+    runtime.client.call_method = AsyncMock(return_value=GetModelResponse(statement, content))
+    cache = ModelCache(runtime, AsyncMock())
+    with pytest.raises(DpsplitError, match=cause):
+        await cache.load_from_peer(deployment.configuration.edges[0])
+    assert cache.latest_version == 0

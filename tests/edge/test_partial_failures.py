@@ -86,7 +86,7 @@ async def test_failed_worker_is_replaced_by_one_with_the_model(tmp_path, inject_
 async def test_outdated_edge_is_named_and_asks_its_devices_to_move(tmp_path):
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster:
         device = await cluster.enroll_device()
-        cluster.networks["edge-0"].unreachable_roles.add(Role.COORDINATOR)
+        cluster.networks["edge-0"].unreachable_roles.update([Role.COORDINATOR, Role.EDGE])
         await commit_next_version(cluster)
         with pytest.raises(UnavailableError, match="has version 1, not yet 2"):
             await cluster.open_session(device, minimum_version=2)
@@ -111,6 +111,7 @@ async def test_edge_whose_download_stalls_asks_its_devices_to_move(tmp_path, mon
 
     monkeypatch.setattr(ModelCache, "_fetch_model", stall_first_edge)
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster:
+        cluster.networks["edge-0"].unreachable_roles.add(Role.EDGE)
         session = await cluster.open_session(await cluster.enroll_device())
         await commit_next_version(cluster)
         await session.release_until(lambda reply: reply.should_move and reply.status == Status.OK)

@@ -5,9 +5,12 @@ A device may also move to another worker of the same edge, such as one that has 
 
 import asyncio
 import contextlib
+import logging
 import math
+import random
 import time
 
+from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, run_for_each
 from dpsplit.configuration.endpoints import Endpoint
@@ -27,6 +30,8 @@ _OUTDATED_MOVE_FRACTION = 0.25
 _SINGLE_STEP_INTERVAL_S = 10.0
 _MAX_STALENESS_FRACTION = 0.3  # of the round interval, within which devices must load a version
 
+_logger = logging.getLogger(__name__)
+
 
 class Balancer:
     def __init__(self, runtime: Runtime, pool: WorkerPool, models: ModelCache) -> None:
@@ -38,7 +43,9 @@ class Balancer:
 
     async def run_forever(self) -> None:
         accountants = self._runtime.fleet.get_endpoints(Role.ACCOUNTANT)
-        await run_concurrently(self._move_devices(), run_for_each(accountants, self._announce_edge))
+        await run_concurrently(
+            self._move_devices(), self._follow_peer_versions(), run_for_each(accountants, self._announce_edge)
+        )
 
     def is_outdated(self) -> bool:
         """Return whether devices are better served elsewhere. An outage of the control plane is no such reason."""
@@ -84,6 +91,26 @@ class Balancer:
                 for peer in await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, listing):
                     self._peers[peer.name] = time.monotonic() + LISTING_LIFETIME_S, peer
             await asyncio.sleep(_ANNOUNCEMENT_INTERVAL_S)
+
+    async def _follow_peer_versions(self) -> None:
+        """An outdated edge moves its devices, so that they join rounds too. If they do not fit, it loads the model."""
+        previous_error = ""
+        while True:
+            await asyncio.sleep(_MOVE_INTERVAL_S)
+            frame_rate = sum(worker.report.frame_rate for worker in self._pool.list_serving_workers())
+            if not self.is_outdated() or self._sum_spare_rates_of_peers() > frame_rate:
+                continue
+            peers = {
+                peer.name: peer for peer in self._list_peers() if peer.latest_version > self._models.latest_version
+            }
+            edges = merge_edges(self._runtime.fleet.get_endpoints(Role.EDGE), peers.values())
+            if edges := [edge for edge in edges if edge.name in peers]:
+                try:
+                    await self._models.load_from_peer(random.choice(edges))
+                except DpsplitError as error:
+                    if str(error) != previous_error:
+                        _logger.warning("cannot load the serving model from another edge: %s", error)
+                    previous_error = str(error)
 
     async def _move_devices(self) -> None:
         round_interval_s = self._runtime.configuration.rounds.interval_s

@@ -7,15 +7,18 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
+from dpsplit.clients.approval_policy import check_approval
 from dpsplit.clients.model_file import StoredModel, read_model_file, write_model_file
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model, parse_model
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.model_transfers import ModelTransfers, OfferedModel
 from dpsplit.protocol.identity import Identity, Role
-from dpsplit.protocol.messages import GetModelRequest, GetModelResponse, ModelVersion
+from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelResponse, ModelVersion
+from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.signatures import Signed
 from dpsplit.transport.runtime import Runtime
 
@@ -40,6 +43,7 @@ class ModelCache:
         self._transfers = ModelTransfers()
         self.dependency = Dependency(Role.COORDINATOR, "the serving model")
         self._is_outdated = asyncio.Event()
+        self._serving_lock = asyncio.Lock()
         self._requested_prefixes: set[int] = set()
         self._next_request_at_s = 0.0
 
@@ -108,28 +112,47 @@ class ModelCache:
             if not is_rotating or await self._registry.get_signed_version(serving.version) == self._serving.version:
                 return
         if serving.version >= self.latest_version:
-            await self._serve_offer(offer := await self._fetch_offer(serving.version, serving.approval))
-            await write_model_file(self._runtime, StoredModel(offer.version, offer.model.content, offer.approval))
+            await self._serve_offer(await self._fetch_offer(serving.version, serving.approval), is_new=True)
+
+    async def load_from_peer(self, peer: Endpoint) -> None:
+        """Serve the later version of another edge. That edge is not trusted, so the approval is checked too."""
+        download, response = ModelDownload(None), None
+        while response is None:
+            request = download.build_request(self.latest_version + 1)
+            response = download.add_part(await self._runtime.client.call_method(peer, GET_MODEL, request))
+        stored = StoredModel(response.version, response.content, response.approval)
+        offer = await asyncio.to_thread(self._verify_offer, stored)
+        check_approval(self._runtime.configuration, offer.model.digest, offer.approval)
+        if offer.number > self.latest_version:
+            await self._serve_offer(offer, is_new=True)
 
     async def _load_stored_model(self) -> None:
         """An edge that restarts while no coordinator answers serves the version on its disk."""
         try:
-            stored = await asyncio.to_thread(read_model_file, self._runtime)
-            statement = self._registry.verify_version(stored.version)
-            if hashlib.sha256(stored.content).digest() != statement.digest:
-                raise InvalidInputError(f"version {statement.version} does not have its signed digest")
-            model = parse_model(stored.content)
-            await self._serve_offer(OfferedModel(statement.version, stored.version, stored.approval, model))
+            offer = self._verify_offer(await asyncio.to_thread(read_model_file, self._runtime))
+            await self._serve_offer(offer, is_new=False)
             self.dependency.has_answered = True
         except FileNotFoundError:
             pass
         except (OSError, ValueError, DpsplitError) as error:
             _logger.debug("the stored model is ignored: %s", error)
 
-    async def _serve_offer(self, offer: OfferedModel) -> None:
-        await self._on_model(offer.number, offer.model)
-        self._transfers.add_model(offer.model)
-        self._serving = offer
+    def _verify_offer(self, stored: StoredModel) -> OfferedModel:
+        statement = self._registry.verify_version(stored.version)
+        if hashlib.sha256(stored.content).digest() != statement.digest:
+            raise InvalidInputError(f"version {statement.version} does not have its signed digest")
+        return OfferedModel(statement.version, stored.version, stored.approval, parse_model(stored.content))
+
+    async def _serve_offer(self, offer: OfferedModel, *, is_new: bool) -> None:
+        """Downloads from a coordinator and from a peer can finish in either order."""
+        async with self._serving_lock:
+            if offer.number < self.latest_version:
+                return
+            await self._on_model(offer.number, offer.model)
+            self._transfers.add_model(offer.model)
+            self._serving = offer
+            if is_new:
+                await write_model_file(self._runtime, StoredModel(offer.version, offer.model.content, offer.approval))
 
     async def _load_requested_model(self, digest_prefix: int) -> None:
         """Load an earlier version that some device still runs. A later one would be announced without an approval."""

@@ -125,5 +125,5 @@ class GetModelResponse(Struct, frozen=True):
 # Served by the edges.
 OPEN_SESSION = Method("open_session", OpenSessionRequest, SessionTicket, [Role.DEVICE])
 GET_MODEL = Method(
-    "get_model", GetModelRequest, GetModelResponse, [Role.DEVICE], max_response_bytes=MODEL_PART_BYTES + 4096
+    "get_model", GetModelRequest, GetModelResponse, [Role.DEVICE, Role.EDGE], max_response_bytes=MODEL_PART_BYTES + 4096
 )
