@@ -96,3 +96,21 @@ async def test_confirmed_changes_that_the_backup_lacks_are_repeated_whatever_the
         accounts, registry = await operator.read_accounts(), RegistryClient(operator.runtime)
         assert {name: item.is_revoked for name, item in accounts.items()} == {"a": True, "b": False, "c": False}
         assert await registry.get_content(await registry.get_version(result.first_version)) == content
+
+
+async def test_repeat_confirms_a_raise_whose_reply_was_lost(deployment, backup_path, monkeypatch):
+    async def commit_and_fail(transaction):
+        await commit_transaction(transaction)
+        raise InterruptedError
+
+    async with serve_store(deployment):
+        async with open_operator(deployment) as operator:
+            commit_transaction = operator.store.commit_transaction
+            monkeypatch.setattr(operator.store, "commit_transaction", commit_and_fail)
+            with pytest.raises(InterruptedError):
+                await operator.raise_budgets({"a": LARGE_PLAN})
+        async with open_operator(deployment) as operator:
+            assert await operator.raise_budgets({"a": LARGE_PLAN}) == []
+    assert (await replace_store(deployment, backup_path)).unconfirmed_actions == []
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_accounts())["a"].feature_budget == LARGE_PLAN.feature_budget

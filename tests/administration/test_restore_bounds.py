@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -31,7 +32,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.server import run_store
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import SMALL_PLAN, DeviceRun, LinkedRun, enroll_devices, open_operator
-from tests.support.backups import replace_store
+from tests.support.backups import create_backup, replace_store
 from tests.support.command import (
     COMMAND,
     run_command,
@@ -284,3 +285,18 @@ async def test_outdated_change_log_loses_no_enrolment(deployment, backup_path):
         result = await replace_store(deployment, backup_path)
         with expect_open_bug():
             assert result.device_count == 3
+
+
+async def test_unconfirmed_resume_and_raise_count_for_the_training_charge(deployment, backup_path, monkeypatch):
+    async with serve_account_roles(deployment), open_operator(deployment) as operator:
+        await enroll_round_fleet(deployment)
+        await operator.set_training_paused(True)
+        path = await create_backup(deployment, backup_path.with_name("paused"))
+        plan = replace(build_default_plan(deployment.configuration), training_budget=16_000_000)
+        monkeypatch.setattr(operator.store, "commit_transaction", mock.AsyncMock(side_effect=InterruptedError))
+        for command in operator.set_training_paused(False), operator.raise_budgets({"a": plan}):
+            with pytest.raises(InterruptedError):
+                await command
+    configure_helper(deployment)
+    monkeypatch.setattr("dpsplit.administration.restore_plan.CLOCK_MARGIN_S", 0)  # omits the statement before the pause
+    assert (await replace_store(deployment, path)).max_training_charge == 2 * 125_000

@@ -74,6 +74,17 @@ def read_last_confirmation(path: Path) -> Confirmation | None:
     return None
 
 
+def list_trailing_changes(runtime: Runtime) -> list[Change]:
+    """Return this operator's latest changes that no confirmation follows, because a command was interrupted."""
+    path, changes = runtime.data_directory / CHANGE_LOG_FILE_NAME, list[Change]()
+    for change in read_changes(path, offset=max(0, path.stat().st_size - _TAIL_BYTES)) if path.exists() else ():
+        if change.confirmation:
+            changes.clear()
+        elif change.awaits_confirmation:
+            changes.append(change)
+    return changes
+
+
 def read_changes(path: Path, *, offset: int = 0) -> Iterator[Change]:
     """Yield the changes that start after `offset`. An incomplete line is skipped: its transaction was never sent."""
     with path.open("rb") as file:

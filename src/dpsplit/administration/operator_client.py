@@ -6,6 +6,7 @@ is idempotent: an interrupted command is completed by repeating it.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import operator
 import secrets
@@ -17,7 +18,13 @@ from msgspec.structs import replace
 
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.ledger import Account, BudgetPlan
-from dpsplit.administration.change_log import Confirmation, append_change, list_change_logs, read_last_confirmation
+from dpsplit.administration.change_log import (
+    Confirmation,
+    append_change,
+    list_change_logs,
+    list_trailing_changes,
+    read_last_confirmation,
+)
 from dpsplit.administration.statement_publisher import (
     StatementChange,
     StoredStatement,
@@ -77,6 +84,8 @@ async def open_operator_client(runtime: Runtime, *, allows_rollback: bool = Fals
                 raise ConflictError(describe_rollback(evidence))
             if not (client.completion_revision or allows_rollback):
                 raise ConflictError(_INCOMPLETE_MESSAGE)
+            if not evidence and client.completion_revision:
+                await client.confirm_trailing_changes()
             yield client
     finally:
         await runtime.client.close()
@@ -113,6 +122,14 @@ class OperatorClient:
     def confirm_change(self, log_key: str) -> None:
         deployment_id = self.runtime.credentials.trust.deployment_id
         append_change(self.runtime, {}, Confirmation(log_key, deployment_id, self.restore_version))
+
+    async def confirm_trailing_changes(self) -> None:
+        """A repeat of an interrupted command finds nothing to change, but its success must outlast a restore too."""
+        changes = await asyncio.to_thread(list_trailing_changes, self.runtime)
+        keys = [key for change in changes for key in change.puts if key.startswith(records.ACTION_PREFIX)]
+        entries = await retry_unavailable(lambda: asyncio.gather(*map(self.store.get_entry, keys)))
+        for key in itertools.compress(keys, entries):
+            await asyncio.to_thread(self.confirm_change, key)
 
     async def read_accounts(self, device_ids: Collection[str] | None = None) -> dict[str, Account]:
         """Return the accounts of `device_ids`, which must be enrolled, or all accounts."""

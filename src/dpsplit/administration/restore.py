@@ -156,10 +156,14 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     finished_round_counts = range(
         max(0, ordinal - 1), ordinal + count_rounds(elapsed_s, configuration.rounds.interval_s)
     )
+    training_budgets = {account.device_id: account.training_budget for account in earlier_accounts}
+    for change in plan.possible_changes:
+        for account in decode_accounts(change.puts):
+            training_budgets[account.device_id] = max(
+                account.training_budget, training_budgets.get(account.device_id, 0)
+            )
     max_update_cost = min(
-        compute_max_planned_cost(
-            configuration.rounds, [item.training_budget for item in earlier_accounts], finished_round_counts
-        ),
+        compute_max_planned_cost(configuration.rounds, list(training_budgets.values()), finished_round_counts),
         configuration.privacy.build_profile().max_update_cost,
     )
     could_open_rounds = _could_open_rounds(configuration, plan, len(earlier_accounts), has_round=has_round)
@@ -187,7 +191,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
             first_version=marker.min_version,
         )
 
-    for change in plan.changes:
+    for change in plan.possible_changes:
         covered_period = build_period(min(change.time_s, end_s))
         snapshots += decode_snapshots(change.puts, covered_period)
     accounts = restore_accounts(earlier_accounts, snapshots, period := build_period(end_s), configuration.privacy)
@@ -238,7 +242,7 @@ def _could_open_rounds(configuration: Configuration, plan: RestorePlan, account_
         return True
     stored = decode_statement(plan.values)
     # An earlier release's revocation counts as an unsigned statement without a pause, which errs on the safe side.
-    statements = [stored, *list_statements(change.puts for change in plan.changes)]
+    statements = [stored, *list_statements(change.puts for change in plan.possible_changes)]
     is_paused = all(signed and signed.decode_body().is_training_paused for signed in statements)
     return account_count >= MIN_CONTRIBUTOR_COUNT and not is_paused
 

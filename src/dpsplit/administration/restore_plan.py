@@ -53,6 +53,7 @@ class RestorePlan:
     earlier_intervals: list[Interval]  # in which a rolled-back store may have lost writes, before its backup
     change_log_paths: list[Path]
     changes: list[Change]
+    possible_changes: list[Change]  # also those that are left out, but may have committed and allowed more spend
     unconfirmed_actions: list[str]  # a description of each
     restore_times_s: dict[int, float]  # of the logged restores, by their first version
 
@@ -97,8 +98,8 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
     def is_recent(time_s: float) -> bool:
         return any(start_s <= time_s <= end_s + CLOCK_MARGIN_S for start_s, end_s in intervals)
 
-    changes = [change for log_path in log_paths for change in read_lost_changes(log_path, lost_keys, is_recent)]
-    changes, unconfirmed_actions = select_changes(changes, committed_keys)
+    possible_changes = [change for item in log_paths for change in read_lost_changes(item, lost_keys, is_recent)]
+    changes, unconfirmed_actions = select_changes(possible_changes, committed_keys)
     statement = decode_statement(values)
     unlogged_operators = find_unlogged_operators(
         runtime.configuration,
@@ -123,6 +124,7 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
         earlier_intervals=earlier_intervals,
         change_log_paths=log_paths,
         changes=sorted(changes, key=lambda change: change.time_s),
+        possible_changes=possible_changes,
         unconfirmed_actions=unconfirmed_actions,
         restore_times_s=restore_times_s,
     )
