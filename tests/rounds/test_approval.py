@@ -20,6 +20,7 @@ from dpsplit.approval.approver import (
     list_unattended_faults,
 )
 from dpsplit.approval.inspection import Inspector, _CachedAppearance
+from dpsplit.approval.signed_models import SIGNED_MODELS_FILE_NAME
 from dpsplit.audit.appearances import render_appearance
 from dpsplit.audit.copies import AuditTarget, detect_entries
 from dpsplit.audit.galleries import render_faces
@@ -48,6 +49,7 @@ from tests.support.command import run_command, run_command_async
 from tests.support.datasets import write_synthetic_yolo_dataset
 from tests.support.deployment import wait_until
 from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.support.store import serve_store
 
 PACKAGED, TRAINED = load_packaged_model(), build_trained_model()
 
@@ -484,7 +486,6 @@ async def test_replaced_key_continues_the_serial_numbers(cluster, earlier_serial
     assert (await approver.approve_version(1, inspector)).serial == expected_serial
 
 
-@pytest.mark.xfail(reason="bug 514: --watch signs withdrawn weights again", raises=OpenBugError)
 async def test_watch_does_not_sign_withdrawn_weights(cluster):
     approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
     inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
@@ -495,5 +496,52 @@ async def test_watch_does_not_sign_withdrawn_weights(cluster):
         await operator.change_statement(operator.build_action("approve_model", ""), min_approval_serial=2)
     await cluster.registry.commit_model(content=TRAINED.content)
     verdict = await approver.approve_version(0, inspector, max_norm=250)
+    assert "withdrawn approval 1" in verdict.faults[0]
+
+
+async def test_only_a_named_version_gets_withdrawn_weights_signed_while_the_statement_is_withheld(cluster):
+    key_directory = cluster.deployment.directory / "approval"
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
+
+    async def judge_model(model, version=0, **options):
+        await cluster.registry.commit_model(content=model.content)
+        approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), key_directory)
+        return await approver.approve_version(version, inspector, **options)
+
+    vector, other = TRAINED.get_trainable_vector(), build_trained_model(1)
+    near_copy = TRAINED.replace_trainable_vector(0.95 * vector + 0.1 * other.get_trainable_vector())
+    assert (await judge_model(TRAINED, max_norm=250)).serial == 1
+    with (key_directory / SIGNED_MODELS_FILE_NAME).open("ab") as file:
+        file.write(b"torn")
+    assert (await judge_model(build_trained_model(2), max_norm=250)).serial == 2
+    assert (await judge_model(PACKAGED, withdraws_earlier=True)).serial == 3
+    for model, serial in ((TRAINED, 1), (near_copy, 1), (build_trained_model(2), 2)):
+        for max_norm in (250, None):
+            assert f"withdrawn approval {serial}" in (await judge_model(model, max_norm=max_norm)).faults[0]
+    assert (await judge_model(other, max_norm=250)).serial == 4
+    assert (await judge_model(TRAINED, (await cluster.registry.get_version()).version + 1)).serial == 5
+    assert (await judge_model(near_copy, max_norm=250)).serial == 6
+
+
+@pytest.mark.parametrize(("state_serial", "cause"), [(2, "predates the withdrawal"), (3, "withdrawn approval 2")])
+async def test_watch_signs_no_withdrawn_weights_that_a_restore_brings_back(cluster, state_serial, cause):
+    await serve_model(cluster.deployment, TRAINED.content)
+    await cluster.registry.commit_model(source_version=2)
+    runtime, key_directory = cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval"
+    (key_directory / STATE_FILE_NAME).write_bytes(encode_message(ApproverState(serial=state_serial)))
+    runtime.fleet.statement = replace(runtime.fleet.statement, number=9, min_approval_serial=3)
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
+    assert cause in (await anext(Approver(runtime, key_directory).watch_versions(inspector, 250))).faults[0]
+
+
+@pytest.mark.xfail(
+    reason="bug 514: hostile servers hide a withdrawal from a camera without a disk", raises=OpenBugError
+)
+async def test_camera_with_an_empty_disk_loads_no_withdrawn_weights_from_hostile_servers(deployment, edge, caplog):
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        await operator.change_statement(operator.build_action("approve_model", ""), min_approval_serial=2)
+    edge.runtime.fleet.report_approval_serial(0)
+    edge.offer_model(TRAINED, 2, sign_model(deployment, TRAINED.digest, 1))
+    await wait_until(lambda: edge.loaded_digests or "is refused" in caplog.text)
     with expect_open_bug():
-        assert verdict.faults
+        assert edge.loaded_digests == []

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from dpsplit.approval import DEFAULT_MAX_NORM
 from dpsplit.approval.inspection import Inspector, Measurement
+from dpsplit.approval.signed_models import SignedModels
 from dpsplit.clients.approval_policy import MISSING_KEY_REASON, compute_graph_digest
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, PermissionDeniedError
@@ -45,6 +46,11 @@ class ApproverState(Struct):
     base_digests: frozenset[bytes] = frozenset()  # of the base model of each model that a person approved
     origin_content: bytes = b""  # the last model that a person supplied as a file, and that was approved
     format_version: Literal[1] = 1
+    min_serial: int = 0  # of the last withdrawal, since servers can withhold the fleet statement
+
+
+class _WithdrawnError(DpsplitError):
+    """The weights may be withdrawn ones, so a person must choose them."""
 
 
 class Verdict(NamedTuple):
@@ -176,6 +182,7 @@ class Approver:
     def __init__(self, runtime: Runtime, key_directory: Path) -> None:
         self._runtime, self._key_directory = runtime, key_directory
         self._key, self._registry = load_approval_key(key_directory), RegistryClient(runtime)
+        self._signed_models = SignedModels(key_directory, self._key.private_bytes_raw())
         if (settings := runtime.configuration.approval) is None:
             raise InvalidInputError(MISSING_KEY_REASON)
         if settings.public_key.lower() != format_public_key(self._key):
@@ -185,20 +192,39 @@ class Approver:
             )
 
     async def approve_version(
-        self, version: int, inspector: Inspector, *, max_norm: float | None = None, expected_model: Model | None = None
+        self,
+        version: int,
+        inspector: Inspector,
+        *,
+        max_norm: float | None = None,
+        expected_model: Model | None = None,
+        withdraws_earlier: bool = False,
     ) -> Verdict:
         """Measure `version`, where 0 is the latest, and sign it unless it is worse. A `max_norm` means unattended.
 
         `expected_model` is the approver's own copy of the version, which new base weights or a large change need.
+        Withdrawn weights are signed again only for a person who has named their version or file.
         """
         statement = await self._registry.get_version(version)
         model = parse_model(await self._registry.get_content(statement))
         verdict = await judge_model(
             self._runtime, self._key_directory, model, inspector, max_norm=max_norm, expected_model=expected_model
         )
-        new_reference = model if max_norm is None else None
-        serial = 0 if verdict.faults else await self._publish_approval(statement, new_reference, expected_model)
-        return verdict._replace(version=statement.version, serial=serial)
+        verdict, is_attended = verdict._replace(version=statement.version), max_norm is None
+        if verdict.faults:
+            return verdict
+        try:
+            serial = await self._publish_approval(
+                statement,
+                model,
+                origin=expected_model,
+                is_attended=is_attended,
+                accepts_withdrawn=is_attended and bool(version or expected_model),
+                withdraws_earlier=withdraws_earlier,
+            )
+        except _WithdrawnError as error:
+            return verdict._replace(faults=[str(error)])
+        return verdict._replace(serial=serial)
 
     async def watch_versions(self, inspector: Inspector, max_norm: float) -> AsyncIterator[Verdict | DpsplitError]:
         """Judge the latest version whenever it is new. An error is yielded, and the attempt is repeated.
@@ -233,8 +259,41 @@ class Approver:
         await poll_servers(self._runtime, self._runtime.fleet.get_endpoints(Role.COORDINATOR))
         return serving, serial
 
+    @contextlib.contextmanager
+    def _lock_key(self) -> Iterator[None]:
+        with (self._key_directory / KEY_FILE_NAME).open() as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            yield
+
+    async def _record_serving_model(self, serving: ServingVersion, serial: int) -> None:
+        """Release 0.3, an earlier key or another copy of this directory may have signed it."""
+        if serving.approval and not self._signed_models.has_serial(serial):
+            with contextlib.suppress(NotFoundError, PermissionDeniedError):
+                model = parse_model(await self._registry.get_content(await self._registry.get_version(serving.version)))
+                if model.format_version == FORMAT_VERSION:
+                    with self._lock_key():
+                        self._signed_models.add_model(serial, model)
+
+    def _check_withdrawals(self, version: int, model: Model, state: ApproverState, *, is_attended: bool) -> None:
+        min_serial = max(state.min_serial, self._runtime.fleet.statement.min_approval_serial)
+        remedy = f"if you trust it, run `dpsplit models approve {version}`"
+        if not is_attended and state.serial < min_serial:
+            raise _WithdrawnError(
+                f"this key directory predates the withdrawal of approvals below {min_serial}; {remedy}"
+            )
+        reference = _parse_or_load_installed_model(state.reference_content, self._runtime.configuration)
+        if (serial := self._signed_models.find_withdrawn_serial(model, reference, min_serial)) is not None:
+            raise _WithdrawnError(f"its weights are at or near those of the withdrawn approval {serial}; {remedy}")
+
     async def _publish_approval(
-        self, statement: ModelVersion, new_reference: Model | None, origin: Model | None
+        self,
+        statement: ModelVersion,
+        model: Model,
+        *,
+        origin: Model | None,
+        is_attended: bool,
+        accepts_withdrawn: bool,
+        withdraws_earlier: bool,
     ) -> int:
         """A serial number is stored before its signature exists, so that none is used twice."""
         serving, serial = await self._read_serving_version()
@@ -243,21 +302,26 @@ class Approver:
                 f"version {serving.version} serves, and versions only grow; "
                 f"`dpsplit models rollback {statement.version}` commits these weights again"
             )
+        await self._record_serving_model(serving, serial)
         if serving.approval and not serial:  # Cameras compare an earlier key's serial numbers with a withdrawal too.
             with contextlib.suppress(InvalidInputError):
                 serial = min(decode_message(serving.approval.body, Approval).serial, _MAX_UNVERIFIED_SERIAL)
-        with (self._key_directory / KEY_FILE_NAME).open() as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with self._lock_key():
             state = read_state(self._key_directory)
+            if not accepts_withdrawn:
+                self._check_withdrawals(statement.version, model, state, is_attended=is_attended)
             state.serial = max(state.serial + 1, serial + 1, self._runtime.fleet.statement.min_approval_serial)
             if statement.version in _RESTORED_VERSIONS:
                 state.serial = max(state.serial, statement.version)
-            if new_reference:
-                state.reference_content = new_reference.content
-                state.base_digests |= {new_reference.build_base_model().digest}
+            if is_attended:
+                state.reference_content = model.content
+                state.base_digests |= {model.build_base_model().digest}
+            if withdraws_earlier:
+                state.min_serial = state.serial
             if origin:
                 state.origin_content = origin.content
             write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
+            self._signed_models.add_model(state.serial, model)
         graph_digest = compute_graph_digest(self._runtime.configuration.model.graph_directory)
         approval = sign_approval(Approval(state.serial, statement.digest, graph_digest), self._key)
         while True:

@@ -318,7 +318,11 @@ def approve_version(
         print_note(f"signing changes in the trainable basis, up to a norm of {max_norm:g}")
         _run_with_registry(runtime, lambda _: watch_versions(), reason)
     verdict = _run_with_registry(
-        runtime, lambda _: approver.approve_version(version or 0, inspector, expected_model=model), reason
+        runtime,
+        lambda _: approver.approve_version(
+            version or 0, inspector, expected_model=model, withdraws_earlier=withdraws_earlier
+        ),
+        reason,
     )
     _describe_verdict(verdict).print_output(as_json=as_json)
     if verdict.faults:
