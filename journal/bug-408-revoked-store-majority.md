@@ -7,7 +7,8 @@
 **Cause.** The guard counted only the names of one command.
 
 **Fix.** It counts every member without a valid key, in the statement that the commit replaces
-(`StatementChange.check_previous`). A member counts as valid again once a new key is certified for it.
+(`StatementChange.check_previous`). A member counts as valid again once it answers with a new key. The first fix also
+counted a key that was certified but not installed.
 
 **Cost.** None.
 

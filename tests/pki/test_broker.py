@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import os
+import shutil
+import tempfile
 
 import psutil
 import pytest
@@ -10,9 +13,11 @@ from dpsplit.clients.mqtt import connect_broker
 from dpsplit.configuration.endpoints import FeedSettings
 from dpsplit.launcher.broker import run_broker
 from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.pki.authority import Authority
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from tests.support.broker import requires_mosquitto
+from tests.support.command import COMMAND, is_running, run_init_command
 from tests.support.deployment import wait_until
 
 pytestmark = requires_mosquitto
@@ -100,3 +105,24 @@ async def test_publisher_leaves_a_revoked_broker_and_does_not_reconnect(fleet, s
 
 def list_connections(remote_port):
     return [item for item in psutil.Process().net_connections("tcp") if item.raddr and item.raddr.port == remote_port]
+
+
+async def test_mosquitto_ends_with_a_killed_broker(tmp_path):
+    run_init_command(tmp_path)
+    with (tmp_path / "dpsplit.toml").open("a") as file:
+        file.write(f"[feed]\nport = {next(generate_free_ports())}\n")
+    Authority(tmp_path / "authority").issue_credentials(
+        tmp_path / "credentials/monitor/feed-broker", Role.MONITOR, "feed-broker"
+    )
+    environment = os.environ | {"TMPDIR": tempfile.mkdtemp()}  # a socket's path must be short
+    with psutil.Popen([*COMMAND, "serve", "broker"], cwd=tmp_path, env=environment) as broker:
+        try:
+            [child] = await wait_until(lambda: [item for item in broker.children() if item.name() == "mosquitto"])
+        finally:
+            broker.kill()
+    try:
+        await wait_until(lambda: not is_running(child.pid), timeout_s=20)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            child.kill()
+        shutil.rmtree(environment["TMPDIR"])

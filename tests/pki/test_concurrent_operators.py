@@ -104,7 +104,8 @@ async def test_successive_revocations_leave_a_majority_of_the_store(fleet):
         with pytest.raises(InvalidInputError, match="without store-b, store-c"):
             await revoke_credentials(client, authority, Role.STORE, ["store-c"])
         authority.issue_credentials(fleet.directory / "new-host", Role.STORE, "store-b")
-        assert await revoke_credentials(client, authority, Role.STORE, ["store-c"]) == ["store-c"]
+        with pytest.raises(InvalidInputError, match="without store-b, store-c"):  # no member runs with that key
+            await revoke_credentials(client, authority, Role.STORE, ["store-c"])
 
 
 async def test_publish_applies_no_change_that_its_prompt_did_not_list(fleet, monkeypatch):

@@ -3,12 +3,10 @@
 import asyncio
 import contextlib
 
-import aiohttp
 import pytest
 from msgspec.structs import replace
 
 from dpsplit.common.errors import DpsplitError
-from dpsplit.pki.revocation import revoke_credentials
 from dpsplit.protocol.datagrams import Status
 from dpsplit.protocol.fleet_statement import PUSH_STATEMENT
 from dpsplit.protocol.identity import Role
@@ -16,30 +14,6 @@ from tests.pki.test_fleet_statement import read_statement, sign_as
 from tests.support.accountant import open_operator
 from tests.support.edge_cluster import EdgeCluster, PartitionedNetwork
 from tests.support.open_bugs import OpenBugError, expect_open_bug
-from tests.support.store_cluster import manage_members, start_members
-
-
-@pytest.mark.xfail(reason="bug 405: etcd's peer port knows no revocation", raises=OpenBugError)
-@pytest.mark.parametrize("deployment_options", [{"store_kind": "etcd"}])
-async def test_peer_port_refuses_a_revoked_store_member(deployment):
-    endpoint, _, revoked_endpoint = deployment.configuration.store.members
-    context = deployment.build_runtime(Role.STORE, revoked_endpoint.name).credentials.client_context
-
-    async def is_admitted():
-        with contextlib.suppress(aiohttp.ClientError):
-            url = f"https://{endpoint.host}:{endpoint.peer_port}/members"
-            async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
-                return response.ok
-        return False
-
-    async with manage_members(deployment) as members:
-        await start_members(members)
-        assert await is_admitted()
-        async with open_operator(deployment) as operator:
-            await revoke_credentials(operator, deployment.authority, Role.STORE, [revoked_endpoint.name])
-        is_revoked_key_admitted = await is_admitted()
-    with expect_open_bug():
-        assert not is_revoked_key_admitted
 
 
 @pytest.mark.xfail(reason="bug 418: a later statement replaces the revocations", raises=OpenBugError)

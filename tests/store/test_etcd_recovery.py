@@ -214,7 +214,8 @@ async def test_member_rejoins_at_a_new_peer_port_while_the_others_run(deployment
         settings = settings.model_copy(update={"members": (*others, moved)})
         members[2]._configuration = deployment.configuration.model_copy(update={"store": settings})
         await start_members(members[2:])
-        [etcd_process] = psutil.Process(members[0].process.pid).children()
+        children = psutil.Process(members[0].process.pid).children()
+        [etcd_process] = [child for child in children if child.name() == "etcd"]
         join_count = members[0].get_events().count("learner_started")
         etcd_process.kill()  # its supervisor still has the earlier configuration
         await wait_until(lambda: members[0].get_events().count("learner_started") > join_count, timeout_s=120)

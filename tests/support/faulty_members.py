@@ -11,8 +11,8 @@ from tests.support.store_cluster import MemberProcess
 
 
 def run_member_with_closed_peer_port(*arguments):
-    """etcd binds another port than it advertises, so the leader cannot send it a snapshot."""
-    with mock.patch("dpsplit.store.etcd.process.get_peer_address", return_value=("127.0.0.1", 0)):
+    """The member binds another port than it advertises, so the leader cannot send it a snapshot."""
+    with mock.patch("dpsplit.store.etcd.peer_guard.get_peer_address", return_value=("127.0.0.1", 0)):
         MemberProcess.run_member(*arguments)
 
 

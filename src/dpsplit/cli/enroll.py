@@ -26,7 +26,7 @@ from dpsplit.cli.output import (
     describe_changes,
     print_note,
 )
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.errors import InvalidInputError, UnavailableError
 
 if TYPE_CHECKING:
     from dpsplit.accountant.ledger import BudgetPlan
@@ -106,7 +106,7 @@ def sign_requests(
     from dpsplit.administration.operator_client import Enrollment
     from dpsplit.pki import certificate_requests, enrollment
     from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS
-    from dpsplit.pki.authority_checks import check_authority
+    from dpsplit.pki.authority_checks import check_authority, check_authority_against_statement
     from dpsplit.protocol.identity import Role
 
     role = Role(role_name)
@@ -135,9 +135,24 @@ def sign_requests(
     elif csv_path or is_replacement or options != BudgetOptions():
         raise InvalidInputError(f"--csv, --replace and budget options apply to devices, but --role is {role}")
     else:
-        run_with_client(runtime, lambda client: check_authority(client, authority))
         identities = [applicant.identity for applicant in applicants.values()]
-        run_with_client(runtime, lambda client: enrollment.log_certificates(client, identities, reason))
+        try:
+            run_with_client(runtime, lambda client: check_authority(client, authority))
+            run_with_client(runtime, lambda client: enrollment.log_certificates(client, identities, reason))
+        except UnavailableError as error:
+            if role is not Role.STORE:
+                raise
+            # The store may be waiting for this very member.
+            check_authority_against_statement(runtime, authority)
+            for identity in identities:
+                enrollment.check_unrevoked(runtime, identity)
+            certificate_requests.write_bundles(
+                runtime.configuration, authority, [*applicants.values()], output_directory
+            )
+            raise UnavailableError(
+                f"the bundles are in {output_directory}, but the store has not logged them: install them, start the "
+                f"members, and repeat this command ({error})"
+            ) from error
         changed_ids = list(applicants)
     certificate_requests.write_bundles(runtime.configuration, authority, [*applicants.values()], output_directory)
     note = f"bundles are in {output_directory}; next, on each host: dpsplit enroll install NAME.bundle"
@@ -280,5 +295,5 @@ def revoke_devices(
             "comes after this revocation."
         )
     if role is Role.STORE:
-        notes.append("etcd accepts this key until then, so admit only trusted members to each peer_port.")
+        notes.append("Enrol a new key for that member now: until it runs, the store stops if another member does.")
     return describe_changes("revoked", changed_names, len(subjects), "\n".join(notes))

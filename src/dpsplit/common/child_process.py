@@ -165,6 +165,12 @@ def _call_function(
     return function(*arguments)
 
 
+def build_child_command(*command: str) -> list[str]:
+    """Kill `command` when this process exits. The shell covers an exit before `setpriv` has requested the signal."""
+    script = f'[ "$PPID" = {os.getpid()} ] && exec "$@"'
+    return ["setpriv", "--pdeathsig", "KILL", "sh", "-c", script, "sh", *command]
+
+
 def set_parent_death_signal(signal_number: int) -> None:
     """0 lets this process outlive its parent."""
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal_number)

@@ -13,19 +13,18 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from cryptography import x509
-
+from dpsplit.common.child_process import build_child_command
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.protocol.identity import Identity, Role, read_identity
-from dpsplit.transport.listener import open_listeners
+from dpsplit.protocol.identity import Identity, Role
+from dpsplit.transport.fleet_state import FleetState
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
+from dpsplit.transport.tls_proxy import TlsProxy
 
 _ACCESS_RULES = {Role.EDGE: "write {}/detections/+", Role.FEED: "write {}/crossings/+", Role.MONITOR: "read {}/#"}
 _POLL_INTERVAL_S = 1.0
 _POLLED_EDGE_COUNT = 2
-_CHUNK_BYTES = 2**18
 
 _logger = logging.getLogger(__name__)
 
@@ -42,14 +41,12 @@ async def run_broker(runtime: Runtime, listen_host: str | None = None) -> None:
         raise InvalidInputError("mosquitto is not installed; on Debian, run `apt-get install mosquitto`")
     async with contextlib.AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="dpsplit-")))
-        proxy = _Proxy(runtime, directory)
-        stack.callback(proxy.abort_connections)
-        for listener in open_listeners(listen_host or settings.host, settings.port):
-            context = runtime.credentials.server_context
-            stack.callback((await asyncio.start_server(proxy.serve_connection, sock=listener, ssl=context)).close)
+        proxy, context = _build_proxy(runtime.fleet, directory), runtime.credentials.server_context
+        await stack.enter_async_context(proxy.serve_port(listen_host or settings.host, settings.port, context))
         settings_path = _write_settings(directory, settings.topic_prefix)
         # In its own session, Mosquitto does not receive the terminal's SIGINT before this process.
-        process = await asyncio.create_subprocess_exec(program, "-c", settings_path, start_new_session=True)
+        command = build_child_command(program, "-c", str(settings_path))
+        process = await asyncio.create_subprocess_exec(*command, start_new_session=True)
 
         async def watch_process() -> None:
             raise DpsplitError(f"mosquitto has exited with status {await process.wait()}")
@@ -92,43 +89,19 @@ async def _follow_statement(runtime: Runtime) -> None:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-class _Proxy:
-    def __init__(self, runtime: Runtime, socket_directory: Path) -> None:
-        self._fleet = runtime.fleet
-        self._socket_directory = socket_directory
-        self._clients: dict[asyncio.StreamWriter, Identity] = {}
-        self._fleet.add_listener(self._abort_revoked_connections)
+def _build_proxy(fleet: FleetState, socket_directory: Path) -> TlsProxy:
+    async def choose_socket(client: Identity) -> Path | None:
+        try:
+            await fleet.wait_until_current()
+            if client.role not in _ACCESS_RULES:
+                raise DpsplitError("its role has no access")
+            if fleet.is_revoked(client):
+                raise DpsplitError("its key is revoked")
+        except DpsplitError as error:
+            _logger.info("%s %s is refused: %s", client.role, client.name, error)
+            return None
+        return socket_directory / client.role
 
-    def abort_connections(self) -> None:
-        for writer in list(self._clients):
-            writer.transport.abort()
-
-    async def serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer):
-            certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
-            client = self._clients[writer] = read_identity(x509.load_der_x509_certificate(certificate))
-            try:
-                await self._fleet.wait_until_current()
-                if client.role not in _ACCESS_RULES:
-                    raise DpsplitError("its role has no access")
-                if self._fleet.is_revoked(client):
-                    raise DpsplitError("its key is revoked")
-                broker_reader, broker_writer = await asyncio.open_unix_connection(self._socket_directory / client.role)
-                await asyncio.gather(_forward_stream(reader, broker_writer), _forward_stream(broker_reader, writer))
-            except (DpsplitError, OSError) as error:
-                _logger.info("%s %s is refused: %s", client.role, client.name, error)
-            finally:
-                del self._clients[writer]
-
-    def _abort_revoked_connections(self) -> None:
-        for writer, client in list(self._clients.items()):
-            if self._fleet.is_revoked(client):
-                writer.transport.abort()
-
-
-async def _forward_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    # uvloop raises RuntimeError for a write to a closed transport.
-    with contextlib.closing(writer), contextlib.suppress(OSError, RuntimeError):
-        while content := await reader.read(_CHUNK_BYTES):
-            writer.write(content)
-            await writer.drain()
+    proxy = TlsProxy(choose_socket=choose_socket, is_revoked=fleet.is_revoked)
+    fleet.add_listener(proxy.abort_revoked_connections)
+    return proxy

@@ -12,6 +12,10 @@ async def check_authority(client: OperatorClient, authority: Authority) -> None:
     """Raise ConflictError unless `authority` issues the credentials of the fleet's current step."""
     runtime = client.runtime
     await retry_unavailable(lambda: read_stored_statement(runtime, client.store))
+    check_authority_against_statement(runtime, authority)
+
+
+def check_authority_against_statement(runtime: Runtime, authority: Authority) -> None:
     check_authority_number(authority, max(runtime.credentials.trust.number, runtime.fleet.statement.credential_number))
     check_authority_keys(runtime, authority)
 

@@ -61,10 +61,14 @@ async def log_certificates(client: OperatorClient, identities: Iterable[Identity
     action = client.build_action("issue_certificate", reason)
     await client.read_statement()
     for identity in identities:
-        if client.runtime.fleet.is_revoked(identity):
-            raise InvalidInputError(
-                f"the key of {identity.role} {identity.name} is revoked; delete its credential directory on its host, "
-                "and repeat `dpsplit enroll request`"
-            )
+        check_unrevoked(client.runtime, identity)
         action.changes[identity.name] = {"role": identity.role.value, "key_digest": identity.key_digest.hex()}
     await client.log_action(action)
+
+
+def check_unrevoked(runtime: Runtime, identity: Identity) -> None:
+    if runtime.fleet.is_revoked(identity):
+        raise InvalidInputError(
+            f"the key of {identity.role} {identity.name} is revoked; delete its credential directory on its host, "
+            "and repeat `dpsplit enroll request`"
+        )

@@ -1,5 +1,6 @@
 """Revocation of the keys of servers, operators and monitors."""
 
+import asyncio
 import contextlib
 from collections.abc import Collection
 
@@ -7,15 +8,18 @@ from cryptography import x509
 
 from dpsplit.accountant import records
 from dpsplit.administration.operator_client import OperatorClient
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.files import read_small_file
 from dpsplit.configuration.deployment import Configuration
+from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.configuration.rounds import parse_public_keys
 from dpsplit.pki.authority import Authority
 from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.fleet_statement import GET_STATEMENT, StatementRequest
 from dpsplit.protocol.identity import Identity, Role, compute_key_digest, read_identity
 from dpsplit.transport.credentials import CERTIFICATE_FILE_NAME
-from dpsplit.transport.rpc_client import retry_unavailable
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, retry_unavailable
+from dpsplit.transport.runtime import Runtime
 
 
 async def revoke_credentials(
@@ -36,15 +40,19 @@ async def revoke_credentials(
     def check_store_majority() -> None:
         members = {endpoint.name for endpoint in fleet.get_endpoints(Role.STORE)}
         keys = {item for item in known_identities if item.role is Role.STORE and item.name in members}
-        valid_names = {item.name for item in keys - identities if not fleet.is_revoked(item)}
-        revoked_names = sorted({item.name for item in keys} - valid_names)
+        # A later key of a revoked name counts only once a member runs with it.
+        valid_names = {item.name for item in running_members - identities if not fleet.is_revoked(item)}
+        revoked_names = sorted(
+            {item.name for item in keys if item in identities or fleet.is_revoked(item)} - valid_names
+        )
         if role is Role.STORE and 2 * len(revoked_names) > len(members):
             raise InvalidInputError(
-                f"without {', '.join(revoked_names)}, no store could record a new certificate; enrol a new key under "
-                "the same name, then retire the old one with `dpsplit rotate`"
+                f"without {', '.join(revoked_names)}, no store could record a new certificate; enrol a new key for "
+                "each revoked member and start it first"
             )
 
     await client.read_statement()
+    running_members = await _identify_members(runtime) if role is Role.STORE else set()
     new_identities = [identity for identity in identities if not fleet.is_revoked(identity)]
     action = client.build_action("revoke_certificate", reason)
     action.changes.update({item.name: {"role": role.value, "key_digest": item.key_digest.hex()} for item in identities})
@@ -53,6 +61,21 @@ async def revoke_credentials(
     )
     authority.add_revocations(fleet.revoked_credential_keys)
     return sorted({identity.name for identity in new_identities})
+
+
+async def _identify_members(runtime: Runtime) -> set[Identity]:
+    members = set()
+
+    async def identify_member(endpoint: Endpoint) -> None:
+        with contextlib.suppress(DpsplitError):
+            member, _ = await runtime.client.call_identified_method(
+                endpoint, GET_STATEMENT, StatementRequest(2**63 - 1), timeout_s=DEFAULT_TIMEOUT_S
+            )
+            if member:
+                members.add(member)
+
+    await asyncio.gather(*map(identify_member, runtime.fleet.get_endpoints(Role.STORE)))
+    return members
 
 
 def record_local_identities(configuration: Configuration, authority: Authority) -> None:

@@ -51,6 +51,7 @@ class LocalMember:
         self._lock_descriptor = lock_descriptor
         self._peer_urls = {member.name: messages.get_peer_url(member) for member in runtime.configuration.store.members}
         self.peer_url = self._peer_urls[runtime.name]
+        self._peers: dict[str, Identity] = {}  # by name: the key with which each member last replicated
         self.sync_duration_s: float | None = None
         self._transition_lock = asyncio.Lock()
         self._membership_lock = asyncio.Lock()
@@ -253,10 +254,31 @@ class LocalMember:
                 if member.is_learner or member.peer_url in caller_urls:
                     await process.send_request(rpc.MemberRemoveRequest(ID=member.member_id))
                     self._runtime.emit_event(events.MemberRemoved())
+            self.record_peer(caller)
             response = await process.send_request(rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True))
             self._admission_ends_at_s = time.monotonic() + _ADMISSION_PERIOD_S
             self._runtime.emit_event(events.LearnerAdded())
             return messages.AdmitResponse(response.member.ID, await process.list_members())
+
+    def record_peer(self, peer: Identity) -> None:
+        """A revoked key does not displace its successor."""
+        if peer.name not in self._peers or not self._runtime.fleet.is_revoked(peer):
+            self._peers[peer.name] = peer
+
+    async def remove_revoked_member(self) -> None:
+        """Remove another member whose key is revoked, if two voters remain."""
+        async with self._membership_lock:
+            names = {name for name, peer in self._peers.items() if self._runtime.fleet.is_revoked(peer)}
+            if not (names := names - {self._runtime.name}):
+                return
+            await read_through_log(process := self.get_serving_process(), [])
+            members = (await process.send_request(rpc.MemberListRequest())).members
+            for member in members:
+                if member.name in names and sum(not item.isLearner for item in members if item.ID != member.ID) >= 2:
+                    await process.send_request(rpc.MemberRemoveRequest(ID=member.ID))
+                    self._runtime.emit_event(events.MemberRemoved())
+                    _logger.warning("the member %s is removed, because its key is revoked", member.name)
+                    return
 
     async def promote_learner(self, caller: Identity, request: messages.PromoteRequest) -> Empty:
         async with self._membership_lock:

@@ -15,11 +15,12 @@ import grpc
 from aetcd import rpc
 from cryptography import x509
 
+from dpsplit.common.child_process import build_child_command
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
-from dpsplit.store.etcd.messages import Member, format_url, get_peer_url
+from dpsplit.store.etcd.messages import Member, get_peer_url
 from dpsplit.store.etcd.versions import Version, format_version
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT
 from dpsplit.transport.listener import open_listener
@@ -70,7 +71,7 @@ _MEMBER_LIST_TIMEOUT_S = 1.0
 def run_program(*command: str) -> subprocess.CompletedProcess[str]:
     try:
         return subprocess.run(
-            _build_child_command(*command),
+            build_child_command(*command),
             env=_build_environment(),
             capture_output=True,
             text=True,
@@ -108,7 +109,7 @@ class EtcdProcess:
         for socket_name in _CLIENT_SOCKET_NAME, PEER_SOCKET_NAME:
             data_path.with_name(socket_name).unlink(missing_ok=True)
         self._process = subprocess.Popen(
-            _build_child_command("etcd", *(f"--{name}={value}" for name, value in options.items())),
+            build_child_command("etcd", *(f"--{name}={value}" for name, value in options.items())),
             cwd=data_path.parent,
             stderr=log_file,
             env=_build_environment(),
@@ -156,12 +157,6 @@ class EtcdProcess:
             raise UnavailableError("etcd was stopped")
 
 
-def _build_child_command(*command: str) -> list[str]:
-    """Kill `command` when this process exits. The shell covers an exit before `setpriv` has requested the signal."""
-    script = f'[ "$PPID" = {os.getpid()} ] && exec "$@"'
-    return ["setpriv", "--pdeathsig", "KILL", "sh", "-c", script, "sh", *command]
-
-
 def _build_environment() -> dict[str, str]:
     return {name: value for name, value in os.environ.items() if name in ("PATH", "ETCD_UNSUPPORTED_ARCH")}
 
@@ -170,15 +165,13 @@ def build_peer_options(runtime: Runtime, peer_urls: Mapping[str, str]) -> Option
     """Return the options of a member of the cluster of `peer_urls`. Raise unless a supported etcd is installed."""
     endpoint, credentials = runtime.endpoint, runtime.credentials
     assert isinstance(endpoint, StoreEndpoint)
-    option_prefix = "experimental-" if read_etcd_version() < (3, 6) else ""
+    read_etcd_version()
     return {
         "name": endpoint.name,
-        "listen-peer-urls": format_url(*get_peer_address(endpoint)),
+        "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}",  # see peer_proxy.py
         "initial-advertise-peer-urls": get_peer_url(endpoint),
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-        "peer-client-cert-auth": "true",
         "peer-cert-allowed-cn": Role.STORE.value,
-        f"{option_prefix}peer-skip-client-san-verification": "true",
         "peer-cert-file": credentials.certificate_path.resolve(),
         "peer-key-file": credentials.key_path.resolve(),
         "peer-trusted-ca-file": credentials.authority_path.resolve(),
@@ -196,7 +189,7 @@ def describe_certificate_problem(runtime: Runtime) -> str:
 
 
 def get_peer_address(endpoint: StoreEndpoint) -> tuple[str, int]:
-    """Return the IP address and the port to bind; etcd refuses a host name. Raise if they are not available."""
+    """Return the IP address and the port to bind for replication. Raise if they are not available."""
     port = endpoint.peer_listen_port or endpoint.peer_port
     with open_listener(endpoint.bind_host, port or 0) as listener:
         return listener.getsockname()[:2]

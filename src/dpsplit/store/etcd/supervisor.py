@@ -22,7 +22,7 @@ from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.etcd.inspection import START_TIMEOUT_S
 from dpsplit.store.etcd.member import LocalMember
 from dpsplit.store.etcd.messages import MemberStatus, collect_statuses, list_voter_urls
-from dpsplit.store.etcd.process import get_peer_address
+from dpsplit.store.etcd.peer_guard import PeerGuard
 from dpsplit.store.etcd.restart_plan import find_damaged_name, plan_restart
 from dpsplit.store.etcd.slow_leader import watch_disk_latency
 from dpsplit.store.etcd.space import clear_space_alarms
@@ -49,8 +49,8 @@ async def run_supervisor(runtime: Runtime) -> None:
     assert isinstance(runtime.endpoint, StoreEndpoint)
     directory = MemberDirectory(runtime.data_directory)
     with directory.hold_lock() as lock_descriptor:
-        get_peer_address(runtime.endpoint)
         member = LocalMember(runtime, directory, lock_descriptor)
+        guard = PeerGuard(runtime, member)
         await member.check_etcd_version()
         backend = EtcdBackend(member.get_serving_process)
         service = StoreService(backend, runtime)
@@ -70,7 +70,9 @@ async def run_supervisor(runtime: Runtime) -> None:
             messages.ADMIT_LEARNER: member.admit_learner,
             messages.PROMOTE_LEARNER: member.promote_learner,
         }
-        try:
+
+        async def serve_member() -> None:
+            await guard.is_listening.wait()
             async with serve_methods(
                 runtime, handlers, check_health=service.check_health, check_caller=member.check_caller
             ):
@@ -80,7 +82,11 @@ async def run_supervisor(runtime: Runtime) -> None:
                     service.write_heartbeats(),
                     agreement.compare_members(),
                     watch_disk_latency(runtime, member),
+                    guard.remove_revoked_members(),
                 )
+
+        try:
+            await run_concurrently(guard.run_proxy(), serve_member())
         finally:
             await member.stop_process()
 

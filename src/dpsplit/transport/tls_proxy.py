@@ -1,0 +1,62 @@
+"""Forwards mutual TLS connections to a program that knows no revocation, and listens only on Unix sockets."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+
+from cryptography import x509
+
+from dpsplit.protocol.identity import Identity, read_identity
+from dpsplit.transport.listener import open_listeners
+
+_CHUNK_BYTES = 2**18
+
+
+class TlsProxy:
+    def __init__(
+        self,
+        *,
+        choose_socket: Callable[[Identity], Awaitable[Path | None]],
+        is_revoked: Callable[[Identity], bool],
+    ) -> None:
+        """`choose_socket` returns the path of a client's Unix socket, or None to refuse that client."""
+        self._choose_socket = choose_socket
+        self._is_revoked = is_revoked
+        self._clients: dict[asyncio.StreamWriter, Identity] = {}
+
+    @contextlib.asynccontextmanager
+    async def serve_port(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
+        with contextlib.ExitStack() as stack:
+            stack.callback(self._abort_connections, lambda _: True)
+            for listener in open_listeners(host, port):
+                stack.callback((await asyncio.start_server(self._serve_connection, sock=listener, ssl=context)).close)
+            yield
+
+    def abort_revoked_connections(self) -> None:
+        self._abort_connections(self._is_revoked)
+
+    def _abort_connections(self, is_selected: Callable[[Identity], bool]) -> None:
+        for writer, client in list(self._clients.items()):
+            if is_selected(client):
+                writer.transport.abort()
+
+    async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):  # the program may be starting
+            certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
+            client = self._clients[writer] = read_identity(x509.load_der_x509_certificate(certificate))
+            try:
+                if path := await self._choose_socket(client):
+                    inner_reader, inner_writer = await asyncio.open_unix_connection(path)
+                    await asyncio.gather(_forward_stream(reader, inner_writer), _forward_stream(inner_reader, writer))
+            finally:
+                del self._clients[writer]
+
+
+async def _forward_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    # uvloop raises RuntimeError for a write to a closed transport.
+    with contextlib.closing(writer), contextlib.suppress(OSError, RuntimeError):
+        while content := await reader.read(_CHUNK_BYTES):
+            writer.write(content)
+            await writer.drain()
