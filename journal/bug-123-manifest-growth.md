@@ -6,6 +6,10 @@
 
 **Partly fixed.** No boundaries are read among the blobs, and a backup reads them after its snapshot. It starts over if its serving weights expired meanwhile. In one run of the review's script, the members peaked at 64, 61 and 78 MiB, and the 1.57 GB took 19 s on loopback and 130 s over 100 Mbit/s.
 
-**Open; not tried.** Manifests are never deleted, and fill the default quota in about two years.
+Above the quota, no accountant could write, so the rounds' history would have stopped every camera's offloading. Now no round opens above 85% of the quota, and `status` exits 1 until an operator raises it.
 
-**Tests.** `tests/administration/test_restored_models.py` has the fixed cases, which fail at bbe796b, and an expected failure for the quota.
+**Open.** With the weights of bug 517, default rounds stop after 1.2 years, by calculation. Compression cannot fix that. A manifest of 72.0 kB has 55.5 kB with zlib, 53.1 kB with LZMA and 52.0 kB in columns, and its digests alone are 12.6 GB in five years, against a quota of 8.6 GB. A default of 36 GiB would hold five years, but the test machine's disk does not hold three such members.
+
+**Tests.** `tests/administration/test_restored_models.py` has the fixed cases, which fail at bbe796b, and an expected failure for the quota. `test_rounds_stop_while_accountants_can_still_write` is in `tests/store/test_etcd_maintenance.py`.
+
+**Left to try:** a larger default quota after a test at that size, or a replicated archive of old manifests and deltas outside etcd.

@@ -3,17 +3,20 @@ import hashlib
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from dpsplit.common.errors import DpsplitError, NotFoundError
-from dpsplit.coordinator.registry import Candidate, Registry
+from dpsplit.coordinator.registry import VERSION_PREFIX, Candidate, Registry
+from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.protocol.round_messages import Contribution, Manifest
 from dpsplit.protocol.signatures import Signed
+from dpsplit.store.blobs import delete_keys
 from dpsplit.store.interface import Transaction
-from dpsplit.store.records import RESTORE_KEY, RestoreMarker
-from tests.support.open_bugs import OpenBugError, expect_open_bug
+from dpsplit.store.records import RESTORE_KEY, RestoreMarker, build_key
+from tests.support.approval import build_trained_model
 from tests.support.store import open_store, serve_store
 
 
@@ -29,7 +32,7 @@ def registry(deployment, store):
 
 
 def build_candidate(version, label="weights"):
-    content = f"{label} {version}".encode()
+    content = f"{label} {version:03d}".encode()
     if version == 1:
         return Candidate(parent_version=0, content=content, origin="base", base_version=1)
     return Candidate(
@@ -41,7 +44,7 @@ def build_candidate(version, label="weights"):
     )
 
 
-async def test_weights_grow_logarithmically_and_every_manifest_stays(registry, store):
+async def test_whole_files_grow_logarithmically_and_all_weights_and_manifests_stay(registry, store):
     version_count, failing_comparison = 100, Transaction({"rounds/current": 7})
     for version in range(1, version_count + 1):
         if version % 10 == 5:
@@ -51,47 +54,59 @@ async def test_weights_grow_logarithmically_and_every_manifest_stays(registry, s
     assert sum(blob.startswith(b"weights") for blob in blobs) <= 18 + 8 * math.log2(version_count / 16) + 2
     assert [blob for blob in blobs if blob.startswith(b"orphan")] == []
     summaries = await registry.list_versions(1)
-    assert [summary.has_content for summary in summaries[:3] + summaries[-16:]] == [True, False, False] + [True] * 16
-    for version, summary in enumerate(summaries, 1):
+    assert [summary.has_content for summary in summaries] == [True] * version_count
+    for version in range(1, version_count + 1):
         record = await registry.read_version(version)
         if version > 1:
             assert await registry.read_manifest(record) == build_candidate(version).manifest
-        if summary.has_content:
-            assert await registry.read_content(record.statement) == build_candidate(version).content
-    with pytest.raises(NotFoundError, match="no longer holds the weights of version 3"):
-        await registry.read_content((await registry.read_version(3)).statement)
+        assert await registry.read_content(record.statement) == build_candidate(version).content
 
 
-async def test_listing_names_exactly_the_stored_weights_across_the_gap_of_a_restore(registry, store):
+async def test_weights_stay_across_the_gap_of_a_restore(registry, store):
     versions = [*range(1, 20), *range(100, 120)]
-    for index, (parent_version, version) in enumerate(zip([0, *versions], versions, strict=False)):
+    for parent_version, version in zip([0, *versions], versions, strict=False):
         await store.commit_transaction(Transaction({}, {RESTORE_KEY: encode_message(RestoreMarker(version))}))
         await registry.commit_version(dataclasses.replace(build_candidate(version), parent_version=parent_version), 0)
-        blobs = {entry.value for entry in (await store.scan_prefix("models/blobs/")).values()}
-        expected_flags = [build_candidate(number).content in blobs for number in versions[: index + 1]]
-        assert [summary.has_content for summary in await registry.list_versions(1)] == expected_flags
-    assert b"weights 19" in blobs and not {b"weights 3", b"weights 101"} & blobs
+    assert [summary.has_content for summary in await registry.list_versions(1)] == [True] * len(versions)
+    for version in versions:
+        statement = (await registry.read_version(version)).statement
+        assert await registry.read_content(statement) == build_candidate(version).content
 
 
-async def test_serving_version_keeps_its_weights_and_an_expired_one_cannot_serve(registry):
+async def test_weights_that_an_earlier_release_deleted_are_listed_so_and_cannot_serve(registry, store):
     for version in range(1, 25):
-        await registry.commit_version(build_candidate(version), 0)
+        record = await registry.commit_version(build_candidate(version), 0)
+        value = encode_message(replace(record, is_permanent=False))
+        await store.commit_transaction(Transaction({}, {build_key(VERSION_PREFIX, version): value}))
         if version == 3:
             await registry.replace_serving_version(ServingVersion(0), ServingVersion(3))
-    assert await registry.read_content((await registry.read_version(3)).statement) == b"weights 3"
+    await delete_keys(store, "models/blobs/deltas/000000000005/", lambda key: True)
+    assert await registry.read_content((await registry.read_version(3)).statement) == b"weights 003"
     with pytest.raises(NotFoundError, match="weights of version 5"):
         await registry.replace_serving_version(ServingVersion(3), ServingVersion(5))
-    await registry.replace_serving_version(ServingVersion(3), ServingVersion(24))
-    assert [summary.has_content for summary in await registry.list_versions(3)][:3] == [True, True, False]
+    await registry.replace_serving_version(ServingVersion(3), ServingVersion(7))
+    assert [summary.has_content for summary in await registry.list_versions(3)][:5] == [True, True, False, True, True]
 
 
-@pytest.mark.xfail(reason="bug 517: the weights of acknowledged versions are deleted", raises=OpenBugError)
 async def test_every_version_keeps_its_weights(registry):
     for version in range(1, 25):
         await registry.commit_version(build_candidate(version), 0)
     flags = [summary.has_content for summary in await registry.list_versions(1)]
-    with expect_open_bug():
-        assert flags == [True] * 24
+    assert flags == [True] * 24
+
+
+@pytest.mark.parametrize("base_version", [1, 2, 99])
+async def test_expired_model_is_a_small_delta_unless_its_base_is_missing(registry, store, monkeypatch, base_version):
+    monkeypatch.setattr("dpsplit.coordinator.registry.RECENT_VERSION_COUNT", 1)
+    contents = [load_packaged_model().content, *(build_trained_model(seed, 1).content for seed in range(4))]
+    for version, content in enumerate(contents, 1):
+        await registry.commit_version(
+            dataclasses.replace(build_candidate(version), content=content, base_version=base_version), 0
+        )
+    size_bytes = sum(len(entry.value) for entry in (await store.scan_prefix("models/blobs/")).values())
+    assert (size_bytes < 3 * len(contents[0]) + 2 * 46_000) == (base_version == 1)
+    for version, content in enumerate(contents, 1):
+        assert (await registry.build_rollback(5, version)).content == content
 
 
 async def test_version_number_has_one_digest_and_no_gap(registry):
@@ -99,7 +114,7 @@ async def test_version_number_has_one_digest_and_no_gap(registry):
     assert await registry.commit_version(build_candidate(1, "other"), 0) is None
     assert await registry.commit_version(build_candidate(3), 0) is None
     assert await registry.read_latest_version() == 1
-    assert (await registry.read_version(1)).statement.digest == hashlib.sha256(b"weights 1").digest()
+    assert (await registry.read_version(1)).statement.digest == hashlib.sha256(b"weights 001").digest()
 
 
 async def test_unknown_format_is_an_error(registry, store):

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import os
 import sqlite3
 import subprocess
@@ -14,8 +15,11 @@ from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.monitoring.status import StatusPoller
+from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty
 from dpsplit.store.etcd.directory import MemberDirectory, MemberState
+from dpsplit.store.etcd.messages import collect_statuses
 from dpsplit.store.interface import MAX_VALUE_BYTES, Transaction
 from dpsplit.store.server import initialize_store, run_store
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -134,6 +138,32 @@ async def test_full_store_warns_first_serves_backups_and_recovers(deployment):
         await run_command_async(deployment.directory, "store", "compact")
         assert all(path.stat().st_blocks < count / 2 for path, count in zip(paths, used_block_counts, strict=True))
         await retry_unavailable(lambda: write_large_values(store, 1))
+
+
+@pytest.mark.parametrize("deployment_options", [ETCD])
+async def test_rounds_stop_while_accountants_can_still_write(deployment, monkeypatch):
+    monkeypatch.setattr("dpsplit.coordinator.store_space._POLL_INTERVAL_S", 0.1)
+    monkeypatch.setattr("dpsplit.coordinator.leader.compute_poll_interval", lambda interval_s: 0.1)
+    set_quota(deployment, 32)
+    monitor = deployment.build_runtime(Role.MONITOR)
+    async with (
+        serve_store(deployment),
+        open_store(deployment) as operator_store,
+        open_store(deployment, Role.ACCOUNTANT) as store,
+        run_role(run_coordinator, deployment.build_runtime(Role.COORDINATOR)),
+    ):
+        registry = RegistryClient(monitor)
+        await poll_until(registry.get_status, lambda status: "devices are online" in status.idle_reason)
+        for index in itertools.count():
+            await operator_store.commit_transaction(Transaction({}, {f"large/{index}": bytes(MAX_VALUE_BYTES)}))
+            statuses = await collect_statuses(monitor, deployment.configuration.store.members)
+            if max(status.used_bytes for status in statuses.values()) > 0.86 * 32 * 2**20:
+                break
+            await asyncio.sleep(0.05 * (index > 80))
+        await poll_until(registry.get_status, lambda status: "85% of store.quota_mib" in status.idle_reason)
+        health = await monitor.client.call_method(deployment.configuration.coordinators[0], GET_HEALTH, Empty())
+        assert "raise the quota" in health.problem
+        await retry_unavailable(lambda: store.commit_transaction(Transaction({}, {"accounts/small": b""})))
 
 
 @pytest.mark.parametrize("deployment_options", [ETCD])

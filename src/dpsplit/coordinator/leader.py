@@ -40,6 +40,7 @@ from dpsplit.coordinator.planning import (
 from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.coordinator.round_backoff import RoundBackoff
 from dpsplit.coordinator.round_log import RoundLog, StoredRound, build_transition
+from dpsplit.coordinator.store_space import StoreSpace
 from dpsplit.detector.model import Model
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -80,6 +81,7 @@ class Leader:
         self._read_budgets = functools.partial(read_training_budgets, store)
         self._helpers = runtime.fleet.get_endpoints(Role.AGGREGATION_HELPER)
         self._districts = Districts(runtime)
+        self._space = StoreSpace(runtime)
         self._collector: Collector | None = None
         self._cleaned_round = 0
         self._planned_parameters: Signed | None = None
@@ -98,6 +100,8 @@ class Leader:
     def check_progress(self) -> None:
         if (duration_s := time.monotonic() - self._step_started_at_s) > _MAX_STEP_DURATION_S:
             raise UnavailableError(f"the leader has been in one step of a round for {duration_s:.0f} s")
+        if self._space.problem:
+            raise UnavailableError(self._space.problem)
         if self._backoff_reason and self._backoff_reason == self.idle_reason:
             raise UnavailableError(self._backoff_reason)
 
@@ -109,7 +113,9 @@ class Leader:
         return warnings + ([f"rounds are waiting: {self._step_error}"] if self._step_error else [])
 
     async def lead_rounds(self) -> None:
-        await run_concurrently(self._districts.follow_edges(), self._run_rounds(), self._prepare_closes())
+        await run_concurrently(
+            self._districts.follow_edges(), self._space.poll_members(), self._run_rounds(), self._prepare_closes()
+        )
 
     async def _prepare_closes(self) -> None:
         """Compute the public gradients while a round is open. After a failure, the close computes them."""
@@ -170,6 +176,8 @@ class Leader:
         if previous and previous.record.round_number != self._cleaned_round:
             await self._log.delete_blobs(previous.record)
             self._cleaned_round = previous.record.round_number
+        if self._space.problem:
+            return self._space.problem
         if len(online_ids) < MIN_CONTRIBUTOR_COUNT:
             return f"{len(online_ids)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
         if (capable_count := sum(map(bool, self._districts.get_update_limits().values()))) < MIN_CONTRIBUTOR_COUNT:

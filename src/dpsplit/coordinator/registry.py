@@ -1,20 +1,23 @@
 """The committed model versions in the store.
 
 Size: each version keeps its record (300 bytes) and its manifest (36 bytes plus the name for each contributor, who
-paid for that entry from a fixed training budget). Weights are kept for base models, for the last 16 versions, and for
-8 more in each doubling of age: 16 + 8 log2(n / 16) of n versions. A version that serves at its expiry stays too.
-A restore skips version numbers, and weights that would have expired at one of those stay.
+paid for that entry from a fixed training budget). Whole files are kept for base models, for the last 16 versions, and
+for 8 more in each doubling of age: 16 + 8 log2(n / 16) of n versions. At its expiry, any other file is replaced by a
+delta from its base model (42 kB), unless it serves then, or a restore has skipped that number.
 """
 
 import asyncio
 import contextlib
+import hashlib
+import logging
 from dataclasses import dataclass
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from dpsplit.common.errors import ConflictError, NotFoundError, PermissionDeniedError
+from dpsplit.common.errors import ConflictError, DpsplitError, NotFoundError, PermissionDeniedError, UnavailableError
+from dpsplit.detector.model_delta import apply_delta, encode_delta
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
@@ -35,8 +38,12 @@ from dpsplit.transport.credentials import Credentials
 RECENT_VERSION_COUNT = 16
 VERSION_PREFIX = "models/versions/"
 BLOB_PREFIX = "models/blobs/"
+# This sorts after every whole file, so a backup that misses a deleted file finds its delta.
+_DELTA_PREFIX = f"{BLOB_PREFIX}deltas/"
 _PAGE_VERSION_COUNT = 1000
 _CONCURRENT_SCAN_COUNT = 8
+
+_logger = logging.getLogger(__name__)
 
 
 class VersionRecord(Struct, frozen=True):
@@ -48,6 +55,7 @@ class VersionRecord(Struct, frozen=True):
     manifest_version: int
     source_version: int
     format_version: Literal[1, 2] = 2
+    is_permanent: bool = False  # earlier releases deleted the weights at their expiry
 
     @property
     def statement(self) -> ModelVersion:
@@ -68,7 +76,7 @@ class Candidate:
 
 
 def compute_expiry_version(version: int) -> int:
-    """A version's weights stay for 16 times the largest power of two that divides its number."""
+    """A version's whole file stays for 16 times the largest power of two that divides its number."""
     return version + RECENT_VERSION_COUNT * (version & -version)
 
 
@@ -102,17 +110,11 @@ class Registry:
         return (await read_serving_entry(self._store))[0]
 
     async def replace_serving_version(self, previous: ServingVersion, serving: ServingVersion) -> None:
-        """Raise ConflictError if `previous` no longer serves, or NotFoundError if the new weights have expired."""
-        (current, revision), (latest_version, latest_revision) = await asyncio.gather(
-            read_serving_entry(self._store), read_latest_entry(self._store)
-        )
-        statement = (await self.read_version(serving.version)).statement
-        is_kept = statement.origin == "base" or serving.version == current.version
-        if not is_kept and compute_expiry_version(serving.version) <= latest_version:
-            raise NotFoundError(f"the registry no longer holds the weights of version {serving.version}")
-        # The latest version is compared, since the next commit may delete these weights.
-        revisions = {SERVING_VERSION_KEY: revision, LATEST_VERSION_KEY: latest_revision}
-        transaction = Transaction(revisions, {SERVING_VERSION_KEY: encode_message(serving)})
+        """Raise ConflictError if `previous` no longer serves, or NotFoundError if the new weights are missing."""
+        current, revision = await read_serving_entry(self._store)
+        if not (record := await self.read_version(serving.version)).is_permanent:
+            await self.read_content(record.statement)
+        transaction = Transaction({SERVING_VERSION_KEY: revision}, {SERVING_VERSION_KEY: encode_message(serving)})
         if current != previous or await self._store.commit_transaction(transaction) is None:
             raise ConflictError(f"the registry changed while version {serving.version} was approved")
 
@@ -138,15 +140,12 @@ class Registry:
             (await read_restore_marker(self._store)).min_version, set()
         )
         scan_semaphore = asyncio.Semaphore(_CONCURRENT_SCAN_COUNT)
-        serving_version = (await self.read_serving_version()).version
 
         async def build_summary(record: VersionRecord) -> VersionSummary:
             statement = record.statement
             expiry_version = compute_expiry_version(statement.version)
-            has_content = (
-                statement.origin == "base" or statement.version == serving_version or latest_version < expiry_version
-            )
-            if not has_content and statement.version not in deleted_versions:  # it may have served at its expiry
+            has_content = record.is_permanent or statement.origin == "base" or latest_version < expiry_version
+            if not has_content and statement.version not in deleted_versions:  # it may have outlasted its expiry
                 try:
                     async with scan_semaphore:
                         has_content = bool(await self.read_content(statement))
@@ -167,10 +166,19 @@ class Registry:
         return [record for record, _ in results if record]
 
     async def read_content(self, statement: ModelVersion) -> bytes:
-        try:
+        with contextlib.suppress(NotFoundError):
             return await self._read_blob(statement.version, statement.digest)
-        except NotFoundError:
-            raise NotFoundError(f"the registry no longer holds the weights of version {statement.version}") from None
+        prefix = build_key(_DELTA_PREFIX, statement.version)
+        # Coordinators with different zlib versions can write different deltas, and a crash can leave one incomplete.
+        for digest in {key.removeprefix(prefix).partition("/")[0] for key in await self._store.scan_prefix(prefix)}:
+            with contextlib.suppress(NotFoundError):
+                delta = await get_blob(self._store, prefix, bytes.fromhex(digest))
+                base_content = await self._read_base_content(await self.read_unverified_version(statement.version))
+                content = await asyncio.to_thread(apply_delta, base_content, delta)
+                if hashlib.sha256(content).digest() != statement.digest:
+                    raise DpsplitError(f"the delta of version {statement.version} does not match its digest")
+                return content
+        raise NotFoundError(f"the registry no longer holds the weights of version {statement.version}")
 
     async def read_manifest(self, record: VersionRecord) -> Manifest:
         if not record.manifest_version:
@@ -241,7 +249,9 @@ class Registry:
             provenance = source.round_number, source.manifest_digest, source.contributor_count
         statement = ModelVersion(version, digest, candidate.parent_version, candidate.origin, *provenance)
         signed_statement, base_version = self._signer.sign_statement(statement), candidate.base_version or version
-        return VersionRecord(signed_statement, committed_at_s, base_version, manifest_version, source_version)
+        return VersionRecord(
+            signed_statement, committed_at_s, base_version, manifest_version, source_version, is_permanent=True
+        )
 
     async def _delete_obsolete_blobs(self, latest: VersionRecord) -> None:
         """Delete what the commit of `latest` made obsolete. This precedes the next commit, so a crash skips nothing."""
@@ -256,7 +266,24 @@ class Registry:
             earlier = record.statement
             is_kept = earlier.origin == "base" or earlier.version == serving_version
             if not is_kept and compute_expiry_version(earlier.version) == version:
-                await delete_blob(self._store, build_key(BLOB_PREFIX, earlier.version), earlier.digest)
+                await self._replace_file_with_delta(record)
+
+    async def _replace_file_with_delta(self, record: VersionRecord) -> None:
+        """The file stays if its base model is missing, as after a restore without a change log. Idempotent."""
+        statement, prefix = record.statement, build_key(_DELTA_PREFIX, record.statement.version)
+        try:
+            content, base_content = await self.read_content(statement), await self._read_base_content(record)
+            await put_blob(self._store, prefix, await asyncio.to_thread(encode_delta, base_content, content))
+            await delete_blob(self._store, build_key(BLOB_PREFIX, statement.version), statement.digest)
+        except UnavailableError:
+            raise
+        except DpsplitError as error:  # An old version must not stop the commits.
+            _logger.warning("version %d is not replaced by a delta: %s", statement.version, error)
+
+    async def _read_base_content(self, record: VersionRecord) -> bytes:
+        if (base := (await self.read_unverified_version(record.base_version)).statement).origin != "base":
+            raise NotFoundError(f"version {base.version} is not a base model")
+        return await self._read_blob(base.version, base.digest)
 
     async def _read_blob(self, version: int, digest: bytes) -> bytes:
         return await get_blob(self._store, build_key(BLOB_PREFIX, version), digest)

@@ -150,7 +150,7 @@ class DigestRequest(Struct, frozen=True):
 
 # The first six keep version 1, so that members can be upgraded one at a time.
 GET_MEMBER_STATUS = Method(
-    "get_member_status", Empty, MemberStatus, [Role.STORE, Role.OPERATOR, Role.MONITOR], version=1
+    "get_member_status", Empty, MemberStatus, [Role.STORE, Role.COORDINATOR, Role.OPERATOR, Role.MONITOR], version=1
 )
 STOP_MEMBER = Method("stop_member", Empty, StopResponse, [Role.STORE], version=1)
 INSPECT_MEMBER = Method("inspect_member", InspectRequest, DiskReport, [Role.STORE], version=1)
