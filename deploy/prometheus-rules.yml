@@ -33,7 +33,7 @@ groups:
       - alert: CrossingsNotPublished
         expr: rate(dpsplit_feed_unpublished_crossings_total[5m]) > 0
         for: 5m
-        annotations: {summary: "The MQTT broker does not take crossings; they are still counted"}
+        annotations: {summary: "Crossings expire before the MQTT broker takes them; they are still counted"}
   - name: dpsplit-servers
     rules:
       - alert: ServerDown

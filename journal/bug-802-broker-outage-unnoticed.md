@@ -4,8 +4,8 @@
 
 **Cause.** `status` knew only the certificates of servers and their callers, and no health check covered the broker.
 
-**Partly fixed.** Edges report the expiry of the broker's certificate, so `status` warns 60 days ahead.
+**Fix.** Edges report the expiry of the broker's certificate, so `status` warns 60 days ahead.
 
-**Open.** `connect_broker` can report an outage of 10 s, but the feed service does not yet pass it `health` and `is_required`. Edges should stay healthy, since a broker's outage would otherwise mark every district as failed.
+A feed service is unhealthy after 10 s without the broker. Edges stay healthy, since a broker's outage would otherwise mark every district as failed.
 
-**Test.** `test_outage_and_certificate_expiry_of_the_broker_are_reported` in `tests/clients/test_mqtt.py`.
+**Test.** `test_outage_and_certificate_expiry_of_the_broker_are_reported` in `tests/clients/test_mqtt.py`, and `test_crossings_outlast_an_outage_of_the_broker_which_is_a_problem_and_a_restart` in `tests/feed/test_crossing_events.py`.

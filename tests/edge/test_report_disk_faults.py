@@ -71,3 +71,15 @@ def test_a_full_disk_deletes_no_unread_report(tmp_path):
             stored_numbers.append(number)
     reports = log.read_reports(ReadReportsRequest(target_size_bytes=2**22)).reports
     assert len(stored_numbers) < 149 and [report.number for report in reports] == stored_numbers
+
+
+def test_a_damaged_page_keeps_no_later_report_from_being_read(tmp_path):
+    log = ReportLog(tmp_path)
+    log.write_changes([NumberedReport(1, number, b"%03d" % number * 500) for number in range(1, 21)], b"", {})
+    log.close()
+    content = bytearray((path := tmp_path / "reports.sqlite").read_bytes())
+    page_start = content.index(b"009" * 500) // 4096 * 4096
+    content[page_start : page_start + 4096] = bytes(4096)
+    path.write_bytes(content)
+    reports = ReportLog(tmp_path).read_reports(ReadReportsRequest()).reports
+    assert [report.number for report in reports] == [*range(1, 9), *range(11, 21)]

@@ -1,15 +1,24 @@
 """Alerts last until they are acknowledged, whatever services and clocks do."""
 
 import asyncio
+import contextlib
 import shutil
+import sqlite3
 
+import pytest
+
+from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.feed.cameras import CameraRecord, CameraTable
+from dpsplit.monitoring.cameras import fetch_cameras
 from dpsplit.privacy.layout import MOVED_STATUS
+from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS, CamerasRequest, ChangeRequest
 from dpsplit.protocol.count_messages import READ_REPORTS, ReadReportsRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.store.client import connect_store
 from tests.feed.test_state import open_service
 from tests.support.control_room import poll_until
-from tests.support.feed import WALK
+from tests.support.feed import WALK, ScriptedWorker
 
 
 def report_move(worker):
@@ -62,3 +71,93 @@ def test_a_dead_camera_becomes_silent_after_a_fast_clock_is_corrected():
         assert service.get_status() == ("silent", "silent")
         service.acknowledge_alerts()
         assert service.get_status() == ("silent",)
+
+
+def test_a_camera_that_has_recovered_and_died_during_an_outage_has_a_new_alert():
+    with open_service() as service:
+        service.report_liveness()
+        service.pass_seconds(30)
+        service.acknowledge_alerts()
+        acknowledged_at_s, service.release_time_s = service.time_s, service.time_s + 50
+        service.time_s += 100
+        service.restart()
+        service.state.table.set_acknowledgements({"camera": {"silent": acknowledged_at_s}})
+        service.pass_seconds(1)
+        service.report_liveness(is_releasing=False, view_state=None)
+        assert service.get_status() == ("idle", "silent")
+
+
+def test_an_alert_that_was_acknowledged_during_an_outage_returns_only_after_a_release():
+    with open_service() as service:
+        service.report_liveness()
+        service.time_s += 100
+        service.restart()
+        service.state.table.set_acknowledgements({"camera": {"exhausted": service.time_s - 50}})
+        service.report_liveness(is_releasing=False, view_state=None, idle_reason="budget_exhausted")
+        assert service.get_status() == ("exhausted",)
+        service.report_liveness(view_state=None, idle_reason="budget_exhausted")
+        assert service.get_status() == ("exhausted", "exhausted")
+
+
+@pytest.mark.parametrize("has_recurred", [False, True])
+def test_a_restarted_service_takes_the_start_of_a_flag_from_its_peer(has_recurred):
+    with open_service() as service, open_service() as peer:
+        if has_recurred:
+            service.report_liveness(view_state="covered")
+        peer.report_liveness(view_state="covered")
+        peer.acknowledge_alerts()
+        for view_state in ["clear" if has_recurred else "covered"] * 8 + ["covered"]:
+            peer.report_liveness(view_state=view_state)
+        service.time_s = peer.time_s - 5
+        service.restart()
+        table = service.state.table
+        table.set_acknowledgements({"camera": peer.state.table.cameras["camera"].acknowledged_at_s})
+        service.report_liveness(view_state="covered")
+        table.merge_cameras(peer.state.table.copy_cameras(None, peer.time_s), service.time_s, has_missed_time=True)
+        service.report_liveness(view_state="covered")
+        assert service.get_status() == peer.get_status() == ("offloading", *["covered"] * has_recurred)
+
+
+async def test_a_restarted_service_lists_no_camera_as_silent_before_its_edge_could_report(room):
+    async with room.run_scripted_edge() as worker:
+        worker.add_frames(WALK)
+        await poll_until(room.count_crossings)
+    await room.kill_server()
+    with contextlib.closing(sqlite3.connect(room.directory / "data" / "feed" / "feed" / "feed.sqlite")) as connection:
+        record = decode_message(connection.execute("SELECT record FROM cameras").fetchone()[0], CameraRecord)
+        record.summary_time_s = record.last_release_time_s = record.summary_time_s - 50  # it is saved every minute
+        connection.execute("UPDATE cameras SET record = ?", [encode_message(record)])
+        connection.commit()
+    await room.start_server()
+    query = asyncio.create_task(room.fetch_camera())
+    await asyncio.sleep(0.3)
+    (worker := ScriptedWorker(sequence=5000)).add_frames(WALK)
+    async with room.run_scripted_edge(worker=worker):
+        assert (await query).state == "offloading"
+
+
+async def test_an_acknowledgement_hides_only_the_alerts_that_the_operator_has_seen(room):
+    async def acknowledge_alerts(seen_times_s):
+        request = ChangeRequest(acknowledged_device_ids=["camera"], seen_alerts={"camera": seen_times_s})
+        return await call_feed_service(room.operator, CHANGE_CAMERAS, request)
+
+    async with room.run_scripted_edge() as worker:
+        report_move(worker)
+        await wait_for_move_alert(room)
+        (since_s,) = (alert.since_s for alert in (await room.fetch_camera()).alerts if alert.kind == "moved")
+        assert (
+            await acknowledge_alerts({"exhausted": since_s}) == await acknowledge_alerts({"moved": since_s - 60}) == []
+        )
+        assert await acknowledge_alerts({"moved": since_s}) == ["camera"]
+
+
+async def test_an_acknowledgement_between_two_pages_hides_no_other_camera(monkeypatch):
+    async def list_page(runtime, method, request):
+        response = table.list_cameras(request, 10)
+        table.set_acknowledgements({"a": {"silent": 5}})
+        return response
+
+    table = CameraTable({name: CameraRecord(alert_times_s={"silent": 1}) for name in "abcde"}, 10)
+    monkeypatch.setattr("dpsplit.monitoring.cameras.call_feed_service", list_page)
+    response = await fetch_cameras(None, CamerasRequest(has_alert=True, limit=2))
+    assert [camera.device_id for camera in response.cameras] == list("abcde")

@@ -1,10 +1,10 @@
 """Reads counts for a backup, and merges them back. A stopped feed service of this machine is reached by its file."""
 
-import contextlib
 import functools
 import itertools
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from pathlib import Path
+from typing import Any
 
 from dpsplit.clients.feed_client import call_any_service, fetch_hour
 from dpsplit.common.errors import DpsplitError, UnavailableError
@@ -17,11 +17,12 @@ from dpsplit.protocol.count_messages import (
     READ_COVERAGE,
     READ_HOUR,
     READ_INCIDENTS,
+    Coverage,
     CoverageRequest,
     HourPage,
 )
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.method import Method, RequestT
+from dpsplit.protocol.method import Method
 from dpsplit.transport.runtime import Runtime
 
 _PAGE_TIMEOUT_S = 30
@@ -38,31 +39,46 @@ async def read_count_pages(runtime: Runtime, *, has_layouts: bool = True) -> Asy
     """
     if not (endpoints := runtime.fleet.get_endpoints(Role.FEED)):
         return
-    with contextlib.ExitStack() as stack:
-        try:
-            endpoint, response = await call_any_service(runtime, READ_COVERAGE, CoverageRequest())
-            coverage, connection = response.items, None
-        except UnavailableError as error:
-            path, *peer_paths = paths = [_find_local_path(runtime, endpoint) for endpoint in endpoints]
-            if error.__cause__ and not has_layouts and all(item and not item.exists() for item in paths):
-                return
-            if peer_paths or not (error.__cause__ and path and path.exists()):
-                raise
-            connection = stack.enter_context(database.open_reader(path))
-            coverage = count_copies.read_coverage(connection, 0)[1]
+    try:
+        first_endpoint, response = await call_any_service(runtime, READ_COVERAGE, CoverageRequest())
+    except UnavailableError as error:
+        path, *peer_paths = paths = [_find_local_path(runtime, endpoint) for endpoint in endpoints]
+        if error.__cause__ and not has_layouts and all(item and not item.exists() for item in paths):
+            return
+        if peer_paths or not (error.__cause__ and path and path.exists()):
+            raise
+        with database.open_reader(path) as connection:
 
-        async def read_page(method: Method[RequestT, HourPage], request: RequestT) -> HourPage:
-            if connection:
+            async def read_file_page(method: Method[Any, HourPage], request: object) -> HourPage:
                 return _FILE_READERS[method.name](connection, request)
-            return await runtime.client.call_method(endpoint, method, request, timeout_s=_PAGE_TIMEOUT_S)
 
-        for hour, items in itertools.groupby(sorted(coverage, key=lambda item: item.hour), lambda item: item.hour):
-            async for page in fetch_hour(functools.partial(read_page, READ_HOUR), hour, list(items)):
+            async for page in _read_pages(read_file_page, count_copies.read_coverage(connection, 0)[1]):
                 yield page
-        incident_id = 0
-        while (page := await read_page(READ_INCIDENTS, incident_id)).incidents:
-            incident_id = page.incidents[-1].incident_id
+        return
+    problems = []
+    for endpoint in sorted(endpoints, key=lambda item: item != first_endpoint):
+        call_service = functools.partial(runtime.client.call_method, endpoint, timeout_s=_PAGE_TIMEOUT_S)
+        try:
+            if endpoint != first_endpoint:  # its pages repeat the earlier ones, which a merge allows
+                response = await runtime.client.call_method(
+                    endpoint, READ_COVERAGE, CoverageRequest(), timeout_s=_PAGE_TIMEOUT_S
+                )
+            async for page in _read_pages(call_service, response.items):
+                yield page
+            return
+        except UnavailableError as error:
+            problems.append(str(error))
+    raise UnavailableError("; ".join(problems))
+
+
+async def _read_pages(read_page: Callable[..., Awaitable[Any]], coverage: list[Coverage]) -> AsyncIterator[HourPage]:
+    for hour, items in itertools.groupby(sorted(coverage, key=lambda item: item.hour), lambda item: item.hour):
+        async for page in fetch_hour(functools.partial(read_page, READ_HOUR), hour, list(items)):
             yield page
+    incident_id = 0
+    while (page := await read_page(READ_INCIDENTS, incident_id)).incidents:
+        incident_id = page.incidents[-1].incident_id
+        yield page
 
 
 async def merge_count_pages(runtime: Runtime, read_pages: Callable[[], Iterable[HourPage]]) -> str:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -9,10 +10,21 @@ from typing import NoReturn, cast
 
 from msgspec import structs
 
+from dpsplit.clients.count_merging import merge_responses
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
-from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS, GET_SETUP_REVISIONS, ChangeRequest
+from dpsplit.protocol.control_room_messages import (
+    CHANGE_CAMERAS,
+    GET_SETUP_REVISIONS,
+    LIST_CAMERAS,
+    QUERY_COUNTS,
+    CamerasRequest,
+    CamerasResponse,
+    ChangeRequest,
+    CountsRequest,
+    CountsResponse,
+)
 from dpsplit.protocol.count_messages import Coverage, HourPage, HourRequest
 from dpsplit.protocol.feed_messages import (
     READ_FRAMES,
@@ -30,12 +42,15 @@ QUERY_TIMEOUT_S = 30
 _FAILOVER_DELAY_S = 0.8
 _CHANGE_FAILOVER_DELAY_S = 5  # of two services that apply one change, the second reports that nothing changed
 _MAX_CHANGE_ATTEMPT_COUNT = 4
+_MERGE_DELAY_S = 3  # for which a query waits for one current service
+_RETRY_INTERVAL_S = 10  # after a service has failed to complete another's answer
 _START_TIMEOUT_S = 10
 _FRAME_TIMEOUT_S = 10
 _MAX_REORDERING_S = 3.5  # a session that its device has left forwards its last frames after 2 s
 _MAX_REMEMBERED_FRAME_COUNT = 1000
 
 _preferred_names: weakref.WeakKeyDictionary[RpcClient, str] = weakref.WeakKeyDictionary()
+_failure_times_s: weakref.WeakKeyDictionary[RpcClient, dict[str, float]] = weakref.WeakKeyDictionary()
 _logger = logging.getLogger(__name__)
 
 
@@ -50,7 +65,78 @@ async def call_feed_service(
 ) -> ResponseT:
     if isinstance(request, ChangeRequest):
         return cast(ResponseT, await _change_cameras(runtime, request, timeout_s))
+    if isinstance(request, CountsRequest):
+        return cast(ResponseT, (await query_counts(runtime, request, timeout_s=timeout_s))[1])
+    if isinstance(request, CamerasRequest):
+        return cast(ResponseT, await _list_cameras(runtime, request, timeout_s))
     return (await call_any_service(runtime, method, request, timeout_s=timeout_s))[1]
+
+
+async def query_counts(
+    runtime: Runtime, request: CountsRequest, *, timeout_s: float = QUERY_TIMEOUT_S
+) -> tuple[Sequence[Endpoint], CountsResponse]:
+    """Return the services that have answered, and their counts, which include all that one of them has returned.
+
+    While no service is current, the answers of all of them are merged.
+    """
+    services = list(list_feed_services(runtime))
+
+    async def query_current_service() -> tuple[Sequence[Endpoint], CountsResponse]:
+        service, response = await call_any_service(runtime, QUERY_COUNTS, request, timeout_s=timeout_s)
+        responses = {service: response}
+        if response.may_be_outdated:
+            merged_request = structs.replace(request, is_merged=True)
+            responses |= await _call_other_services(runtime, service, QUERY_COUNTS, merged_request)
+        return list(responses), merge_responses(list(responses.values()))
+
+    async def query_all_services() -> tuple[Sequence[Endpoint], CountsResponse]:
+        return services, await query_services(runtime, services, request, timeout_s=timeout_s)
+
+    queries = [query_current_service, query_all_services][: len(services)]
+    answer, errors = await hedge_calls(queries, lambda query: query(), delay_s=_MERGE_DELAY_S)
+    if not answer:
+        raise UnavailableError("; ".join(dict.fromkeys(cause for error in errors for cause in str(error).split("; "))))
+    return answer[1]
+
+
+async def query_services(
+    runtime: Runtime, services: Sequence[Endpoint], request: CountsRequest, *, timeout_s: float = QUERY_TIMEOUT_S
+) -> CountsResponse:
+    """Merge the answers of all `services`, none of which need be current."""
+    request, responses = structs.replace(request, is_merged=True), dict[Endpoint, CountsResponse]()
+
+    async def query_service(service: Endpoint) -> None:
+        responses[service] = await runtime.client.call_method(service, QUERY_COUNTS, request, timeout_s=timeout_s)
+
+    await run_concurrently(*map(query_service, services))
+    return merge_responses([responses[service] for service in services])
+
+
+async def _list_cameras(runtime: Runtime, request: CamerasRequest, timeout_s: float) -> CamerasResponse:
+    """Of services that cannot reach each other, the one with the fewest silent cameras reaches the most edges."""
+    service, response = await call_any_service(runtime, LIST_CAMERAS, request, timeout_s=timeout_s)
+    responses = {service: response}
+    if response.may_be_outdated:
+        responses |= await _call_other_services(runtime, service, LIST_CAMERAS, request)
+    return min(responses.values(), key=lambda item: item.state_counts["silent"])
+
+
+async def _call_other_services(
+    runtime: Runtime, service: Endpoint, method: Method[RequestT, ResponseT], request: RequestT
+) -> dict[Endpoint, ResponseT]:
+    """Return the answers that arrive soon. A service that is down delays only some of a client's calls."""
+    responses, failure_times_s = {}, _failure_times_s.setdefault(runtime.client, {})
+
+    async def call_service(other: Endpoint) -> None:
+        if other != service and time.monotonic() > failure_times_s.get(other.name, -math.inf) + _RETRY_INTERVAL_S:
+            try:
+                responses[other] = await runtime.client.call_method(other, method, request)
+            except UnavailableError as error:
+                if isinstance(error.__cause__, TimeoutError):
+                    failure_times_s[other.name] = time.monotonic()
+
+    await run_concurrently(*map(call_service, list_feed_services(runtime)))
+    return responses
 
 
 async def _change_cameras(runtime: Runtime, request: ChangeRequest, timeout_s: float) -> list[str]:

@@ -86,6 +86,8 @@ class FeedClient(mqtt.Client):
     """`max_packet_bytes` is the limit of both the broker and the feed's readers, which paho does not enforce."""
 
     max_packet_bytes = _MAX_PACKET_BYTES
+    max_qos = 1
+    has_reconnected = False  # the current connection follows a failure
     _is_drop_logged = False
     _queued_bytes = 0  # since the queue was last empty
 
@@ -100,16 +102,34 @@ class FeedClient(mqtt.Client):
     def publish_items(self, topic: str, items: list[ItemT], build_message: Callable[[list[ItemT]], Struct]) -> None:
         self.publish_payloads(topic, encode_items(items, build_message, self.get_max_payload_bytes(topic)))
 
-    def publish_payloads(self, topic: str, payloads: list[bytes]) -> None:
+    def publish_payloads(self, topic: str, payloads: list[bytes], qos: int = 0) -> list[int]:
+        """Return the identifiers of the messages."""
+        message_ids = []
         for payload in payloads:
             if len(payload) <= self.get_max_payload_bytes(topic):
-                self.publish(topic, payload)
+                message_ids.append(self.publish(topic, payload, qos).mid)
                 self._queued_bytes += len(payload)
             elif not self._is_drop_logged:
                 self._is_drop_logged = True
                 _logger.warning(
                     "dropping frames above the broker's maximum packet size of %d bytes", self.max_packet_bytes
                 )
+        return message_ids
+
+    async def deliver_payloads(self, batches: list[tuple[str, list[bytes]]]) -> None:
+        """Return once the broker has acknowledged each topic's payloads. paho sends them again after a reconnection."""
+
+        def handle_acknowledgement(_client: Any, _data: Any, message_id: int, _code: Any, _properties: Any) -> None:
+            pending_ids.discard(message_id)
+            if not pending_ids:
+                is_delivered.set()
+
+        is_delivered, self.on_publish = asyncio.Event(), handle_acknowledgement
+        pending_ids = {
+            item for topic, payloads in batches for item in self.publish_payloads(topic, payloads, self.max_qos)
+        }
+        if pending_ids and self.max_qos:
+            await is_delivered.wait()
 
 
 def encode_items(
@@ -158,11 +178,12 @@ def connect_broker(
         if reason_code.is_failure:
             log_failure(reason_code)
             return
-        is_failure_logged = False
+        client.has_reconnected, is_failure_logged = is_failure_logged, False
         health.problems.pop(_BROKER_LABEL, None)
         if isinstance(connection := client.socket(), ssl.SSLSocket) and (certificate := connection.getpeercert()):
             health.peer_expiry_times_s[_BROKER_LABEL] = ssl.cert_time_to_seconds(str(certificate["notAfter"]))
         client.max_packet_bytes = min(getattr(properties, "MaximumPacketSize", _MAX_PACKET_BYTES), _MAX_PACKET_BYTES)
+        client.max_qos = min(getattr(properties, "MaximumQoS", 1), 1)
         _logger.info("connected to the feed's broker at %s:%d", settings.host, settings.port)
 
     client.on_connect = handle_connection

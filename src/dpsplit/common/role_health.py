@@ -11,6 +11,7 @@ _logger = logging.getLogger(__name__)
 class RoleHealth:
     def __init__(self) -> None:
         self.problems: dict[str, str] = {}  # by task; any entry makes the server unhealthy
+        self.link_problems: dict[str, str] = {}  # `ServerHealth.link_problems`
         self.peer_expiry_times_s: dict[str, float] = {}  # of the certificates of peers that have no health check
 
     def start_task(self, coroutine: Coroutine[Any, Any, object]) -> asyncio.Task[object]:

@@ -1,12 +1,14 @@
 """The state and alerts of every camera, from its account and the edges' liveness reports. Nothing here does I/O."""
 
+import bisect
 import collections
+import copy
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import get_args
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.privacy.accounting import COST_PER_EPSILON
@@ -26,7 +28,9 @@ from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 SILENCE_TIMEOUT_S = 4 * LIVENESS_INTERVAL_S
 FLAG_HOLD_S = 30  # so that a state which comes and goes is one alert
 _SAVE_INTERVAL_S = 60
+_REPORT_WAIT_S = LIVENESS_INTERVAL_S + 2  # within which the edges report every camera
 _DAY_S = 86400
+_STOPPED_KINDS: tuple[AlertKind, ...] = ("silent", "exhausted", "closed", "outdated")  # any release ends these
 ALERT_DESCRIPTIONS: dict[AlertKind, str] = {
     "covered": "The camera is covered, blinded or dark. Its time is missing from the counts.",
     "moved": "The whole view changed: the camera may have been moved. Check its lines, zones and masks.",
@@ -60,6 +64,14 @@ class CameraRecord(Struct, omit_defaults=True):
     obsolete_acknowledgements: dict[AlertKind, float] = {}
 
 
+class CameraCopy(Struct, array_like=True):
+    """What one feed service knows of a camera from the edges, for another service."""
+
+    record: CameraRecord
+    releases_per_s: float
+    flag_times_s: dict[AlertKind, float]
+
+
 @dataclass(slots=True)
 class Camera:
     record: CameraRecord
@@ -87,7 +99,46 @@ class CameraTable:
         self.new_move_ids = {device_id for device_id, record in records.items() if record.moved_at_s}
         self.unreachable_edges: set[str] = set()
         self.accounts_problem: str | None = "The accounts have not been read yet."
-        self._resumed_at_s = self._updated_at_s = now_s
+        self.resumed_at_s = self._updated_at_s = now_s
+        for camera in self.cameras.values():
+            self._update_state(camera, now_s)
+
+    def is_resuming(self, now_s: float, duration_s: float = SILENCE_TIMEOUT_S) -> bool:
+        """Return whether a start, a pause or a step of the clock has ended within `duration_s`."""
+        return now_s - self.resumed_at_s < duration_s or abs(now_s - self._updated_at_s) > 2 * LIVENESS_INTERVAL_S
+
+    def has_unconfirmed_silence(self, now_s: float) -> bool:
+        """Return whether a camera may be `silent` only because this service has missed its edge's reports."""
+        return self._state_counts["silent"] > 0 and self.is_resuming(now_s, _REPORT_WAIT_S)
+
+    def copy_cameras(self, edge_names: Collection[str] | None, now_s: float) -> dict[str, CameraCopy]:
+        """Return the cameras that `edge_names` have recently reported, or all that an edge has ever reported."""
+        min_time_s = 0 if edge_names is None else now_s - SILENCE_TIMEOUT_S
+        return {
+            device_id: CameraCopy(copy.copy(camera.record), camera.releases_per_s, dict(camera.flag_times_s))
+            for device_id, camera in self.cameras.items()
+            if camera.record.summary_time_s > min_time_s and (edge_names is None or camera.record.edge in edge_names)
+        }
+
+    def merge_cameras(self, copies: Mapping[str, CameraCopy], now_s: float, *, has_missed_time: bool) -> None:
+        """Take the copies that are newer. With `has_missed_time`, also take the alerts of those that are as new."""
+        for device_id, other in copies.items():
+            camera = self._get_camera(device_id)
+            record, lag_s = camera.record, other.record.summary_time_s - camera.record.summary_time_s
+            if lag_s <= (-2 * LIVENESS_INTERVAL_S if has_missed_time else 0):
+                continue
+            if lag_s > 0:
+                camera.record = structs.replace(other.record, moved_at_s=record.moved_at_s)
+                camera.releases_per_s, camera.is_outdated = other.releases_per_s, False
+                camera.first_summary_time_s = camera.first_summary_time_s or now_s
+            alert_times_s, flag_times_s = dict(other.record.alert_times_s), other.flag_times_s
+            if record.alert_times_s.get("moved", 0) > alert_times_s.get("moved", 0):  # only an operator ends it
+                alert_times_s["moved"] = record.alert_times_s["moved"]
+                flag_times_s["moved"] = camera.flag_times_s.get("moved", now_s)
+            camera.flag_times_s = flag_times_s
+            self._set_alerts(device_id, alert_times_s, previous_times_s=record.alert_times_s)
+            self._save_record(device_id, now_s, is_urgent=camera.record.stream_id != record.stream_id)
+            self._update_state(camera, now_s)
 
     def set_accounts(self, accounts: Iterable[DeviceRecord], now_s: float) -> None:
         for account in accounts:
@@ -130,13 +181,7 @@ class CameraTable:
             or record.last_release_time_s > now_s + SILENCE_TIMEOUT_S  # the clock has stepped back
         ):
             return
-        if (
-            stream.stream_id != record.stream_id
-            or stream.is_closed
-            or abs(now_s - camera.saved_at_s) > _SAVE_INTERVAL_S
-        ):
-            camera.saved_at_s = now_s
-            self.changed_ids.add(stream.device_id)
+        self._save_record(stream.device_id, now_s, is_urgent=stream.stream_id != record.stream_id or stream.is_closed)
         record.stream_id, record.edge, record.summary_time_s = stream.stream_id, edge_name, stream.time_s
         record.last_release_time_s = stream.last_release_time_s or record.last_release_time_s
         record.model_version = stream.model_version or record.model_version
@@ -151,9 +196,9 @@ class CameraTable:
     def update_alerts(self, now_s: float) -> None:
         """After a start, a pause or a step of the clock, the edges get time to report before a camera is silent."""
         if abs(now_s - self._updated_at_s) > 2 * LIVENESS_INTERVAL_S:
-            self._resumed_at_s = now_s
-        self._updated_at_s, is_resuming = now_s, now_s - self._resumed_at_s < SILENCE_TIMEOUT_S
-        max_expiry_s = now_s + EXPIRY_WARNING_DAYS * _DAY_S
+            self.resumed_at_s = now_s
+        self._updated_at_s = now_s
+        is_resuming, max_expiry_s = self.is_resuming(now_s), now_s + EXPIRY_WARNING_DAYS * _DAY_S
         for device_id, camera in self.cameras.items():
             record, account, state = camera.record, camera.account, self._update_state(camera, now_s)
             is_expiring = bool(account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s)
@@ -176,7 +221,7 @@ class CameraTable:
                     kinds.update(_update_flags(camera, now_s))
                 if is_expiring:
                     kinds.add("certificate")
-            start_times_s = {"silent": record.last_release_time_s or now_s} | record.alert_times_s
+            start_times_s = _find_start_times(camera, now_s, is_resuming=is_resuming)
             if is_move_pending and state != "revoked":
                 kinds.add("moved")
                 if start_times_s.get("moved", 0) <= acknowledged_move_s:
@@ -186,10 +231,7 @@ class CameraTable:
                 for kind in kinds - record.alert_times_s.keys():
                     if _is_future(camera.acknowledged_at_s.get(kind, 0), now_s):
                         record.obsolete_acknowledgements[kind] = camera.acknowledged_at_s[kind]
-                record.alert_times_s = alert_times_s
-                self.changed_ids.add(device_id)
-                self.changed_alert_ids.add(device_id)
-                (self._alerted_ids.add if kinds else self._alerted_ids.discard)(device_id)
+                self._set_alerts(device_id, alert_times_s, previous_times_s=record.alert_times_s)
 
     def list_cameras(self, request: CamerasRequest, now_s: float) -> CamerasResponse:
         if unknown_ids := [device_id for device_id in request.device_ids or () if device_id not in self.cameras]:
@@ -203,7 +245,8 @@ class CameraTable:
             device_ids = [
                 device_id for device_id in device_ids if _matches_word(device_id, self.cameras[device_id], word)
             ]
-        page = device_ids[request.offset : request.offset + request.limit]
+        offset = bisect.bisect_right(device_ids, request.after_device_id) if request.after_device_id else request.offset
+        page = device_ids[offset : offset + request.limit]
         statuses = [_describe_camera(name, self.cameras[name], self.unreachable_edges, now_s) for name in page]
         return CamerasResponse(statuses, len(device_ids), *self.count_cameras(), self.accounts_problem)
 
@@ -223,6 +266,20 @@ class CameraTable:
         alert_counts = collections.Counter(kind for _, kind in self.list_alerts())
         state_counts = {name: self._state_counts[name] for name in get_args(CameraState)}
         return state_counts, {name: alert_counts[name] for name in ALERT_DESCRIPTIONS}
+
+    def _save_record(self, device_id: str, now_s: float, *, is_urgent: bool) -> None:
+        if is_urgent or abs(now_s - self.cameras[device_id].saved_at_s) > _SAVE_INTERVAL_S:
+            self.cameras[device_id].saved_at_s = now_s
+            self.changed_ids.add(device_id)
+
+    def _set_alerts(
+        self, device_id: str, times_s: dict[AlertKind, float], *, previous_times_s: Mapping[AlertKind, float]
+    ) -> None:
+        self.cameras[device_id].record.alert_times_s = times_s
+        if times_s != previous_times_s:
+            self.changed_ids.add(device_id)
+            self.changed_alert_ids.add(device_id)
+            (self._alerted_ids.add if times_s else self._alerted_ids.discard)(device_id)
 
     def _get_camera(self, device_id: str) -> Camera:
         if device_id not in self.cameras:
@@ -250,6 +307,35 @@ def list_alert_kinds(camera: Camera) -> list[AlertKind]:
         if since_s > acknowledged_at_s.get(kind, -math.inf)
         or acknowledged_at_s[kind] == camera.record.obsolete_acknowledgements.get(kind)
     ]
+
+
+def list_seen_alert_kinds(camera: Camera, seen_times_s: Mapping[AlertKind, float] | None) -> list[AlertKind]:
+    """Return the unacknowledged alerts that began by `seen_times_s`, which another service may have dated."""
+    return [
+        kind
+        for kind in list_alert_kinds(camera)
+        if seen_times_s is None
+        or camera.record.alert_times_s[kind] <= seen_times_s.get(kind, -math.inf) + LIVENESS_INTERVAL_S
+    ]
+
+
+def _find_start_times(camera: Camera, now_s: float, *, is_resuming: bool) -> dict[AlertKind, float]:
+    """Return the start of each alert that would not begin at `now_s`.
+
+    This service may have missed a start or an end, so the last release decides whether a stopped camera's cause has
+    recurred since its acknowledgement.
+    """
+    release_time_s = camera.record.last_release_time_s
+    times_s: dict[AlertKind, float] = {"silent": release_time_s or now_s}
+    if is_resuming:
+        for kind in _STOPPED_KINDS:
+            if release_time_s < (acknowledged_at_s := camera.acknowledged_at_s.get(kind, 0)):
+                times_s[kind] = min(times_s.get(kind, now_s), acknowledged_at_s)
+    return times_s | {
+        kind: time_s
+        for kind, time_s in camera.record.alert_times_s.items()
+        if kind not in _STOPPED_KINDS or time_s >= release_time_s
+    }
 
 
 def _is_future(time_s: float, now_s: float) -> bool:

@@ -5,11 +5,13 @@ has all that the edges and its peers hold, or has failed to reach them.
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import logging
 import math
 import time
+import zlib
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NoReturn
@@ -25,9 +27,11 @@ from dpsplit.protocol.count_messages import (
     READ_COVERAGE,
     READ_HOUR,
     READ_INCIDENTS,
+    READ_RELAYED_REPORTS,
     READ_REPORTS,
     Coverage,
     CoverageRequest,
+    CoverageResponse,
     HourPage,
     NumberedReport,
     ReadReportsRequest,
@@ -49,6 +53,7 @@ _POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
 _PEER_INTERVAL_S = 1
 _PAGE_TIMEOUT_S = 10
 _OPEN_MINUTE_DURATION_S = 75
+_MAX_RELAYED_RUN_COUNT = 200
 _COPY_PAUSE_FACTOR = 3  # while only a peer reaches an edge, its hour is copied again and again
 
 _logger = logging.getLogger(__name__)
@@ -59,7 +64,9 @@ class _ReadProgress:
     settled_at_s: float = -math.inf  # all that the server held at this monotonic time is stored, or it was unreachable
     read_at_s: float = -math.inf  # the last `settled_at_s` at which the server was reachable
     is_reachable: bool = True
-    remaining_count: int = 0  # an edge's unread reports, or the hours that are still being copied from a peer
+    answered_at_s: float = field(default_factory=time.monotonic)  # of an edge; at first, when it became known
+    error: str = ""  # of an edge's latest failed poll
+    remaining_count: int = 0  # an edge's unread reports
     is_queried: asyncio.Event = field(default_factory=asyncio.Event)  # a query waits for a poll that has yet to begin
 
 
@@ -69,10 +76,12 @@ class CatchUp:
         runtime: Runtime,
         thread: StateThread,
         *,
-        can_publish: Callable[[], bool],
+        is_publisher_ready: Callable[[], bool],
         on_stored: Callable[[str, StoredReport], None],
     ) -> None:
-        self._runtime, self._thread, self._can_publish, self._on_stored = runtime, thread, can_publish, on_stored
+        self._runtime, self._thread, self._on_stored = runtime, thread, on_stored
+        self._is_publisher_ready = is_publisher_ready
+        self._edge_failed_at_s = time.monotonic()  # a peer may have reports from before it that no edge supplies
         self._edges: dict[str, _ReadProgress] = {}
         self._has_server_list, self._has_started = False, False
         self._peers: dict[str, _ReadProgress] = {}
@@ -86,7 +95,7 @@ class CatchUp:
                 self._edges.setdefault(endpoint.name, _ReadProgress())
             elif self._is_peer(endpoint):
                 self._peers.setdefault(endpoint.name, _ReadProgress())
-        self._has_server_list = True
+        self._has_server_list, self._thread.state.has_peers = True, bool(self._peers)
         self._signal_progress()
 
     async def follow_server(self, endpoint: Endpoint) -> None:
@@ -103,6 +112,21 @@ class CatchUp:
         min_time_s = time.monotonic() - _MAX_EDGE_WAIT_S
         return {name for name, edge in self._edges.items() if edge.read_at_s > min_time_s}
 
+    def list_edge_names(self) -> list[str]:
+        return list(self._edges)
+
+    def list_unread_edges(self, min_duration_s: float) -> dict[str, str]:
+        """Return the latest error of each edge whose polls have failed for over `min_duration_s`."""
+        min_time_s, edges = time.monotonic() - min_duration_s, self._edges.items()
+        return {name: edge.error for name, edge in edges if not edge.is_reachable and edge.answered_at_s < min_time_s}
+
+    def has_backlog(self) -> bool:
+        return not self._are_settled(self._edges.values(), 0) or self.count_remaining_reports() > 0
+
+    def may_lack_counts(self) -> bool:
+        """Return whether an unreachable peer may have reports that an edge has failed to supply."""
+        return any(not peer.is_reachable and peer.read_at_s < self._edge_failed_at_s for peer in self._peers.values())
+
     async def wait_for_start(self) -> None:
         """Raise UnavailableError unless the service has caught up since its start, or does so within some seconds."""
         if not await wait_with_timeout(self._wait_until(lambda: self._has_started), _MAX_START_WAIT_S):
@@ -113,19 +137,20 @@ class CatchUp:
     async def wait_until_current(self) -> None:
         """Return once every report that any service may have answered from is stored, so that no count decreases.
 
-        A peer may hold reports that an edge no longer supplies, so the wait lasts until a poll of a hung edge has
-        failed, and until a new copy is stored. For a single service, the time of a backlog appears as missing.
+        A peer may hold reports that an edge no longer supplies, also one that answers with a new disk. So the wait
+        lasts until a poll of a hung edge has failed, and until the peers have been read. For a single service, the
+        time of a backlog appears as missing.
 
         Raises:
             UnavailableError: A peer may have returned counts that are not here.
         """
         start_s, edges, peers = time.monotonic(), self._edges.values(), self._peers.values()
         await self.wait_for_start()
+        for peer in peers:
+            peer.is_queried.set()
         timeout_s = _MAX_EDGE_WAIT_S if peers else _MAX_QUERY_DELAY_S
         is_current = await wait_with_timeout(self._wait_for_servers(edges, start_s), timeout_s)
-        if is_current and (any(peer.remaining_count for peer in peers) or not all(edge.is_reachable for edge in edges)):
-            is_current = await self._wait_for_copies(start_s) or not any(peer.is_reachable for peer in peers)
-        if peers and not is_current:
+        if peers and not (is_current and await self._wait_for_copies(start_s)):
             raise UnavailableError("the feed service is catching up on counts that another service may have returned")
         if peers and not any(server.is_reachable for server in (*edges, *peers)):
             raise UnavailableError("the feed service reaches no edge and no other service, so its counts may be old")
@@ -136,26 +161,38 @@ class CatchUp:
         def are_read(servers: dict[str, _ReadProgress]) -> bool:
             return all(item.is_reachable and item.settled_at_s >= time_s for item in servers.values())
 
-        await wait_with_timeout(self._wait_for_servers(self._peers.values(), time_s), _MAX_START_WAIT_S)
-        reads = self._wait_until(lambda: are_read(self._edges) or are_read(self._peers))
-        return await wait_with_timeout(reads, max(_POLL_INTERVAL_S, time_s + _MAX_COPY_DELAY_S - time.monotonic()))
+        def is_done() -> bool:
+            return are_read(self._peers) or (
+                are_read(self._edges) and all(item.settled_at_s >= time_s for item in peers)
+            )
+
+        peers = self._peers.values()
+        await wait_with_timeout(self._wait_until(lambda: self._are_settled(peers, time_s)), _MAX_START_WAIT_S)
+        end_s = time_s + (_MAX_QUERY_DELAY_S if are_read(self._edges) else _MAX_COPY_DELAY_S)
+        await wait_with_timeout(self._wait_until(is_done), max(_POLL_INTERVAL_S, end_s - time.monotonic()))
+        return self._are_settled(peers, time_s)
 
     async def _follow_edge(self, endpoint: Endpoint) -> NoReturn:
         progress, tail = self._edges.setdefault(endpoint.name, _ReadProgress()), b""
         numbers = await self._thread.run_function(lambda: self._thread.state.read_stored_numbers(endpoint.name))
+        can_publish = self._runtime.configuration.feed is not None
+        publisher_id = self._thread.state.database_id ^ zlib.crc32(self._runtime.name.encode())
         position = next(reversed(numbers.items()), (0, 0))
         while True:
             progress.is_queried.clear()
             size_bytes, timeout_s = _BACKLOG_LIMITS if progress.remaining_count else _POLL_LIMITS
-            start_s, request = time.monotonic(), ReadReportsRequest(*position, self._can_publish(), size_bytes, numbers)
+            start_s, is_ready = time.monotonic(), self._is_publisher_ready()
+            request = ReadReportsRequest(*position, can_publish, size_bytes, numbers, publisher_id, is_ready)
             try:
                 response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request, timeout_s=timeout_s)
-            except DpsplitError:
-                progress.is_reachable, progress.remaining_count = False, 0
+            except DpsplitError as error:
+                progress.is_reachable, progress.remaining_count, progress.error = False, 0, str(error)
+                self._edge_failed_at_s = time.monotonic()
                 if tail and await self._submit_reports(endpoint.name, tail):
                     tail = b""
             else:
                 progress.is_reachable, progress.remaining_count = True, response.remaining_count
+                progress.answered_at_s = time.monotonic()
                 if response.reports:
                     if not await self._submit_reports(endpoint.name, response.reports):
                         await asyncio.sleep(_POLL_INTERVAL_S)
@@ -171,45 +208,84 @@ class CatchUp:
                 await wait_with_timeout(progress.is_queried.wait(), -time.monotonic() % _POLL_INTERVAL_S)
 
     async def _follow_peer(self, peer: Endpoint) -> NoReturn:
-        """Copy each hour of which the peer has reports that remain absent here after the edges have been read."""
+        """Fetch the peer's reports that no edge supplies. Copy the hours of those that it no longer relays."""
         request, offered, state = CoverageRequest(), dict[tuple[int, str, int], Coverage](), self._thread.state
         # A camera that changed edges in a minute has counts here and in the copy, until a copy has that whole minute.
-        # The previous process may have ended before that, so its last copies are repeated.
-        copied_hours = await self._thread.run_function(lambda: count_copies.list_last_copied_hours(state.connection))
-        repeat_until_s = {
-            hour: time.monotonic() + _OPEN_MINUTE_DURATION_S if self._is_hour_open(hour) else 0 for hour in copied_hours
-        }
+        # Either service may have ended before that, so the last copies are repeated after each one's start.
+        repeat_until_s: dict[int, float] = {}
         progress, incident_id = self._peers.setdefault(peer.name, _ReadProgress()), 0
         while True:
             progress.is_queried.clear()
             pause_s, poll_start_s = _POLL_INTERVAL_S, time.monotonic()
             try:
-                response = await self._runtime.client.call_method(peer, READ_COVERAGE, request)
+                response = await self._read_coverage(peer, request)
+                progress.is_reachable = True
                 if response.instance_id != request.instance_id:
                     offered, incident_id = {}, 0
+                    list_hours = functools.partial(count_copies.list_last_copied_hours, state.connection)
+                    for hour in await self._thread.run_function(list_hours):
+                        repeat_until_s[hour] = time.monotonic() + _OPEN_MINUTE_DURATION_S * self._is_hour_open(hour)
                 request = CoverageRequest(response.instance_id, response.change_number)
                 offered |= {(item.hour, item.edge, item.run_id): item for item in response.items}
-                await self._wait_for_servers(self._edges.values(), time.monotonic())
-                items = [item for item in offered.values() if item.hour >= state.get_min_hour()]
-                find_lacking = functools.partial(count_copies.find_lacking_coverage, state.connection, items)
-                items, start_s = await self._thread.run_function(find_lacking), time.monotonic()
-                offered = {(item.hour, item.edge, item.run_id): item for item in items}
-                hours: dict[int, list[Coverage]] = {hour: [] for hour in repeat_until_s}
+                items = await self._fetch_reports(peer, list(offered.values()))
+                offered, start_s = {(item.hour, item.edge, item.run_id): item for item in items}, time.monotonic()
+                hours: dict[int, list[Coverage]] = {hour: [] for hour in repeat_until_s if not response.has_backlog}
                 for item in items:
                     hours.setdefault(item.hour, []).append(item)
                     if self._is_hour_open(item.hour):
                         repeat_until_s[item.hour] = start_s + _OPEN_MINUTE_DURATION_S
                 await self._copy_hours(peer, hours)
-                repeat_until_s = {hour: time_s for hour, time_s in repeat_until_s.items() if time_s > start_s}
+                if not response.has_backlog:
+                    repeat_until_s = {hour: time_s for hour, time_s in repeat_until_s.items() if time_s > start_s}
                 pause_s = min(_COPY_PAUSE_FACTOR * (time.monotonic() - start_s), _OPEN_MINUTE_DURATION_S)
                 incident_id = await self._copy_incidents(peer, incident_id)
-                progress.is_reachable = True
+                progress.read_at_s = poll_start_s
             except DpsplitError:  # the watch of servers reports a peer's outage
                 progress.is_reachable = False
-            progress.settled_at_s, progress.remaining_count = poll_start_s, len(repeat_until_s)
+            progress.settled_at_s = poll_start_s
             self._signal_progress()
             await asyncio.sleep(pause_s)
             await wait_with_timeout(progress.is_queried.wait(), _PEER_INTERVAL_S)
+
+    async def _read_coverage(self, peer: Endpoint, request: CoverageRequest) -> CoverageResponse:
+        """A failure long after the timeout shows a pause of this process, and says nothing of the peer."""
+        start_s = time.monotonic()
+        try:
+            return await self._runtime.client.call_method(peer, READ_COVERAGE, request)
+        except UnavailableError:
+            if time.monotonic() < start_s + _MAX_START_WAIT_S:
+                raise
+        return await self._runtime.client.call_method(peer, READ_COVERAGE, request)
+
+    async def _fetch_reports(self, peer: Endpoint, items: list[Coverage]) -> list[Coverage]:
+        """Store the reports of `items` that the edges or the peer still have, and return the items that lack others.
+
+        Unlike copied sums, which merge by their maximum, reports add exactly to those that are here.
+        """
+        state = self._thread.state
+
+        async def find_lacking_items() -> list[Coverage]:
+            current_items = [item for item in items if item.hour >= state.get_min_hour()]
+            find_items = functools.partial(count_copies.find_lacking_coverage, state.connection, current_items)
+            return await self._thread.run_function(find_items)
+
+        if not (items := await find_lacking_items()):
+            return []
+        await self._wait_for_servers(self._edges.values(), time.monotonic())
+        while items := await find_lacking_items():
+            run_ids = [item.run_id for item in sorted(items, key=lambda item: item.hour)[-_MAX_RELAYED_RUN_COUNT:]]
+            numbers = await self._thread.run_function(functools.partial(state.read_run_numbers, run_ids))
+            reports = []
+            with contextlib.suppress(DpsplitError):  # a peer of release 0.3 relays nothing
+                reports = await self._runtime.client.call_method(peer, READ_RELAYED_REPORTS, numbers)
+            batches = [
+                self._submit_reports(edge_name, [report for _, report in group])
+                for edge_name, group in itertools.groupby(reports, lambda item: item[0])
+            ]
+            await asyncio.gather(*batches)
+            if await self._thread.run_function(functools.partial(state.read_run_numbers, run_ids)) == numbers:
+                break
+        return items
 
     async def _copy_hours(self, peer: Endpoint, hours: dict[int, list[Coverage]]) -> None:
         if hours and not self._has_started:

@@ -92,10 +92,17 @@ def compress_records(records: Records) -> bytes:
     return zlib.compress(columns.view(np.uint8).reshape(-1, 8).T.tobytes(), 1)
 
 
+def _decompress_content(content: bytes) -> bytes:
+    result = (decompressor := zlib.decompressobj()).decompress(content, _MAX_HOUR_BYTES)
+    if not decompressor.eof:  # the checksum is at the end
+        raise ValueError("the compressed data has no end")
+    return result
+
+
 def decompress_records(rows: Sequence[tuple[int, bytes]]) -> Records:
     """Return the records of rows of a layout's identifier and a result of `compress_records`."""
     try:
-        contents = [zlib.decompressobj().decompress(content, _MAX_HOUR_BYTES) for _, content in rows]
+        contents = [_decompress_content(content) for _, content in rows]
         planes = [np.frombuffer(content, np.uint8).reshape(8, len(_COMPRESSED_FIELDS), -1) for content in contents]
     except (zlib.error, ValueError) as error:
         raise InvalidInputError(f"malformed records of counts: {error}") from error

@@ -39,7 +39,8 @@ _logger = logging.getLogger(__name__)
 
 class StoredReport(NamedTuple):
     report: CountReport  # without the crossings that another session had supplied
-    should_publish: bool
+    source: NumberedReport
+    has_duplicates: bool  # `source` has further crossings
 
 
 class CountWriter:
@@ -63,12 +64,10 @@ class CountWriter:
             for item in run_reports:
                 if item.number > number + 1:
                     min_trusted_number = item.number + MAX_DEFERRED_REPORT_COUNT + 1
-                if item.number > number and (
-                    report := self._add_report(item.content, item.number >= min_trusted_number)
-                ):
+                if item.number > number and (result := self._add_report(item, item.number >= min_trusted_number)):
                     number = item.number
-                    report_counts.update(np.unique(report.streams["minute"] // 60).tolist())
-                    stored.append(StoredReport(report, item.should_publish))
+                    report_counts.update(np.unique(result.report.streams["minute"] // 60).tolist())
+                    stored.append(result)
             self._execute("REPLACE INTO runs VALUES (?, ?, ?, ?)", [origin, run_id, number, min_trusted_number])
             for hour, count in report_counts.items():
                 self.add_coverage(hour, origin, run_id, stored_count=count)
@@ -76,22 +75,22 @@ class CountWriter:
 
     def add_tail(self, edge_name: str, content: bytes) -> None:
         """The coverage names a tail by its digest, so that a peer that has stored another tail copies this one."""
-        if report := self._add_report(content):
+        if result := self._add_report(NumberedReport(0, 0, content)):
             run_id = int.from_bytes(hashlib.sha256(content).digest()[:6])
-            for hour in np.unique(report.streams["minute"] // 60).tolist():
+            for hour in np.unique(result.report.streams["minute"] // 60).tolist():
                 self.add_coverage(hour, edge_name, run_id, copied_count=1)
 
-    def _add_report(self, content: bytes, has_observed_time: bool = True) -> CountReport | None:
+    def _add_report(self, source: NumberedReport, has_observed_time: bool = True) -> StoredReport | None:
         """Return None for a malformed report. A refusal would block all that follow it."""
         try:
-            report, records = self._build_records(decompress_report(content))
+            report, records = self._build_records(original := decompress_report(source.content))
         except InvalidInputError as error:
             _logger.error("dropped a report: %s", error)
             return None
         if not has_observed_time:
             records["peak"][records["series"] == OBSERVATION_SERIES] = 0
         self._records.append(records.tobytes())
-        return report
+        return StoredReport(report, source, len(report.crossings) < len(original.crossings))
 
     def write_changes(self, min_claim_minute: int) -> None:
         records, self._records = count_records.join_records(self._records), []

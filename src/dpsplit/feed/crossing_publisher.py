@@ -1,58 +1,89 @@
 """Publishes one MQTT event for each stored crossing. An edge gives each report's events to one service only."""
 
+import asyncio
 import functools
 from collections.abc import Callable
+from typing import TypeVar
 
 from dpsplit.clients.mqtt import CrossingMessage, FeedClient, FeedCrossing, connect_broker, encode_items
-from dpsplit.common.child_process import ChildProcess, ParentConnection, start_child
-from dpsplit.configuration.endpoints import FeedSettings
+from dpsplit.common.child_process import ParentConnection, start_child
+from dpsplit.common.errors import InvalidInputError, UnavailableError
+from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.camera_layout import DIRECTIONS
-from dpsplit.protocol.count_messages import CountReport, decode_camera, split_line_series
+from dpsplit.protocol.count_messages import CountReport, decode_camera, decompress_report, split_line_series
 from dpsplit.transport.runtime import Runtime
 
-_MAX_BACKLOG_BYTES = 2**25
+_POLL_INTERVAL_S = 0.5
+_SUBSCRIPTION_DELAY_S = 3  # for the readers of a restarted broker, which keeps nothing for them
+
+ResultT = TypeVar("ResultT")
 
 
 class CrossingPublisher:
-    """A child process encodes the events, which costs as much as storing them and would halve a backlog's drain."""
+    """Events stay in the database until the broker has acknowledged them.
 
-    def __init__(self, settings: FeedSettings | None, on_dropped: Callable[[str, int], None]) -> None:
-        self._settings, self._on_dropped = settings, on_dropped
-        self._links: tuple[FeedClient, ChildProcess, str] | None = None
+    A child process encodes them, which costs as much as storing them and would halve a backlog's drain.
+    """
 
-    def can_publish(self) -> bool:
-        return bool(self._links and self._links[0].is_connected())
+    def __init__(self, thread: StateThread, on_dropped: Callable[[str, int], None]) -> None:
+        self._thread, self._on_dropped = thread, on_dropped
+        self._broker: FeedClient | None = None
+        self.has_reports = asyncio.Event()
 
-    def add_report(self, edge_name: str, report: CountReport, *, should_publish: bool) -> None:
-        if not self._links:
-            return
-        broker, child, prefix = self._links
-        if not broker.is_connected() or (should_publish and child.backlog_bytes > _MAX_BACKLOG_BYTES):
-            self._on_dropped(edge_name, len(report.crossings))
-        elif should_publish:
-            child.send_message((edge_name, report, broker.get_max_payload_bytes(prefix + edge_name)))
+    def is_ready(self) -> bool:
+        """Return whether the events of a new report would be published at once."""
+        return bool(self._broker and self._broker.is_connected() and not self._thread.write_error)
 
     async def run_forever(self, runtime: Runtime) -> None:
-        if not self._settings:
+        if not (settings := runtime.configuration.feed):
             return
-        with connect_broker(self._settings, runtime.credentials, fleet=runtime.fleet) as broker:
+        queue, prefix = self._thread.state.unpublished_reports, f"{settings.topic_prefix}/crossings/"
+        with connect_broker(
+            settings, runtime.credentials, runtime.health, is_required=True, fleet=runtime.fleet
+        ) as self._broker:
             async with start_child(_encode_crossings) as child:
-                self._links = broker, child, (prefix := f"{self._settings.topic_prefix}/crossings/")
-                async for edge_name, count, payloads in child.read_messages():
-                    if payloads and broker.has_capacity():
-                        broker.publish_payloads(prefix + edge_name, payloads)
-                    else:
-                        self._on_dropped(edge_name, count)
+                results = child.read_messages()
+                while True:
+                    await _wait_for_connection(self._broker)
+                    self.has_reports.clear()
+                    if not (reports := await self._retry_transaction(queue.read_oldest_reports)):
+                        await wait_with_timeout(self.has_reports.wait(), _POLL_INTERVAL_S)
+                        continue
+                    batches = []
+                    for _, edge_name, _, content in reports:
+                        child.send_message((edge_name, content, self._broker.get_max_payload_bytes(prefix + edge_name)))
+                    for _, edge_name, crossing_count, _ in reports:
+                        batches.append((prefix + edge_name, payloads := await anext(results)))
+                        if not payloads:
+                            self._on_dropped(edge_name, crossing_count)
+                    await _wait_for_connection(self._broker)
+                    await self._broker.deliver_payloads(batches)
+                    await self._retry_transaction(functools.partial(queue.delete_reports, reports[-1].position))
+
+    async def _retry_transaction(self, operation: Callable[[], ResultT]) -> ResultT:
+        while True:
+            try:
+                return await self._thread.run_transaction(lambda _: operation())
+            except UnavailableError:  # logged, and shown as this server's health
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def _wait_for_connection(broker: FeedClient) -> None:
+    while not broker.is_connected():
+        await asyncio.sleep(_POLL_INTERVAL_S)
+        if broker.is_connected() and broker.has_reconnected:
+            await asyncio.sleep(_SUBSCRIPTION_DELAY_S)
 
 
 def _encode_crossings(parent: ParentConnection) -> None:
-    for edge_name, report, max_size_bytes in parent.read_messages():
+    for edge_name, content, max_size_bytes in parent.read_messages():
         build_message = functools.partial(CrossingMessage, 1, edge_name)
         try:
-            payloads = encode_items(_list_crossings(report), build_message, max_size_bytes)
-        except IndexError:  # an event names a line or class that its stream lacks
+            payloads = encode_items(_list_crossings(decompress_report(content)), build_message, max_size_bytes)
+        except (IndexError, InvalidInputError):  # an event names a line or class that its stream lacks, or is damaged
             payloads = []
-        parent.send_message((edge_name, len(report.crossings), payloads))
+        parent.send_message(payloads)
 
 
 def _list_crossings(report: CountReport) -> list[FeedCrossing]:

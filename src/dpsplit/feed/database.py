@@ -57,6 +57,17 @@ _SCHEMA = f"""
     CREATE INDEX IF NOT EXISTS incidents_by_end ON incidents (end_s);
     CREATE INDEX IF NOT EXISTS server_incidents ON incidents (start_s) WHERE role != 'device';
 """
+# A file of the same format version may lack these tables. report_queue.py describes the first two.
+_QUEUE_COLUMNS = """
+    position INTEGER PRIMARY KEY AUTOINCREMENT, time_s REAL, edge TEXT, run_id INTEGER, number INTEGER,
+    crossing_count INTEGER, content BLOB NOT NULL
+"""
+_OPTIONAL_SCHEMA = f"""
+    CREATE TABLE IF NOT EXISTS unpublished_reports ({_QUEUE_COLUMNS});
+    CREATE TABLE IF NOT EXISTS relayed_reports ({_QUEUE_COLUMNS});
+    CREATE INDEX IF NOT EXISTS relayed_reports_by_run ON relayed_reports (run_id, number);
+    CREATE TABLE IF NOT EXISTS identity AS SELECT abs(random() >> 12) AS database_id;
+"""
 _WRITER_SETTINGS = "PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192;"
 
 _connect = functools.partial(sqlite_files.connect_file, application_id=_APPLICATION_ID, max_version=FORMAT_VERSION)
@@ -92,6 +103,7 @@ def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
                     with connection:
                         connection.executescript(f"BEGIN; {migration.SET_ASIDE_TABLES} {_SCHEMA}")
                         migration.convert_tables(connection)
+                connection.executescript(f"BEGIN; {_OPTIONAL_SCHEMA} COMMIT;")
             yield connection
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import itertools
+import logging
 import secrets
 import sys
 import time
@@ -14,13 +15,14 @@ from typing import NoReturn, TypeVar
 import prometheus_client
 
 from dpsplit.clients.device_list import fetch_device_records
-from dpsplit.common.errors import DpsplitError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
 from dpsplit.feed import camera_setups, count_copies, count_queries, database, operators
+from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
 from dpsplit.feed.camera_setups import CameraSetup
-from dpsplit.feed.cameras import list_alert_kinds
+from dpsplit.feed.cameras import list_seen_alert_kinds
 from dpsplit.feed.catch_up import CatchUp
 from dpsplit.feed.clock import FeedClock
 from dpsplit.feed.count_writer import StoredReport
@@ -29,6 +31,7 @@ from dpsplit.feed.events import CrossingsStored
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.live_frames import LiveFrames
 from dpsplit.feed.metrics import FleetCollector
+from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.feed.server_watch import watch_servers
 from dpsplit.feed.setup_follower import SetupFollower
 from dpsplit.feed.state import FeedState
@@ -58,11 +61,15 @@ _METRICS_INTERVAL_S = 5
 _ACCOUNT_READS_PER_S = 2000
 _MAX_CONCURRENT_QUERY_COUNT = 2
 _MAX_QUERY_WAIT_S = 2
+_MAX_LINK_OUTAGE_S = 10
+_MAX_LINK_PROBLEM_COUNT, _MAX_LINK_ERROR_LENGTH = 64, 300  # so that they fit into a health response
 # SQLite releases the interpreter lock for each row, and the default interval of 5 ms would then stall the state thread.
 _THREAD_SWITCH_INTERVAL_S = 0.0005
 _GC_THRESHOLD_OBJECT_COUNT = 50_000
 
 ResultT = TypeVar("ResultT")
+
+_logger = logging.getLogger(__name__)
 
 
 async def run_feed_service(runtime: Runtime) -> None:
@@ -83,12 +90,12 @@ class _FeedService:
         self._runtime, self._thread, self._clock, self._store = runtime, thread, clock, store
         self._state, self._table = thread.state, thread.state.table
         self._instance_id = secrets.randbits(52)
-        self._publisher = CrossingPublisher(
-            runtime.configuration.feed, lambda edge_name, count: self._unpublished_counter.labels(edge_name).inc(count)
-        )
+        self._publisher = CrossingPublisher(thread, self._count_unpublished_crossings)
         self._catch_up = CatchUp(
-            runtime, thread, can_publish=self._publisher.can_publish, on_stored=self._handle_report
+            runtime, thread, is_publisher_ready=self._publisher.is_ready, on_stored=self._handle_report
         )
+        self._camera_copies = CameraCopies(runtime, thread, self._catch_up.list_edge_names)
+        self._damage_problem = ""
         self._tokens = operators.OperatorTokens(runtime, store, clock)
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
@@ -102,7 +109,7 @@ class _FeedService:
             prometheus_client.Counter(f"dpsplit_feed_{name}", description, ["edge"], registry=self._registry)
             for name, description in (
                 ("crossings", "Crossings that were stored"),
-                ("unpublished_crossings", "Stored crossings that the MQTT broker could not take"),
+                ("unpublished_crossings", "Stored crossings that expired before the MQTT broker took them"),
             )
         )
         prometheus_client.Gauge(
@@ -117,6 +124,10 @@ class _FeedService:
             count_messages.READ_COVERAGE: self._read_coverage,
             count_messages.READ_HOUR: lambda _, request: read(count_copies.read_hour, request),
             count_messages.READ_INCIDENTS: lambda _, after_id: read(count_copies.read_incidents, after_id),
+            count_messages.READ_RELAYED_REPORTS: lambda _, numbers: read(
+                lambda reader: ReportQueue(reader, "relayed_reports").read_next_reports(numbers)
+            ),
+            READ_CAMERAS: self._camera_copies.read_cameras,
             count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
             messages.LIST_CAMERAS: self._list_cameras,
@@ -139,6 +150,7 @@ class _FeedService:
                 self._publisher.run_forever(self._runtime),
                 self._follow_accounts(),
                 self._setups.run_forever(),
+                self._camera_copies.run_forever(),
                 watch_servers(self._runtime, self._thread, self._catch_up),
             )
 
@@ -146,12 +158,28 @@ class _FeedService:
         self._thread.check_progress()
         if self._thread.write_error:
             raise UnavailableError(str(self._thread.write_error))
-        if self._setups.problem:
-            raise UnavailableError(self._setups.problem)
+        if problem := self._damage_problem or self._setups.problem:
+            raise UnavailableError(problem)
+        self._check_links()
         await self._catch_up.wait_for_start()
+
+    def _check_links(self) -> None:
+        """Only an edge that reports is known to be running. `dpsplit status` decides for the others."""
+        problems = {
+            name: f"{name} reports no camera to this service, and gets no lines and zones from it"
+            for name in self._camera_copies.list_silent_edges(_MAX_LINK_OUTAGE_S)
+        } | {
+            name: f"the counts of {name} cannot be read: {error[:_MAX_LINK_ERROR_LENGTH]}"
+            for name, error in self._catch_up.list_unread_edges(_MAX_LINK_OUTAGE_S).items()
+        }
+        self._runtime.health.link_problems = dict(itertools.islice(problems.items(), _MAX_LINK_PROBLEM_COUNT))
+        for name, problem in problems.items():
+            if self._camera_copies.has_reported_for(name, _MAX_LINK_OUTAGE_S):
+                raise UnavailableError(problem)
 
     async def _report_liveness(self, caller: Identity, report: LivenessReport) -> LivenessResponse:
         self._thread.check_progress()
+        self._camera_copies.record_report(caller.name)
         self._clock.add_vote(caller.name, report.wall_time_s, report.feed_time_s)
         for content in report.frame_parts:
             self._live_frames.add_part(decode_message(bytes(content), FramePart))
@@ -182,15 +210,21 @@ class _FeedService:
             return
         self._runtime.emit_event(CrossingsStored(stored.report))
         self._crossing_counter.labels(edge_name).inc(count)
-        self._publisher.add_report(edge_name, stored.report, should_publish=stored.should_publish)
+        if stored.source.should_publish:
+            self._publisher.has_reports.set()
+
+    def _count_unpublished_crossings(self, edge_name: str, crossing_count: int) -> None:
+        self._unpublished_counter.labels(edge_name).inc(crossing_count)
 
     async def _read_coverage(self, caller: Identity, request: CoverageRequest) -> CoverageResponse:
         """A peer gets whatever is here, since two services may start together. A backup waits as a query does."""
         if caller.role is not Role.FEED:
             await self._catch_up.wait_until_current()
         change_number = request.change_number if request.instance_id == self._instance_id else 0
-        coverage = await self._read_database(count_copies.read_coverage, change_number)
-        return CoverageResponse(self._instance_id, *coverage)
+        has_backlog = self._catch_up.has_backlog()
+        # A peer takes a refusal for an outage, and then answers without this service's counts. So it waits for no slot.
+        coverage = await self._run_query(count_copies.read_coverage, change_number)
+        return CoverageResponse(self._instance_id, *coverage, has_backlog)
 
     async def _merge_hour(self, caller: Identity, page: HourPage) -> Empty:
         await self._catch_up.merge_hour(page)
@@ -206,12 +240,19 @@ class _FeedService:
 
     async def _query_counts(self, caller: Identity, request: messages.CountsRequest) -> messages.CountsResponse:
         await self._require_devices([request.device_id] if request.device_id else [])
-        await (self._catch_up.wait_for_start() if request.first_device_id else self._catch_up.wait_until_current())
-        return await self._read_database(count_queries.query_counts, request)
+        is_immediate = request.first_device_id or request.is_merged
+        await (self._catch_up.wait_for_start() if is_immediate else self._catch_up.wait_until_current())
+        may_be_outdated = self._catch_up.may_lack_counts()
+        response = await self._read_database(count_queries.query_counts, request)
+        response.may_be_outdated = may_be_outdated
+        return response
 
     async def _list_cameras(self, caller: Identity, request: messages.CamerasRequest) -> messages.CamerasResponse:
         await self._require_devices(request.device_ids or [])
-        return await self._thread.run_function(lambda: self._table.list_cameras(request, self._clock.get_time_s()))
+        await self._camera_copies.wait_until_current()
+        response = await self._thread.run_function(lambda: self._table.list_cameras(request, self._clock.get_time_s()))
+        response.may_be_outdated = self._camera_copies.may_be_outdated()
+        return response
 
     async def _get_layouts(self, caller: Identity, request: messages.LayoutsRequest) -> dict[str, CameraLayout]:
         """Return the layouts of the named devices, or of every device that has a line or a zone."""
@@ -228,7 +269,10 @@ class _FeedService:
         await self._require_devices([*request.layouts, *request.acknowledged_device_ids])
         if not self._setups.is_current:  # after an upgrade or a restore, the copies must reach the store first
             await self._setups.read_setups()
-        alerts = {name: list_alert_kinds(self._table.cameras[name]) for name in request.acknowledged_device_ids}
+        alerts = {
+            name: list_seen_alert_kinds(self._table.cameras[name], request.seen_alerts.get(name))
+            for name in request.acknowledged_device_ids
+        }
         changed_ids = await camera_setups.change_cameras(
             self._store, operator, request, alerts, self._clock.get_time_s()
         )
@@ -238,16 +282,32 @@ class _FeedService:
 
     async def _read_database(self, query: Callable[..., ResultT], *arguments: object) -> ResultT:
         """Return `query(connection, *arguments)`, from a snapshot of the durable data."""
-
-        def run_query() -> ResultT:
-            with database.open_reader(self._runtime.data_directory / database.FILE_NAME) as reader:
-                return query(reader, *arguments)
-
         timeout_at_s = time.monotonic() + _MAX_QUERY_WAIT_S
         async with self._query_slots:
             if time.monotonic() > timeout_at_s:  # abandoned queries must not delay those that replace them
                 raise UnavailableError(f"the feed service is busy: a query waited for over {_MAX_QUERY_WAIT_S} s")
+            return await self._run_query(query, *arguments)
+
+    async def _run_query(self, query: Callable[..., ResultT], *arguments: object) -> ResultT:
+        """Damaged data is this service's fault, so it raises UnavailableError, on which callers turn to another."""
+        path = self._runtime.data_directory / database.FILE_NAME
+
+        def run_query() -> ResultT:
+            with database.open_reader(path) as reader:
+                return query(reader, *arguments)
+
+        try:
             return await asyncio.to_thread(run_query)
+        except InvalidInputError as error:
+            if not error.__cause__:  # no decoder has failed, so the request is invalid
+                raise
+            problem = (
+                f"the feed's database is damaged: {error.__cause__}; stop the service, and move {path.parent} away"
+            )
+            if not self._damage_problem:
+                _logger.error("%s", problem)
+            self._damage_problem = problem
+            raise UnavailableError(problem) from error
 
     async def _require_devices(self, device_ids: Collection[str]) -> None:
         """Raise InvalidInputError unless all are enrolled, which may have happened since the accounts were read."""
@@ -279,18 +339,20 @@ class _FeedService:
         """A pass that starts late shows that this service hung, which no poll of its own could see."""
         previous_s = time.monotonic()
 
-        def run_pass(now_s: float) -> None:
+        def run_pass(now_s: float) -> list[tuple[str, int]]:
             nonlocal previous_s
             elapsed_s, previous_s = time.monotonic() - previous_s, time.monotonic()
             if elapsed_s > _MIN_HANG_DURATION_S:
                 self._state.incidents.record_hang(Role.FEED, self._runtime.name, now_s - elapsed_s, now_s)
-            self._state.run_maintenance(now_s, elapsed_s)
+            expired_reports = self._state.run_maintenance(now_s, elapsed_s)
             self._moved_ids = self._table.list_moved_devices()
+            return expired_reports
 
         for pass_index in itertools.count():
             edge_names = self._catch_up.list_current_edges() if self._setups.is_current else set()
             try:
-                await self._thread.run_transaction(run_pass)
+                for edge_name, crossing_count in await self._thread.run_transaction(run_pass):
+                    self._count_unpublished_crossings(edge_name, crossing_count)
                 self._current_edge_names = edge_names
             except UnavailableError:  # logged, and shown as this server's health
                 self._current_edge_names = set()

@@ -4,7 +4,9 @@ import contextlib
 import functools
 import sqlite3
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+from msgspec import structs
 
 from dpsplit.feed import count_tables
 from dpsplit.feed.cameras import ALERT_DESCRIPTIONS, CameraRecord, CameraTable
@@ -13,8 +15,9 @@ from dpsplit.feed.count_records import SHARD_COUNT
 from dpsplit.feed.count_writer import CountWriter, StoredReport
 from dpsplit.feed.database import run_transaction
 from dpsplit.feed.incidents import IncidentLog
+from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, list_moves
+from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, compress_report, list_moves
 from dpsplit.protocol.identity import Role
 
 _MAX_ARCHIVE_DURATION_S = 0.1  # per maintenance pass
@@ -31,10 +34,13 @@ class FeedState:
         self.get_time_s = get_time_s
         self._next_shard, self._unsummed_s, self._running_s = 0, 0.0, 0.0
         self.incidents = IncidentLog(connection)
+        self.unpublished_reports = ReportQueue(connection, "unpublished_reports")
+        self.relayed_reports, self.has_peers = ReportQueue(connection, "relayed_reports"), False
         with run_transaction(connection):
             rows = connection.execute("SELECT device_id, record FROM cameras")
             records = {device_id: decode_message(content, CameraRecord) for device_id, content in rows}
             (self._retention_time_s,) = connection.execute("SELECT time_s FROM retention_clock").fetchone()
+            (self.database_id,) = connection.execute("SELECT database_id FROM identity").fetchone()
         self.table = CameraTable(records, get_time_s())
 
     @functools.cached_property
@@ -75,6 +81,7 @@ class FeedState:
                 self.counts.add_tail(edge_name, reports)
             results.append([] if isinstance(reports, bytes) else self.counts.add_reports(edge_name, reports))
             for stored in results[-1]:
+                self._queue_report(edge_name, stored)
                 for device_id, moved_at_s in list_moves(stored.report):
                     self.table.record_move(device_id, moved_at_s, self.get_time_s())
         self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)
@@ -87,8 +94,17 @@ class FeedState:
         query = "SELECT run_id, number FROM runs WHERE edge = ? ORDER BY rowid DESC LIMIT ?"
         return dict(reversed(self.connection.execute(query, [edge_name, _MAX_LISTED_RUN_COUNT]).fetchall()))
 
-    def run_maintenance(self, now_s: float, elapsed_s: float) -> None:
-        """Update the alerts, and do a bounded amount of summing, archiving and deletion."""
+    def read_run_numbers(self, run_ids: Iterable[int]) -> dict[int, int]:
+        """Return the last stored number of each run, whatever its edge."""
+        numbers = dict(self.connection.execute("SELECT run_id, max(number) FROM runs GROUP BY run_id"))
+        return {run_id: numbers.get(run_id, 0) for run_id in run_ids}
+
+    def run_maintenance(self, now_s: float, elapsed_s: float) -> list[tuple[str, int]]:
+        """Update the alerts, and do a bounded amount of summing, archiving and deletion.
+
+        Returns:
+            The edge and the crossing count of each report that has expired before it was published.
+        """
         self.table.update_alerts(now_s)
         self._unsummed_s += elapsed_s
         for _ in range(min(SHARD_COUNT, int(self._unsummed_s * SHARD_COUNT / _SUM_INTERVAL_S))):
@@ -104,6 +120,17 @@ class FeedState:
         self.connection.execute("UPDATE retention_clock SET time_s = ?", [self._retention_time_s])
         count_tables.delete_expired_counts(self.connection, self.get_min_hour())
         self.incidents.delete_expired_incidents(self.get_trusted_time_s() - self._retention_s)
+        self.relayed_reports.delete_expired_reports(self.get_trusted_time_s())
+        return self.unpublished_reports.delete_expired_reports(self.get_trusted_time_s())
+
+    def _queue_report(self, edge_name: str, stored: StoredReport) -> None:
+        source, crossing_count, now_s = stored.source, len(stored.report.crossings), self.get_time_s()
+        if self.has_peers:
+            self.relayed_reports.add_report(edge_name, source, crossing_count, now_s)
+        if source.should_publish and crossing_count:
+            if stored.has_duplicates:
+                source = structs.replace(source, content=compress_report(stored.report))
+            self.unpublished_reports.add_report(edge_name, source, crossing_count, now_s)
 
     def _sum_next_shard(self) -> None:
         count_tables.sum_pending_counts(self.connection, self._next_shard)

@@ -47,10 +47,11 @@ async def fetch_cameras(runtime: Runtime, request: CamerasRequest) -> CamerasRes
     for device_id in request.device_ids or ():
         check_name(device_id)
     page = result = await call_feed_service(runtime, LIST_CAMERAS, request)
-    while page.cameras and len(result.cameras) < page.match_count:
-        page = await call_feed_service(
-            runtime, LIST_CAMERAS, msgspec.structs.replace(request, offset=len(result.cameras))
+    while page.cameras and len(page.cameras) == request.limit:
+        request = msgspec.structs.replace(
+            request, offset=len(result.cameras), after_device_id=page.cameras[-1].device_id
         )
+        page = await call_feed_service(runtime, LIST_CAMERAS, request)
         result.cameras += page.cameras
     return result
 

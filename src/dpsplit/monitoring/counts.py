@@ -9,17 +9,16 @@ import io
 import itertools
 import math
 import re
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 
 from msgspec import Struct, structs
 
-from dpsplit.clients.feed_client import QUERY_TIMEOUT_S, call_any_service
+from dpsplit.clients.feed_client import query_counts, query_services
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.control_room_messages import (
     MAX_INTERVAL_COUNT,
-    QUERY_COUNTS,
     CountSeries,
     CountsRequest,
     CountsResponse,
@@ -140,22 +139,23 @@ async def fetch_counts(runtime: Runtime, request: CountsRequest) -> AsyncIterato
     if request.device_id is not None:
         check_name(request.device_id)
 
-    async def fetch_later_page(service: Endpoint, first_device_id: str) -> tuple[Endpoint, CountsResponse]:
+    async def fetch_later_page(
+        services: Sequence[Endpoint], first_device_id: str
+    ) -> tuple[Sequence[Endpoint], CountsResponse]:
         """A service checks that it is current only for a first page, so another one must answer that page first."""
         page_request = structs.replace(request, first_device_id=first_device_id)
-        call_service = functools.partial(runtime.client.call_method, timeout_s=QUERY_TIMEOUT_S)
         with contextlib.suppress(UnavailableError):
-            return service, await call_service(service, QUERY_COUNTS, page_request)
-        service, _ = await call_any_service(runtime, QUERY_COUNTS, request)
-        return service, await call_service(service, QUERY_COUNTS, page_request)
+            return services, await query_services(runtime, services, page_request)
+        services, _ = await query_counts(runtime, request)
+        return services, await query_services(runtime, services, page_request)
 
-    task: asyncio.Task[tuple[Endpoint, CountsResponse]] | None
-    task, has_series = asyncio.create_task(call_any_service(runtime, QUERY_COUNTS, request)), False
+    task: asyncio.Task[tuple[Sequence[Endpoint], CountsResponse]] | None
+    task, has_series = asyncio.create_task(query_counts(runtime, request)), False
     try:
         while task:
-            service, response = await task
+            services, response = await task
             has_series, next_id = has_series or bool(response.series), response.next_device_id
-            task = asyncio.create_task(fetch_later_page(service, next_id)) if next_id else None
+            task = asyncio.create_task(fetch_later_page(services, next_id)) if next_id else None
             yield response
     finally:
         if task:

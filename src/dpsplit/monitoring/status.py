@@ -24,6 +24,7 @@ from dpsplit.protocol.round_messages import GET_COORDINATOR_STATUS
 from dpsplit.store.etcd.messages import GET_MEMBER_STATUS, MemberStatus
 from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS, describe_expiry
+from dpsplit.transport.datagram_client import probe_datagram_port
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
 
@@ -35,6 +36,7 @@ _STATUS_METHODS: dict[Role, Method[Empty, Any]] = {
 _CALL_TIMEOUT_S = HEALTH_CHECK_TIMEOUT_S + 2
 _SAMPLE_TIMEOUT_S = 2.0
 _SUMMARY_INTERVAL_S = 30
+_MIN_LINK_UPTIME_S = 5  # of an edge, after which the feed services have found it
 _WARNING_QUOTA_FRACTION = 0.6
 _DISTRICT_FIELDS = (
     "session_count",
@@ -74,6 +76,7 @@ class StatusPoller:
             poll_servers(self._runtime, [*endpoints, *edges]),
             self._list_edges(),
         )
+        observations = _add_link_problems(observations)
         statuses = {item.endpoint: item.status for item in observations if item.status is not None}
         statement = fleet.statement if numbers else None
         has_accountant = any(
@@ -138,6 +141,9 @@ class StatusPoller:
         )
         if isinstance(status, MemberStatus) and not (status.is_voter and status.has_quorum):
             error = "the etcd member is not a voter in a quorum"
+        is_accountant_up = endpoint.role is Role.ACCOUNTANT and health
+        if is_accountant_up and not await probe_datagram_port(self._runtime.credentials, endpoint):
+            error = f"UDP port {endpoint.port} of {endpoint.host}, on which cameras get their budget, does not answer"
         return Observation(endpoint, health, status, health_error or error)
 
     async def _fetch_summary(self) -> FleetSummary | None:
@@ -167,6 +173,21 @@ class StatusPoller:
                 f"{EXPIRY_WARNING_DAYS} days, among them {', '.join(summary.expiring_device_ids)}"
             )
         return warnings
+
+
+def _add_link_problems(observations: Sequence[Observation]) -> list[Observation]:
+    """A server cannot tell a dead edge from a broken link, but an edge that has answered this poll is running."""
+    running_names = {
+        endpoint.name
+        for endpoint, health, *_ in observations
+        if endpoint.role is Role.EDGE and health and health.uptime_s > _MIN_LINK_UPTIME_S
+    }
+
+    def find_error(observation: Observation) -> str | None:
+        problems = observation.health.link_problems if observation.health else {}
+        return observation.error or "; ".join(problems[name] for name in sorted(running_names & set(problems))) or None
+
+    return [item._replace(error=find_error(item)) for item in observations]
 
 
 def _list_server_warnings(observations: list[Observation], statement_number: int) -> list[str]:

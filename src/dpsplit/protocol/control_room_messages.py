@@ -40,6 +40,7 @@ class CountsRequest(Struct, frozen=True):
     device_id: Name | None = None  # None: every device from `first_device_id` on, as far as one response reaches
     shape_name: str | None = None
     first_device_id: str = ""
+    is_merged: bool = False  # the caller merges several services' answers, so this one need not be current
 
 
 class CountSeries(Struct):
@@ -60,6 +61,7 @@ class CountSeries(Struct):
 class CountsResponse(Struct):
     series: list[CountSeries]
     next_device_id: str | None
+    may_be_outdated: bool = False  # another service, which this one cannot reach, may have further counts
 
 
 class Alert(Struct, frozen=True, gc=False):
@@ -97,6 +99,7 @@ class CamerasRequest(Struct, frozen=True):
     has_alert: bool = False
     offset: Count = 0
     limit: PageSize = MAX_PAGE_SIZE
+    after_device_id: str = ""  # if set, it replaces `offset`, which shifts when a camera stops matching
 
 
 class CamerasResponse(Struct):
@@ -107,6 +110,7 @@ class CamerasResponse(Struct):
     state_counts: dict[CameraState, int]
     alert_counts: dict[AlertKind, int]
     accounts_problem: str | None  # why budgets and certificates may be absent or old
+    may_be_outdated: bool = False  # neither some edge nor another service reaches this one
 
 
 class Incident(Struct):
@@ -138,6 +142,8 @@ class ChangeRequest(Struct, frozen=True):
     expected_layouts: dict[Name, CameraLayout] = {}  # the change is refused unless these are current
     # From GET_SETUP_REVISIONS. They keep an abandoned copy of this request from overwriting a later change.
     expected_revisions: dict[Name, int] = {}
+    # The `since_s` of the alerts that the operator has seen. No other alert of these devices is acknowledged.
+    seen_alerts: dict[Name, dict[AlertKind, float]] = {}
 
 
 class LayoutsRequest(Struct, frozen=True):

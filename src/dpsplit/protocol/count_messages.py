@@ -171,7 +171,7 @@ class NumberedReport(Struct, array_like=True, gc=False):
     run_id: Count
     number: Count
     content: bytes  # a compressed CountReport
-    should_publish: bool = False  # true in one response at most, whose receiver publishes the crossings
+    should_publish: bool = False  # true for one service at most, which publishes the crossings
 
 
 class ReadReportsRequest(Struct, frozen=True):
@@ -185,6 +185,8 @@ class ReadReportsRequest(Struct, frozen=True):
     can_publish: bool = False
     target_size_bytes: Annotated[int, Meta(ge=1, le=2**22)] = 2**16
     stored_numbers: dict[Count, Count] | None = None
+    publisher_id: Count = 0  # if set, `should_publish` is repeated until this publisher has stored the report
+    is_publisher_ready: bool = True  # if not, it gets `should_publish` only while no other publisher is ready
 
 
 class ReadReportsResponse(Struct):
@@ -213,6 +215,7 @@ class CoverageResponse(Struct):
     instance_id: Count
     change_number: Count
     items: list[Coverage]
+    has_backlog: bool = False  # the service is still reading older reports from edges
 
 
 class HourRequest(Struct, frozen=True):
@@ -255,6 +258,15 @@ READ_COVERAGE = Method(
     "read_coverage", CoverageRequest, CoverageResponse, [Role.FEED, Role.OPERATOR], max_response_bytes=2**28
 )
 READ_HOUR = Method("read_hour", HourRequest, HourPage, [Role.FEED, Role.OPERATOR], max_response_bytes=MAX_PAGE_BYTES)
+# Takes the last stored number by run, and returns some of the reports that follow without a gap, each with its edge.
+READ_RELAYED_REPORTS = Method(
+    "read_relayed_reports",
+    dict[Count, Count],
+    list[tuple[Name, NumberedReport]],
+    [Role.FEED],
+    max_request_bytes=2**16,
+    max_response_bytes=MAX_PAGE_BYTES,
+)
 # Takes the `incident_id` of the last incident that the caller has read, or 0.
 READ_INCIDENTS = Method("read_incidents", int, HourPage, [Role.FEED, Role.OPERATOR], max_response_bytes=MAX_PAGE_BYTES)
 MERGE_HOUR = Method("merge_hour", HourPage, Empty, [Role.OPERATOR], max_request_bytes=MAX_PAGE_BYTES)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import socket
 import struct
 import time
@@ -26,6 +27,7 @@ from dpsplit.transport.resolver import resolve_host
 
 # One for the certificate, one for the server's clock, and one for the result.
 _MAX_EXCHANGE_COUNT = 3
+_PROBE_COUNT, _PROBE_TIMEOUT_S = 4, 1
 
 
 @dataclass
@@ -57,8 +59,7 @@ class DatagramClient:
             server.address_index += 1  # after a timeout, the next call starts with another address
             address = addresses[address_index % len(addresses)]
             try:
-                family = socket.AF_INET6 if ":" in address else socket.AF_INET
-                with socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as udp_socket:
+                with _create_socket(address) as udp_socket:
                     udp_socket.connect((address, endpoint.port))
                     result = await self._fetch_result(udp_socket, endpoint, server, path, body, deadline_s)
                 server.address_index = address_index
@@ -111,6 +112,25 @@ class DatagramClient:
         public_key = cast(ec.EllipticCurvePublicKey, certificate.public_key())
         server.cipher = datagram_calls.derive_cipher(self._credentials.private_key, public_key)
         server.identity, server.expires_at_s = identity, expires_at_s
+
+
+async def probe_datagram_port(credentials: Credentials, endpoint: Endpoint) -> bool:
+    """Return whether the server answers a request for its certificate, which is a device's first datagram."""
+    with contextlib.suppress(OSError):
+        for address in itertools.islice(itertools.cycle(await resolve_host(endpoint.host)), _PROBE_COUNT):
+            header = datagram_calls.build_request_header(credentials.private_key)
+            with contextlib.suppress(OSError), _create_socket(address) as udp_socket:
+                udp_socket.connect((address, endpoint.port))
+                udp_socket.send(datagram_calls.build_certificate_request(header))
+                async with asyncio.timeout(_PROBE_TIMEOUT_S):
+                    await _receive_reply(udp_socket, header.nonce, None)
+                return True
+    return False
+
+
+def _create_socket(address: str) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    return socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
 
 
 async def _receive_reply(

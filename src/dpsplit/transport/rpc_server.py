@@ -264,6 +264,7 @@ class _Server:
             credential_number=self._credential_number,
             statement_number=self._fleet.statement.number,
             outdated_device_count=len(self._outdated_devices),
+            link_problems=self._health.link_problems,
         )
 
     async def _serve_monitoring(self, path: str, caller: Identity) -> Response:

@@ -2,10 +2,11 @@
 
 import contextlib
 import itertools
+import logging
 import secrets
 import sqlite3
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from pathlib import Path
 
 from dpsplit.common import sqlite_files
@@ -34,6 +35,8 @@ _SCHEMA = f"""
 # A file of the same format version may lack this table.
 _CONTEXT_SCHEMA = "CREATE TABLE IF NOT EXISTS context (row_index INTEGER PRIMARY KEY, content BLOB NOT NULL)"
 
+_logger = logging.getLogger(__name__)
+
 
 class ReportLog:
     """Its methods block, and serve one thread at a time."""
@@ -60,7 +63,7 @@ class ReportLog:
             stack.pop_all()
         self._stored_numbers: dict[int, int] = {}  # by run: the last report that any service has stored
         self._uptime_offset_s = uptime_s - get_monotonic_time_s()
-        self._tail = b""
+        self._tail, self._damaged_positions = b"", set[int]()
         if tail:  # of the previous process; it has no totals, so it is harmless in a run of its own
             with contextlib.suppress(UnavailableError):
                 self.write_changes([NumberedReport(secrets.randbits(52), 1, tail)], b"", {})
@@ -93,14 +96,13 @@ class ReportLog:
         """The first service that reads a report, and can publish, gets the right to publish its crossings."""
         execute, reports, size_bytes, remaining_count = self._connection.execute, [], 0, 0
         stored_numbers = self._get_stored_numbers(request)
-        query = "SELECT position, number, content FROM reports WHERE run_id = ? AND number > ? ORDER BY number"
         with sqlite_files.translate_errors(self._path):
             for run_id, last_number in self._last_numbers.items():
                 number = stored_numbers.get(run_id, 0)
                 self._stored_numbers[run_id] = max(number, self._stored_numbers.get(run_id, 0))
                 if number >= last_number:
                     continue
-                with contextlib.closing(execute(query, [run_id, number])) as rows:
+                with contextlib.closing(self._select_reports(run_id, number)) as rows:
                     for row in rows:
                         if size_bytes >= request.target_size_bytes:
                             remaining_count += last_number - row[1] + 1
@@ -117,6 +119,24 @@ class ReportLog:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _select_reports(self, run_id: int, after_number: int) -> Generator[tuple[int, int, bytes]]:
+        """Yield positions, numbers and contents. A damaged row leaves a gap, so that later ones can still be read."""
+        query = "SELECT position, number FROM reports WHERE run_id = ? AND number > ? ORDER BY number"  # from the index
+        with contextlib.closing(self._connection.execute(query, [run_id, after_number])) as rows:
+            for position, number in rows:
+                try:
+                    query = "SELECT CAST(content AS BLOB) FROM reports WHERE position = ?"
+                    (content,) = self._connection.execute(query, [position]).fetchone() or (None,)
+                except sqlite3.DatabaseError as error:
+                    if error.sqlite_errorcode != sqlite3.SQLITE_CORRUPT:
+                        raise
+                    content = None
+                if content:
+                    yield position, number, content
+                elif position not in self._damaged_positions:
+                    self._damaged_positions.add(position)
+                    _logger.error("%s: skipping the damaged report %d of run %d", self._path, number, run_id)
 
     def _get_stored_numbers(self, request: ReadReportsRequest) -> Mapping[int, int]:
         if request.stored_numbers is not None or request.run_id not in self._last_numbers:

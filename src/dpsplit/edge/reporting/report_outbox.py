@@ -15,6 +15,7 @@ from typing import TypeVar
 from msgspec import structs
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.edge.reporting.publication_rights import PublicationRights
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.protocol.count_messages import (
     CountReport,
@@ -50,7 +51,7 @@ class ReportOutbox:
         self._unwritten_reports = collections.deque[NumberedReport](maxlen=_MAX_UNWRITTEN_REPORT_COUNT)
         self._unwritten_buckets: dict[int, bytes] = {}
         self._written_numbers: dict[int, int] = {}  # by run of this process
-        self._published_numbers: dict[int, int] = {}  # by run
+        self._rights = PublicationRights()
         self._is_closed = False
 
     @property
@@ -80,16 +81,12 @@ class ReportOutbox:
     async def read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         if self._is_closed:
             raise UnavailableError("the edge is stopping")
-        response = None
+        request, response = structs.replace(request, can_publish=self._rights.admit_publisher(request)), None
         if not self._is_hung():
             response = await self._use_log(functools.partial(ReportLog.read_reports, request=request), _DISK_TIMEOUT_S)
         if response is None or (self.problem and not response.reports):
             response = self._read_memory(request)
-        for report in response.reports:
-            if report.should_publish:
-                published_number = self._published_numbers.get(report.run_id, 0)
-                report.should_publish = report.number > published_number
-                self._published_numbers[report.run_id] = max(published_number, report.number)
+        self._rights.grant_rights(request, response.reports)
         return response
 
     def close(self) -> None:

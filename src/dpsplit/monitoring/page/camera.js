@@ -44,17 +44,20 @@ function clearStatus(parts) {
 export function showCamera(signal, deviceId = "") {
   const parts = showTemplate("camera-view");
   setText(parts.name, deviceId);
+  let shownAlerts = {};
   const loadStatus = () =>
     Promise.all([callMethod("list_cameras", { device_ids: [deviceId] }), callMethod("list_incidents", { device_id: deviceId })]);
   const refreshStatus = startPolling(signal, 2000, loadStatus, ([{ cameras }, incidents]) => {
     showStatus(parts, cameras[0]);
+    shownAlerts = Object.fromEntries(cameras[0].alerts.map((alert) => [alert.kind, alert.since_s]));
     const columns = [...format.INCIDENT_COLUMNS, format.DESCRIPTION_COLUMN];
     updateTable(parts.incidents, columns, incidents, (incident) => incident.incident_id, "None has been recorded.");
   }, () => clearStatus(parts));
   const refreshCharts = showCharts(signal, deviceId, parts);
 
   parts.acknowledge.onclick = async () => {
-    showError(parts.error, (await changeCameras({ acknowledged_device_ids: [deviceId] }))?.text);
+    const change = { acknowledged_device_ids: [deviceId], seen_alerts: { [deviceId]: shownAlerts } };
+    showError(parts.error, (await changeCameras(change))?.text);
     refreshStatus();
     refreshCharts();
   };

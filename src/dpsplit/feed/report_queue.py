@@ -1,0 +1,70 @@
+"""Stored reports that a feed service has yet to pass on: to the MQTT broker, or to a peer that may lack them."""
+
+import contextlib
+import itertools
+import sqlite3
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+from dpsplit.feed.database import DELETION_STEP_ROW_COUNT
+from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport
+
+QueueName = Literal["relayed_reports", "unpublished_reports"]
+
+_MAX_QUEUE_BYTES: dict[QueueName, int] = {"relayed_reports": 2**28, "unpublished_reports": 2**30}
+_TARGET_PAGE_BYTES = 2**18
+
+
+class QueuedReport(NamedTuple):
+    position: int
+    edge_name: str
+    crossing_count: int
+    content: bytes
+
+
+class ReportQueue:
+    """Methods run inside the caller's transaction. A position is the total size of the reports up to that one."""
+
+    def __init__(self, connection: sqlite3.Connection, name: QueueName) -> None:
+        self._execute, self._name = connection.execute, name
+        self._end_position = f"(SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = '{name}')"
+
+    def add_report(self, edge_name: str, report: NumberedReport, crossing_count: int, now_s: float) -> None:
+        row = [len(report.content), now_s, edge_name, report.run_id, report.number, crossing_count, report.content]
+        self._execute(f"INSERT INTO {self._name} VALUES ({self._end_position} + ?, ?, ?, ?, ?, ?, ?)", row)
+
+    def read_oldest_reports(self) -> list[QueuedReport]:
+        query = f"""
+            SELECT position, edge, crossing_count, content FROM {self._name}
+            WHERE position <= (SELECT min(position) FROM {self._name}) + ? ORDER BY position
+        """
+        return [QueuedReport(*row) for row in self._execute(query, [_TARGET_PAGE_BYTES])]
+
+    def read_next_reports(self, stored_numbers: Mapping[int, int]) -> list[tuple[str, NumberedReport]]:
+        """A reader never returns to a lower number, so a gap ends a run: its edge may still have those reports."""
+        query = f"SELECT edge, number, content FROM {self._name} WHERE run_id = ? AND number > ? ORDER BY number"
+        reports, size_bytes = [], 0
+        for run_id, stored_number in stored_numbers.items():
+            with contextlib.closing(self._execute(query, [run_id, stored_number])) as rows:
+                for expected_number, (edge_name, number, content) in enumerate(rows, stored_number + 1):
+                    if number != expected_number or size_bytes > _TARGET_PAGE_BYTES:
+                        break
+                    reports.append((edge_name, NumberedReport(run_id, number, content)))
+                    size_bytes += len(content)
+        return reports
+
+    def delete_reports(self, last_position: int) -> None:
+        self._execute(f"DELETE FROM {self._name} WHERE position <= ?", [last_position])
+
+    def delete_expired_reports(self, trusted_time_s: float) -> list[tuple[str, int]]:
+        """Delete some reports beyond the queue's age or size, and return the edge and crossing count of each."""
+        query = f"""
+            SELECT position, edge, crossing_count, time_s < ? OR position < {self._end_position} - ?
+            FROM {self._name} ORDER BY position LIMIT ?
+        """
+        parameters = [trusted_time_s - REPORT_RETENTION_S, _MAX_QUEUE_BYTES[self._name], DELETION_STEP_ROW_COUNT]
+        with contextlib.closing(self._execute(query, parameters)) as rows:
+            expired_rows = list(itertools.takewhile(lambda row: row[-1], rows))
+        if expired_rows:
+            self.delete_reports(expired_rows[-1][0])
+        return [(edge_name, crossing_count) for _, edge_name, crossing_count, _ in expired_rows]
