@@ -8,8 +8,8 @@
 
 **Fix:** A data set's classes of one name are merged when it is read. `init --model` and the approver refuse a new model with equal names. A query sums all series of a name, which corrects the counts that are already stored.
 
-**Alternatives and limits:** Refusing such a file when it is parsed would stop a deployment of 0.3 that serves one. For that model, a zone's maximum occupancy is the larger of the two classes' maxima, since the maximum of their sum was never stored.
+**Alternatives and limits:** Refusing such a file when it is parsed would stop a deployment of 0.3 that serves one. For that model, a zone's maximum occupancy is the larger of the two classes' maxima, since the maximum of their sum was never stored. `status` warns while such a model serves.
 
 **Cost:** None.
 
-**Test:** `tests/feed/test_class_names.py`, and `test_classes_with_one_name_are_merged`.
+**Test:** `tests/feed/test_class_names.py`, `test_status_names_a_serving_model_whose_classes_share_a_name`, and `test_classes_with_one_name_are_merged`.

@@ -2,9 +2,10 @@ import msgspec
 import pytest
 
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.detector.model import build_model
 from dpsplit.detector.model_delta import apply_delta
-from dpsplit.edge.model_transfers import ModelTransfers, OfferedModel
-from dpsplit.protocol.messages import MODEL_PART_BYTES
+from dpsplit.edge.model_transfers import MAX_MODEL_COUNT, ModelTransfers, OfferedModel
+from dpsplit.protocol.messages import MODEL_PART_BYTES, GetModelRequest
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.signatures import Signed
 from tests.support.approval import build_trained_model
@@ -54,3 +55,18 @@ async def test_endless_download_is_refused(changes):
     part = await get_part(download, 1)
     with pytest.raises(InvalidInputError, match="invalid part"):
         download.add_part(msgspec.structs.replace(part, **changes))
+
+
+@pytest.mark.parametrize("has_same_base", [True, False])
+async def test_device_whose_last_round_was_long_ago_gets_a_delta(has_same_base):
+    edge, models = ModelTransfers(), [build_trained_model(seed) for seed in range(MAX_MODEL_COUNT + 2)]
+    if not has_same_base:
+        models[-1] = build_model(models[-1].weights, models[-1].spec, {"name": "imported"})
+    for model in models:
+        edge.add_model(model)
+    offer, request = OfferedModel(9, Signed(b"", b""), None, models[-1]), GetModelRequest(1, models[0].digest)
+    part = edge.get_part(await edge.start_transfer(offer, request.cached_digest), request)
+    if has_same_base:
+        assert part.delta and apply_delta(models[0].content, part.delta) == models[-1].content
+    else:
+        assert part.content and models[-1].content.startswith(part.content)

@@ -5,6 +5,7 @@ import dataclasses
 import hashlib
 import sys
 import types
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -73,7 +74,7 @@ class HostileEdge:
         self._signer = Signer(deployment.build_runtime(Role.COORDINATOR).credentials)
         self.runtime.client.call_method = self._answer_download
         link = types.SimpleNamespace(
-            edge=deployment.configuration.edges[0], leave_edge=lambda reason: None, require_version=lambda version: None
+            edge=deployment.configuration.edges[0], leave_edge=lambda reason: None, require_version=AsyncMock()
         )
         self.updater = ModelUpdater(
             self.runtime, HeldModel(PACKAGED), link=link, load_model=self._load_model, on_change=lambda *_: None

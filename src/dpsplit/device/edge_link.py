@@ -55,11 +55,12 @@ def rank_edges(edges: Sequence[Endpoint], *, device_id: str, home_edge: Endpoint
     )
 
 
-class _Session(Struct, frozen=True):
+class _Session(Struct):
     number: int
     edge: Endpoint
     identity: Identity | None
     channel: Channel
+    latest_version: int = 0  # the highest in the edge's heartbeat replies
 
 
 class EdgeLink:
@@ -153,11 +154,21 @@ class EdgeLink:
         self._fault = fault or self._fault
         self._should_leave.set()
 
-    def require_version(self, version: int) -> None:
-        """Use no edge that lacks `version`. It would label releases with an earlier version of the same weights."""
+    async def require_version(self, version: int) -> None:
+        """Return once no session's edge may lack `version`. It would name an earlier version of the same weights."""
+
+        def list_unconfirmed_sessions() -> list[_Session]:
+            return [item for item in (self._standby, self._primary) if item and item.latest_version < version]
+
         self._required_version = version
-        if self._standby:
-            self._standby.channel.send_message(_PROBE_MESSAGE)
+        for _ in range(_PROBE_COUNT):
+            if not (sessions := list_unconfirmed_sessions()):
+                return
+            for session in sessions:
+                session.channel.send_message(_PROBE_MESSAGE)
+            await asyncio.sleep(HEARTBEAT_RETRY_S)
+        for session in list_unconfirmed_sessions():
+            self.close_session(session.number, f"it has not confirmed version {version}")
 
     def close_revoked_sessions(self) -> None:
         for session in filter(None, (self._standby, self._primary)):
@@ -339,8 +350,7 @@ class EdgeLink:
                 (number,) = datagrams.HEARTBEAT_REPLY_STRUCT.unpack_from(plaintext, datagrams.REPLY_STRUCT.size)
                 self._runtime.fleet.report_number(number)
                 header = datagrams.ReplyHeader._make(datagrams.REPLY_STRUCT.unpack_from(plaintext))
-                if header.latest_version < self._required_version:
-                    loop.call_soon(self.close_session, session_number, f"it lacks version {self._required_version}")
+                session.latest_version = max(session.latest_version, header.latest_version)
             self._handle_input(transitions.DatagramReceived(session_number, plaintext))
 
         def report_broken_channel() -> None:
@@ -348,6 +358,7 @@ class EdgeLink:
             loop.call_soon(self.close_session, session_number)
 
         channel = self._runtime.network.open_channel(edge, ticket, receive_message, report_broken_channel)
+        session = _Session(session_number, edge, identity, channel)
         with contextlib.ExitStack() as stack:
             stack.callback(channel.close)
             for _ in range(_PROBE_COUNT):
@@ -356,5 +367,7 @@ class EdgeLink:
                     break
             else:
                 raise UnavailableError(f"UDP port {ticket.datagram_port} of {edge.host} does not answer")
+            if session.latest_version < self._required_version:  # raised during the handshake
+                raise UnavailableError(f"{edge.name} lacks version {self._required_version}")
             stack.pop_all()
-        return _Session(session_number, edge, identity, channel)
+        return session

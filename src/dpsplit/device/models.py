@@ -8,7 +8,7 @@ import random
 import threading
 import weakref
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from dpsplit.clients.approval_policy import check_approval
@@ -51,6 +51,7 @@ class HeldModel:
     version: int = 0
     signed_version: Signed | None = None
     serial: int = 0
+    approval: Signed | None = field(default=None, compare=False)
 
 
 def load_first_model(runtime: Runtime, load_model: Callable[[Model], LoadedT]) -> tuple[HeldModel, LoadedT]:
@@ -61,7 +62,11 @@ def load_first_model(runtime: Runtime, load_model: Callable[[Model], LoadedT]) -
             held = _verify_serving_model(runtime, stored.version, stored.approval, lambda: stored.content)
         except PermissionDeniedError:  # A rotation retires the signature of its number, and not its approval.
             model = parse_model(stored.content)
-            held = HeldModel(model, serial=check_approval(runtime.configuration, model.digest, stored.approval))
+            held = HeldModel(
+                model,
+                serial=check_approval(runtime.configuration, model.digest, stored.approval),
+                approval=stored.approval,
+            )
         return held, load_model(held.model)
     except FileNotFoundError:
         pass
@@ -84,7 +89,9 @@ def _verify_serving_model(
     """Every model that feeds the mechanism, except the installed one, passes through here."""
     statement = verify_statement(signed_version, messages.ModelVersion, runtime.credentials.trust)
     serial = check_approval(runtime.configuration, statement.digest, approval)
-    return HeldModel(_verify_content(statement.digest, build_content), statement.version, signed_version, serial)
+    return HeldModel(
+        _verify_content(statement.digest, build_content), statement.version, signed_version, serial, approval
+    )
 
 
 def _verify_content(digest: bytes, build_content: Callable[[], bytes]) -> Model:
@@ -229,7 +236,9 @@ class ModelUpdater:
             if edge := self._link.edge:
                 edge_names.add(edge.name)
                 try:
-                    request = download.build_request(get_minimum_version())
+                    request = download.build_request(
+                        get_minimum_version(), None if self.is_current else self.held.approval
+                    )
                     part = await self._fetch_part(edge, request, timeout_s, is_first_edge=len(edge_names) == 1)
                     if response := download.add_part(part):
                         return response
@@ -270,13 +279,13 @@ class ModelUpdater:
         if (held.version, held.serial) <= (self.held.version, self.held.serial):
             raise DpsplitError(f"expected a version above {self.held.version}, got {held.version}")
         needs_signature = self.held.serial and self.held.signed_version is None
-        if is_changed := (held.model.digest, held.serial) != (self.held.model.digest, self.held.serial):
-            await self._load_model(held.model)
         is_from_round = decode_message(response.version.body, messages.ModelVersion).origin == "round"
         if held.version > 1 and (
             not is_from_round or held.model == self.held.model
         ):  # its digest may be an earlier one
-            self._link.require_version(held.version)
+            await self._link.require_version(held.version)
+        if is_changed := (held.model.digest, held.serial) != (self.held.model.digest, self.held.serial):
+            await self._load_model(held.model)
         self._newest_model = held.model
         self._activate_model(held)
         if is_changed or needs_signature:

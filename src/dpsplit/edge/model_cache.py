@@ -16,6 +16,7 @@ from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model, parse_model
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.model_transfers import ModelTransfers, OfferedModel
+from dpsplit.protocol.approval import verify_approval
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelResponse, ModelVersion
 from dpsplit.protocol.model_download import ModelDownload
@@ -39,7 +40,7 @@ class ModelCache:
         self._on_model = on_model
         self._serving: OfferedModel | None = None
         self._parent: OfferedModel | None = None
-        self._parent_version = self._registry_version = 0
+        self._parent_version = self._registry_version = self._held_serial = 0
         self._transfers = ModelTransfers()
         self.dependency = Dependency(Role.COORDINATOR, "the serving model")
         self._is_outdated = asyncio.Event()
@@ -68,8 +69,30 @@ class ModelCache:
         """Continue the request's transfer if it is still held, and otherwise start one."""
         if not self._transfers.has_transfer(digest := request.transfer_digest):
             offer = self._get_offer(self._parent if request.is_parent else self._serving, request.minimum_version)
+            if request.held_approval and not request.is_parent:
+                self._held_serial = max(self._held_serial, self._verify_serial(request.held_approval))
             digest = await self._transfers.start_transfer(offer, request.cached_digest)
         return self._transfers.get_part(digest, request)
+
+    def describe_approval_problem(self) -> str:
+        """A restore can bring back an approval below that of the cameras, which refuse it."""
+        if (
+            self._held_serial
+            and self._serving
+            and (serial := self._verify_serial(self._serving.approval)) < self._held_serial
+        ):
+            return (
+                f"cameras hold approval {self._held_serial}, and give local results while version "
+                f"{self._serving.number} serves with approval {serial}; run `dpsplit models approve`"
+            )
+        return ""
+
+    def _verify_serial(self, approval: Signed | None) -> int:
+        """Return 0 unless the configured key has signed `approval`."""
+        with contextlib.suppress(DpsplitError):
+            if approval and (settings := self._runtime.configuration.approval):
+                return verify_approval(approval, bytes.fromhex(settings.public_key)).serial
+        return 0
 
     def check_version(self, minimum_version: int) -> None:
         """Raise UnavailableError unless the edge serves a model of at least `minimum_version`."""
@@ -150,7 +173,7 @@ class ModelCache:
                 return
             await self._on_model(offer.number, offer.model)
             self._transfers.add_model(offer.model)
-            self._serving = offer
+            self._serving, self._held_serial = offer, 0  # A camera that still refuses it asks again.
             if is_new:
                 await write_model_file(self._runtime, StoredModel(offer.version, offer.model.content, offer.approval))
 

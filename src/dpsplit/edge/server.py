@@ -95,6 +95,7 @@ class _Edge:
 
     def _list_problems(self) -> list[Problem]:
         descriptions = [*self._pool.list_problems(), *self._pool.statistics.list_problems(), self._feed.problem]
+        descriptions.append(self._models.describe_approval_problem())
         dependencies = self._policy_dependency, self._models.dependency
         return [*map(Problem, filter(None, descriptions)), *filter(None, map(Dependency.find_problem, dependencies))]
 

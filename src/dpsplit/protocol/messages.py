@@ -105,6 +105,7 @@ class GetModelRequest(Struct, frozen=True):
     transfer_digest: bytes = b""
     offset_bytes: Count = 0
     is_parent: bool = False
+    held_approval: Signed | None = None  # of a device that cannot offload until this download ends
 
 
 class GetModelResponse(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.messages import MAX_MODEL_BYTES, MODEL_PART_BYTES, GetModelRequest, GetModelResponse
+from dpsplit.protocol.signatures import Signed
 
 
 class ModelDownload:
@@ -11,9 +12,14 @@ class ModelDownload:
         self._transfer_digest = b""
         self._received = bytearray()
 
-    def build_request(self, minimum_version: int) -> GetModelRequest:
+    def build_request(self, minimum_version: int, held_approval: Signed | None = None) -> GetModelRequest:
         return GetModelRequest(
-            minimum_version, self._cached_digest, self._transfer_digest, len(self._received), self._is_parent
+            minimum_version,
+            self._cached_digest,
+            self._transfer_digest,
+            len(self._received),
+            self._is_parent,
+            held_approval,
         )
 
     def add_part(self, part: GetModelResponse) -> GetModelResponse | None:
