@@ -1,17 +1,31 @@
-# Bug 318: the deadline counts from the tick (open, except for the stalled disk)
+# Bug 318: the deadline counts from the tick
 
 ## How it showed
 
-A reading of the journal, history and manual found it. A result can be `offloaded` over 150 ms after its capture, a stalled link blocks results, and a stalled disk stopped renewals.
+A reading of the journal, history and manual found it. A result could be `offloaded` 550 ms after its capture, a stalled link process held results back for 3 s, and a stalled disk stopped renewals.
 
 ## Cause
 
-The renewal awaited its optional writes without a timeout. The deadline starts at the tick.
+A frame took its tick's time as its capture time, and only the link process had a timer. Frames and ticks pair in order, so each stall also lengthened the wait of all later frames. A renewal awaited its optional writes without a timeout.
 
 ## Fix
 
-A renewal waits 3 s for a write, and starts no other while one is pending. The rest was not tried.
+- A live frame carries its age since its packet arrived, with any backlog of the decoder. The camera's process gives a local result 135 ms after that, whatever the link does. The frame keeps its tick.
+- The link ends its own wait, and scores the edges, by the planned capture 40 ms before the tick. `remaining_ms` and the retry still count from the tick. The frame's real age would show its decoding time, and a busy edge would refuse a slow board's releases.
+- A frame is skipped once three in a row were ready for the preceding tick. Skips are limited to 1% with a reserve of 10, so a link that keeps stalling gets late results and keeps its counts.
+- The checker counts D2 and the latencies from the capture.
+- A renewal waits 3 s for a write, and starts no other while one is pending.
+
+A recording has no capture time. It counts from the tick, and still waits for a stalled link process.
+
+## Cost
+
+An edge and its network have 80 ms instead of 120 ms, and reported latencies rise by 40 ms or more. With `benchmarks.device_cost --core-fraction 0.2`, one run of 30 s each on a busy host, 434 of 450 frames were offloaded, against 444 of 448 by the former measure.
+
+At 3 to 12 frames/s, a source that drifts from its ticks would stay late for as long as the drift lasts. The ticks now follow it if every frame of 3 s was out of phase. That is one more change of the schedule outside epsilon (bug 315). Steering the phase by noised misses was rejected on paper: a stall gives the same signal.
+
+A first version measured a frame's wait from the tick's request. At 5 frames/s that hid a queued frame, and every result stayed late.
 
 ## Test
 
-`test_stalled_disk_stops_no_renewal`, and the expected failure `test_reply_later_than_the_deadline_after_the_capture_is_not_offloaded`
+`tests/device/test_deadline.py`, the checker's defect "reply 155 ms after the capture", and `test_stalled_disk_stops_no_renewal`

@@ -83,3 +83,13 @@ def test_frames_of_an_earlier_time_run_as_a_recording(monkeypatch, age_s, option
         result = detector.detect_frame(np.zeros((360, 640, 3), np.uint8), timestamp_s=time.time() - age_s)
     assert result.reason not in ("starting", "offloading_stopped")
     assert [call.args[1].is_recording for call in create_device.call_args_list] == expected_values
+
+
+@pytest.mark.parametrize(
+    ("get_time_s", "options", "is_recording"),
+    [(lambda: 0, {}, True), (lambda: 0, {"is_recording": False}, False), (time.monotonic, {}, False)],
+)
+def test_images_on_an_unknown_clock_are_live_only_if_declared(get_time_s, options, is_recording):
+    with Detector(CALIBRATION, **options) as detector:
+        detector.detect_frame(np.zeros((360, 640, 3), np.uint8), timestamp_s=get_time_s())
+        assert detector._device._camera.is_recording == is_recording

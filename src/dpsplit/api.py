@@ -17,6 +17,7 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.pacing import CALL_LEAD_S
 from dpsplit.device.results import Box, FrameResult, ResultFormat
 from dpsplit.launcher.device_runtime import open_device_runtime
 from dpsplit.privacy.profiles import ProfileName
@@ -33,12 +34,17 @@ __all__ = [
     "load_calibration",
 ]
 
-_MIN_UNIX_TIME_S = 10**9  # a smaller `timestamp_s` is on another clock
 _MAX_LIVE_AGE_S = 300
+_MIN_UPTIME_S = 5  # a smaller `timestamp_s` is a position in a recording, also on a machine that has just booted
 
 ResultT = TypeVar("ResultT")
 
 _logger = logging.getLogger(__name__)
+
+
+def _is_present_time(timestamp_s: float) -> bool:
+    is_recent = any(abs(now_s - timestamp_s) < _MAX_LIVE_AGE_S for now_s in (time.time(), time.monotonic()))
+    return is_recent and timestamp_s > _MIN_UPTIME_S
 
 
 class Detector:
@@ -52,7 +58,7 @@ class Detector:
     size, and the first call waits for the device instead of entry.
 
     A deployment stores no counts of a recording. The images are one if `is_recording` is true, or by default if the
-    first `timestamp_s` is a Unix time of more than five minutes ago.
+    first `timestamp_s` is not within five minutes of `time.time()` or `time.monotonic()`.
     """
 
     def __init__(
@@ -128,17 +134,22 @@ class Detector:
             self._wait_for_result(self._started)
             calibration = self._calibrated.result()
             calibration.check_geometry(Letterbox(width, height, calibration.pixel_aspect_ratio))
-            pixels = calibration.letterbox.resize_image(image, INPUT_SCALE)
             self._check_timestamp(timestamp_s)
             self._timestamp_s = timestamp_s
             if self._is_recording is None:
-                self._is_recording = bool(_MIN_UNIX_TIME_S < (timestamp_s or 0) < time.time() - _MAX_LIVE_AGE_S)
+                self._is_recording = timestamp_s is not None and not _is_present_time(timestamp_s)
                 if self._is_recording:  # an edge learns this when a run opens its session
-                    _logger.warning("timestamp_s = %s is in the past, so these images are not counted", timestamp_s)
+                    _logger.warning(
+                        "timestamp_s = %s is not the present time, so these images are a recording and are not "
+                        "counted; pass is_recording=False if they are live",
+                        timestamp_s,
+                    )
                     self._started = concurrent.futures.Future()
                     self._restarted.set_result(None)
                     self._wait_for_result(self._started)
-            return self._wait_for_result(asyncio.run_coroutine_threadsafe(self._detect_frame(pixels), self._loop))
+            called_at_s, pixels = time.monotonic(), calibration.letterbox.resize_image(image, INPUT_SCALE)
+            detection = self._detect_frame(pixels, called_at_s)
+            return self._wait_for_result(asyncio.run_coroutine_threadsafe(detection, self._loop))
 
     def _check_timestamp(self, timestamp_s: float | None) -> None:
         if self._frame_index >= 0 and (timestamp_s is None) != (self._timestamp_s is None):
@@ -179,15 +190,24 @@ class Detector:
             self._format = ResultFormat(runtime.name, view.letterbox, self._min_score)
             for end_futures in ([self._stopped, self._restarted], [self._stopped]):
                 if not self._stopped.done():
-                    camera = Camera(view=view, awaits_results=True, is_recording=bool(self._is_recording))
+                    is_recording = bool(self._is_recording)
+                    lead_s = 0 if is_recording else CALL_LEAD_S
+                    camera = Camera(view=view, awaits_results=True, is_recording=is_recording, capture_lead_s=lead_s)
                     self._device = CameraDevice(runtime, camera, self._edge_name)
                     await self._device.run_with_producer(serve_calls(*end_futures))
 
-    async def _detect_frame(self, pixels: Pixels) -> FrameResult:
+    async def _detect_frame(self, pixels: Pixels, called_at_s: float) -> FrameResult:
         now_s = time.monotonic()
         self._frame_index = max(self._frame_index + 1, math.floor(now_s * self._fps))
         timestamp_s = now_s if self._timestamp_s is None else float(self._timestamp_s)
-        frame = Frame(self._frame_index, timestamp_s, now_s, pixels, has_source_time=self._timestamp_s is not None)
+        frame = Frame(
+            self._frame_index,
+            timestamp_s,
+            now_s,
+            pixels,
+            has_source_time=self._timestamp_s is not None,
+            age_s=now_s - called_at_s,
+        )
         result = await self._device.submit_frame(frame)
         return self._convert_result(await result)
 

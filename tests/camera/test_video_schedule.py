@@ -5,6 +5,9 @@ from hypothesis import strategies as st
 
 from dpsplit.camera.video_schedule import STALL_TIMEOUT_S, WARM_UP_S, LiveSchedule
 from dpsplit.common.errors import UnavailableError
+from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.profiles import get_profile
+from dpsplit.privacy.spending import TokenBucket
 
 START_S = 1000.0
 
@@ -95,3 +98,14 @@ def test_rate_rises_once_with_the_source_up_to_the_maximum():
         rates.add(schedule.fps)
     assert rates == {3, 15} and sum(map(bool, indexes[-25:])) == 15
     assert min(np.diff(list(filter(None, indexes)))) > 0
+
+
+@pytest.mark.parametrize(("source_fps", "expected_fps"), [(15, 15), (20, 10), (25, 12.5), (29.97, 14.985), (30, 15)])
+def test_burst_of_one_cap_pays_for_every_frame_that_passes(source_fps, expected_fps):
+    limits = compute_limits(get_profile("balanced", burst_frame_count=1), fps=15)
+    schedule, bucket, costs = LiveSchedule(15, has_min_interval=True), TokenBucket(limits), []
+    for time_s in np.arange(60 * source_fps) / source_fps:
+        if schedule.admit_frame(time_s, START_S + time_s):
+            costs.append(bucket.add_frame(schedule.source_time_s))
+            bucket.spend_tokens(costs[-1])
+    assert set(costs[1:]) == {limits.cap} and len(costs) == pytest.approx(60 * expected_fps, abs=2)

@@ -73,6 +73,7 @@ def test_correct_history_with_retries_a_kill_and_a_new_version_has_no_violation(
         ("lost result", "D1", "frame 3 has no result"),
         ("double result", "D1", "not one each"),
         ("late reply", "D2", "after 150 ms"),
+        ("reply 155 ms after the capture", "D2", "after 150 ms"),
         ("invented refusal", "D3", "no such refusal"),
         ("invented reply", "D4", "without an edge's reply"),
         ("endless retries", "L4", "more than 3 times"),

@@ -173,6 +173,7 @@ async def test_live_frames_get_local_results_while_the_link_is_stopped(cluster):
         result_count = len(results)
         await wait_until(lambda: len(results) > result_count + 30)
         assert results[-1].reason == Reason.DEVICE_OVERLOADED
+        assert np.median([result.latency_ms for result in results[result_count:]]) < 500  # they do not await the link
         link.send_signal(signal.SIGCONT)
         await wait_until(lambda: results[-1].source == "offloaded")
     assert [result.frame_index for result in results] == list(range(len(results)))

@@ -18,8 +18,8 @@ STEP_COUNT = 8  # per frame
 class TwoEdges:
     """`get_delay_s(session_number, time_s)` is the time until a request's reply arrives, from the request's time."""
 
-    def __init__(self, round_trip_s):
-        self.world, self._replies, self._order = World().go_online(), [], itertools.count()
+    def __init__(self, round_trip_s, **options):
+        self.world, self._replies, self._order = World(**options).go_online(), [], itertools.count()
         self.world.open_session(is_standby=True)
         self._request_count = 0
         self.run_frames(2 * FPS, lambda *_: round_trip_s)

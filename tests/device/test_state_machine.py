@@ -61,8 +61,8 @@ class World:
     Both get the same payloads, since a later cost may depend on an earlier release.
     """
 
-    def __init__(self, *, is_recorded=False):
-        self.now_s, self.is_recorded = 1000.0, is_recorded
+    def __init__(self, *, is_recorded=False, capture_lead_s=0):
+        self.now_s, self.is_recorded, self.capture_lead_s = 1000.0, is_recorded, capture_lead_s
         self.incarnation = self.session_number = self.frame_limit = self.frame_index = 0
         self.granted_totals = collections.Counter()
         self.payloads, self.frame_costs = {}, {}
@@ -70,7 +70,10 @@ class World:
 
     def restart_process(self):
         self.machine, self.twin = (
-            DeviceStateMachine(MODEL, LIMITS, is_recorded=self.is_recorded, now_s=self.now_s) for _ in range(2)
+            DeviceStateMachine(
+                MODEL, LIMITS, is_recorded=self.is_recorded, now_s=self.now_s, capture_lead_s=self.capture_lead_s
+            )
+            for _ in range(2)
         )
         self.ticks, self.orders, self.outcomes, self.requests, self.actions = [], [], [], [], []
         self.releases, self.transmission_counts, self.answers = {}, collections.Counter(), set()

@@ -7,7 +7,6 @@ import time
 import numpy as np
 import pytest
 
-from dpsplit.api import Detector
 from dpsplit.audit.appearances import render_appearance
 from dpsplit.audit.copies import AuditTarget, detect_entries
 from dpsplit.audit.galleries import render_faces
@@ -17,9 +16,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.camera_state import SourceKind
 from dpsplit.device.pacing import Pacing
-from dpsplit.device.transitions import DeliverResult
 from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.evaluation.pipeline import release_observations
 from dpsplit.privacy.profiles import get_profile
@@ -27,7 +24,6 @@ from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
 from tests.audit.test_attacks import attack_candidates
-from tests.device.test_camera_state import Camera
 from tests.device.test_failover import FPS, PRIMARY, TwoEdges, get_throttled_delay_s
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
@@ -90,20 +86,6 @@ def test_operator_cannot_compute_the_secret_of_a_board_from_its_image(deployment
         assert operator_secret != board_secret
 
 
-@pytest.mark.xfail(reason="bug 318: the deadline counts from the tick, and not from the capture", raises=OpenBugError)
-def test_reply_later_than_the_deadline_after_the_capture_is_not_offloaded(monkeypatch):
-    camera = Camera(SourceKind.LIVE)
-    with monkeypatch.context() as patch:
-        patch.setattr(time, "monotonic", lambda: camera.now_s)
-        camera.submit_frame()
-        camera.issue_request()
-        camera.now_s += 0.17
-        camera.machine.handle_message(DeliverResult(1, None, b"", 1, 1, 1))
-    (result,) = camera.results
-    with expect_open_bug():
-        assert result.source == "local"
-
-
 @pytest.mark.xfail(reason="bug 319: a device without hedges stays on a late edge", raises=OpenBugError)
 def test_device_without_hedges_leaves_a_late_edge_within_ten_seconds():
     edges = TwoEdges(0.06)
@@ -127,29 +109,6 @@ def test_edge_does_most_of_the_work_of_a_frame():
     edge_s = time.thread_time() - start_s
     with expect_open_bug():
         assert edge_s > camera_s
-
-
-@pytest.mark.xfail(reason="bug 323: a burst of one cap wastes releases of a faster camera", raises=OpenBugError)
-def test_burst_of_one_cap_pays_for_15_of_a_cameras_25_frames_per_second(monkeypatch):
-    monkeypatch.setattr("tests.device.test_camera_state.PROFILE", get_profile("balanced", burst_frame_count=1))
-    camera = Camera(SourceKind.LIVE)
-    for index in range(60):
-        camera.issue_request(32000)
-        camera.frame_count = index * 25 // 15
-        camera.submit_frame(fps=25)
-    empty_count = sum(answer.clean_cells is None for answer in camera.list_answers()[1:])
-    with expect_open_bug():
-        assert empty_count == 0
-
-
-@pytest.mark.xfail(reason="bug 745: an undeclared recording that starts at time 0 is counted", raises=OpenBugError)
-def test_images_that_pass_faster_than_real_time_run_as_a_recording():
-    with Detector() as detector:
-        for index in range(20):
-            detector.detect_frame(np.zeros((90, 160, 3), np.uint8), timestamp_s=60 * index)
-        is_recording = detector._device._camera.is_recording
-    with expect_open_bug():
-        assert is_recording
 
 
 @pytest.mark.xfail(reason="bug 326: the detector misses many cyclists", raises=OpenBugError)

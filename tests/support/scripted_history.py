@@ -20,6 +20,7 @@ from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.device.events import CostChosen, ModelActivated, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
@@ -193,12 +194,19 @@ class ScriptedDevice(ScriptedProcess):
 
     def capture_frame(self, index):
         self.script.time_s += 1 / FPS
-        frame = Frame(index, index / self.limits.fps, self.script.time_s, get_clip().frames[0], get_clip().labels[0])
+        frame = Frame(
+            index,
+            index / self.limits.fps,
+            self.script.time_s,
+            get_clip().frames[0],
+            get_clip().labels[0],
+            age_s=LIVE_LEAD_S,
+        )
         self.recorder.record_capture(frame)
         return frame
 
     def deliver_result(self, frame, *, reason=None, reply=None):
-        latency_ms = (self.script.time_s - frame.captured_at_s) * 1000
+        latency_ms = (self.script.time_s - frame.deadline_start_s) * 1000
         boxes = np.column_stack([frame.labels[:, 1:], np.ones(len(frame.labels)), frame.labels[:, 0]])
         fields = (self.version.version, self.version.digest, latency_ms, boxes, self.sequence, reply)
         source = "offloaded" if reply else "local"
@@ -233,7 +241,7 @@ class ScriptedDevice(ScriptedProcess):
             self.channel.send_message(
                 REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 2)) + OBSERVATION.candidates[0].tobytes()
             )
-        self.script.time_s += 0.2 if defect == "late reply" else 0.01
+        self.script.time_s += {"late reply": 0.2, "reply 155 ms after the capture": 0.1}.get(defect, 0.01)
         return self._answer_release(frame, defect)
 
     def _answer_release(self, frame, defect):

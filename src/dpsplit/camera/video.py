@@ -79,6 +79,7 @@ class VideoSource:
     history_path: Path | None = None  # stores the `FrameHistory` of an RTSP source across runs
     orientation: int | None = None  # of every frame, so that masks stay on their pixels; by default the first frame's
     max_fps: float = 0  # up to which the rate follows a live source that becomes faster
+    has_min_interval: bool = False  # see `LiveSchedule`
 
     @property
     def is_live(self) -> bool:
@@ -98,6 +99,7 @@ class SourceFrame(NamedTuple):
     letterbox: Letterbox
     is_repeated: bool = False  # an earlier connection or segment has delivered it; this derives from pixels
     fps: float = 0  # the present rate of a live source's schedule
+    arrived_at_s: float = math.inf  # of a live frame, on `time.monotonic`, before its decoding and any backlog
 
 
 class VideoProperties(NamedTuple):
@@ -196,7 +198,7 @@ def read_frames(source: VideoSource, fps: float | None, stop: threading.Event) -
         yield from _read_recorded_frames(source, RecordedSchedule(fps), stop)
         return
     assert fps is not None
-    schedule, last_message = LiveSchedule(fps, source.max_fps), None
+    schedule, last_message = LiveSchedule(fps, source.max_fps, has_min_interval=source.has_min_interval), None
     with contextlib.closing(FrameHistory(source.history_path)) as history:
         while not stop.is_set():
             try:
@@ -274,14 +276,16 @@ def _read_connection(
     """Return if `stop` is set, or at the end of a recording whose duration the server has stated."""
 
     def read_packets() -> Iterator["av.Packet[av.VideoStream]"]:
+        nonlocal read_at_s
         start_s = time.monotonic()
         for packet in _demux_packets(stream):
             if stop.is_set():
                 return
-            schedule.add_idle_time(time.monotonic() - start_s)
+            schedule.add_idle_time((read_at_s := time.monotonic()) - start_s)
             yield packet
             start_s = time.monotonic()
 
+    read_at_s = math.inf
     with _open_stream(source) as stream:
         duration_s, reformatter, time_s, is_repeated = _get_duration_s(stream), VideoReformatter(), None, False
         schedule.start_connection(time.monotonic())
@@ -297,7 +301,14 @@ def _read_connection(
             if (frame_index := schedule.admit_frame(time_s := frame.time, time.monotonic())) is not None:
                 image, letterbox = _convert_frame(stream, frame, reformatter, orientation)
                 yield SourceFrame(
-                    frame_index, time.time(), schedule.source_time_s, image, letterbox, is_repeated, schedule.fps
+                    frame_index,
+                    time.time(),
+                    schedule.source_time_s,
+                    image,
+                    letterbox,
+                    is_repeated,
+                    schedule.fps,
+                    min(read_at_s, schedule.arrived_at_s),
                 )
     if stop.is_set():
         return

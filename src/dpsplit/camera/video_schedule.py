@@ -20,6 +20,7 @@ _RATE_WINDOW_S, _RATE_TOLERANCE = 5.0, 1.1
 _TIMESTAMP_TOLERANCE_S = 0.002  # Matroska rounds timestamps to milliseconds
 # The first frame lies this far inside its frame period, so that rounded timestamps do not cross a period's boundary.
 _PERIOD_PHASE = 0.25
+_ROUNDING_TOLERANCE = 1e-6  # in periods; a token bucket's rate has more slack than this
 
 
 class FramePlan(NamedTuple):
@@ -96,10 +97,11 @@ class LiveSchedule:
 
     Frame indexes count those periods. They start at the monotonic clock's count, and rise across connections.
     `fps` rises up to `max_fps` if the source becomes faster, as that of a camera does at dawn.
+    With `has_min_interval`, a frame also needs a whole period since the previous one that passed.
     """
 
-    def __init__(self, fps: float, max_fps: float = 0) -> None:
-        self.fps, self._max_fps = fps, max_fps
+    def __init__(self, fps: float, max_fps: float = 0, *, has_min_interval: bool = False) -> None:
+        self.fps, self._max_fps, self._has_min_interval = fps, max_fps, has_min_interval
         self._frame_index = -1
         self.source_time_s = 0.0  # of the latest frame that passed
         self.start_connection(0)
@@ -112,6 +114,11 @@ class LiveSchedule:
         self._idle_s = 0.0
         self._window_start_s, self._window_frame_count, self._was_faster = -math.inf, 0, False
         self._index_offset: float | None = None
+
+    @property
+    def arrived_at_s(self) -> float:
+        """The time at which the latest frame would have been decoded without a backlog."""
+        return self._latest_time_s + self._min_delay_s
 
     def add_idle_time(self, duration_s: float) -> None:
         """Count time in which the decoder waited for data.
@@ -142,9 +149,11 @@ class LiveSchedule:
             first_index = max(math.floor(max(now_s, self.source_time_s) * self.fps), self._frame_index + 1)
             self._index_offset = first_index + _PERIOD_PHASE - time_s * self.fps
         frame_index = math.floor(self._index_offset + time_s * self.fps)
-        if frame_index <= self._frame_index:
+        source_time_s = self._index_offset / self.fps + time_s
+        is_early = self._has_min_interval and (source_time_s - self.source_time_s) * self.fps < 1 - _ROUNDING_TOLERANCE
+        if frame_index <= self._frame_index or is_early:
             return None
-        self._frame_index, self.source_time_s = frame_index, self._index_offset / self.fps + time_s
+        self._frame_index, self.source_time_s = frame_index, source_time_s
         return frame_index
 
     def _follow_rate(self, time_s: float) -> None:

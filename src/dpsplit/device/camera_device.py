@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Coroutine
 from typing import Any
@@ -23,8 +24,7 @@ from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.link_process import LinkOptions, run_link
 from dpsplit.device.model_work import ModelWork
 from dpsplit.device.models import load_first_model
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S
-from dpsplit.device.pacing import LIVE_LEAD_S, LIVE_REQUEST_LEAD_S, RECORDED_LEAD_TICK_COUNT, Pacing
+from dpsplit.device.pacing import CALL_LEAD_S, LIVE_LEAD_S, LIVE_REQUEST_LEAD_S, RECORDED_LEAD_TICK_COUNT, Pacing
 from dpsplit.device.ticker import MIN_PERIOD_S
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.protocol.identity import Role
@@ -71,13 +71,16 @@ class CameraDevice:
             send_message=lambda message: self._link.send_message(message),
             on_result=self._set_result,
             get_time_s=time.monotonic,
+            is_recording=camera.is_recording,
         )
         self._model_work = ModelWork(self._machine, graphs, camera)
         self._results: collections.deque[asyncio.Future[DetectionResult]] = collections.deque()
         self._has_no_frames = asyncio.Event()
         self._is_online = asyncio.Event()
         self._refusal: DpsplitError | None = None
-        self._message_at_s = 0.0
+        self._message_at_s = self._submitted_at_s = self._expired_at_s = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_s = math.inf
 
     async def run_with_producer(self, coroutine: Coroutine[Any, Any, object]) -> None:
         """Run the device until `coroutine`, which submits the frames, ends."""
@@ -121,8 +124,24 @@ class CameraDevice:
             self._has_no_frames.clear()
             await self._has_no_frames.wait()
         self._results.append(result := asyncio.get_running_loop().create_future())
+        self._submitted_at_s = time.monotonic()
         self._machine.submit_frame(frame)
+        self._set_timer()
         return result
+
+    def _set_timer(self) -> None:
+        """The deadline is kept in this process, so that it holds while the link process stalls."""
+
+        def expire_frames() -> None:
+            self._expired_at_s, self._timer_s = time.monotonic(), math.inf
+            self._machine.expire_frames(max(timer_s, self._expired_at_s))
+            self._set_timer()
+
+        if (timer_s := self._machine.timer_s) < self._timer_s:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_s = timer_s
+            self._timer = asyncio.get_running_loop().call_later(timer_s - time.monotonic(), expire_frames)
 
     def _build_pacing(self) -> Pacing:
         """Suit the schedule to the board's speed and load, which are measured on a synthetic image."""
@@ -136,7 +155,7 @@ class CameraDevice:
             durations_s.append(time.monotonic() - start_s)
         allowance_s = 2 * float(np.mean(durations_s[2:]))
         if self._camera.plan is None:
-            min_lead_s = LIVE_LEAD_S - RELEASE_OFFSET_S * self._camera.awaits_results
+            min_lead_s = CALL_LEAD_S if self._camera.awaits_results else LIVE_LEAD_S
             lead_s = min(max(min_lead_s, allowance_s), LIVE_REQUEST_LEAD_S / 2)
             request_lead_s = lead_s if self._camera.awaits_results else LIVE_REQUEST_LEAD_S
             return Pacing(period_s=1 / fps, lead_s=lead_s, min_request_lead_s=request_lead_s)
@@ -154,14 +173,15 @@ class CameraDevice:
             return
         # The time of the caller's next frame must not show how long these boxes took.
         asyncio.get_running_loop().call_later(
-            self._message_at_s + self._pacing.lead_s / 3 - time.monotonic(), resolve_future
+            max(self._message_at_s, self._expired_at_s) + self._pacing.lead_s / 3 - time.monotonic(), resolve_future
         )
 
     async def _watch_link(self, reader: asyncio.Task[None]) -> None:
         """Count intervals, not time, so that a pause of both processes is not taken for a hang of the link."""
         silent_interval_count = 0
         while not (await asyncio.wait([reader], timeout=1))[0]:
-            is_silent = (self._results or self._machine.is_link_silent) and time.monotonic() > self._message_at_s + 1
+            is_awaited = self._results or self._machine.is_link_silent or self._submitted_at_s > self._message_at_s
+            is_silent = is_awaited and time.monotonic() > self._message_at_s + 1
             silent_interval_count = silent_interval_count + 1 if is_silent else 0
             if self._camera.plan is None and silent_interval_count > 1 + 2 * self._pacing.period_s:
                 self._machine.handle_silence(has_link_ended=False)
@@ -183,6 +203,7 @@ class CameraDevice:
     def _handle_message(self, message: object) -> None:
         self._message_at_s = time.monotonic()
         self._machine.handle_message(message)
+        self._set_timer()
         self._model_work.handle_message(message)
         if not self._machine.has_queued_frames:
             self._has_no_frames.set()

@@ -18,14 +18,14 @@ from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages
 from dpsplit.device.frames import DetectionResult, Frame, Reason
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S
+from dpsplit.device.offload_queue import NOISE_ALLOWANCE_S, RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.pacing import Pacing
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, encode_objects
-from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.guarantees import FULL_RATE_FPS, compute_limits
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import Profile
 from dpsplit.privacy.release import NO_CELL, CleanCells
@@ -38,6 +38,11 @@ _MIN_OVERLOAD_SHARE = 0.3
 _MIN_STALL_SHARE = 0.6  # a stall of this share of the period lowers it too, which anticipates a CPU quota
 _NETWORK_FRACTION_INCREASE_PER_S = 0.01
 _ALLOWANCE_DECAY_FACTOR = 0.95  # per detection
+# A stall moves all later frames to later ticks. One frame is skipped once this many in a row were ready for the
+# preceding tick, with this margin.
+_MIN_EARLY_FRAME_COUNT, _EARLY_MARGIN_S = 3, 0.01
+# Each frame earns this fraction of a skip. On a link that keeps stalling, frames therefore stay late, and are counted.
+_SKIP_FRACTION, _MAX_SKIP_COUNT = 0.01, 10
 
 _logger = logging.getLogger(__name__)
 
@@ -55,6 +60,7 @@ class _PendingFrame:
     observation: Observation
     tick_number: int
     outcome: DeliverResult | None = None
+    timeout_outcome: DeliverResult | None = None  # applies if the deadline precedes the link's outcome
 
 
 class CameraStateMachine:
@@ -70,7 +76,11 @@ class CameraStateMachine:
         send_message: Callable[[object], None],
         on_result: Callable[[DetectionResult], None],
         get_time_s: Callable[[], float],
+        is_recording: bool = False,
     ) -> None:
+        # A recording's frame has no capture time on this clock, so its deadline counts from its tick.
+        self._has_capture_times = source_kind is not SourceKind.FILE and not is_recording
+        self._early_frame_count, self._skip_credit = 0, float(_MAX_SKIP_COUNT)
         self.detector = detector
         self._bucket = TokenBucket(compute_limits(profile, fps=detector.view.fps))
         self._pacing = pacing
@@ -100,8 +110,30 @@ class CameraStateMachine:
     def has_queued_frames(self) -> bool:
         return bool(self._frames)
 
+    @property
+    def timer_s(self) -> float:
+        """The time of the next `expire_frames`."""
+        if not (self._has_capture_times and (self._pending or self._frames)):
+            return math.inf
+        return (self._pending[0].frame if self._pending else self._frames[0]).deadline_start_s + REPLY_TIMEOUT_S
+
+    def expire_frames(self, until_s: float) -> None:
+        """Give a local result to each frame whose time ends by `until_s`. One that has a tick is still released."""
+        while self.timer_s <= until_s:
+            self._outcome_at_s, pacing = self._get_time_s(), self._pacing
+            if self._pending:
+                self._pending[0].outcome = self._pending[0].timeout_outcome
+                self._deliver_results()
+                continue
+            self._skip_frame(frame := self._frames.popleft())
+            pacing.observe_wait(pacing.request_lead_s)
+            if self._source_kind is SourceKind.LIVE and pacing.period_s > pacing.request_lead_s + _MAX_QUEUE_DELAY_S:
+                self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
+
     def submit_frame(self, frame: Frame) -> None:
         """Queue a frame, whose `captured_at_s` is the present time."""
+        if self._source_kind is SourceKind.CALLS:  # the wait that a low `fps` adds is the caller's own rate limit
+            frame = frame._replace(age_s=frame.age_s - max(0, self._pacing.period_s - 1 / FULL_RATE_FPS))
         self._frames.append(frame)
         self._match_frames()
         pacing, follows_empty_tick, self._has_empty_tick = self._pacing, self._has_empty_tick, False
@@ -180,31 +212,53 @@ class CameraStateMachine:
                 self._has_empty_tick = True
                 self._observe_overload()
                 self._is_ticking &= not self._is_single_tick
-            elif requests and not is_overtaken:
+            elif requests and not is_overtaken and not self._decide_skip(requests[0], frames[0]):
                 self._encode_frame(requests.popleft(), frames.popleft())
-            elif is_overtaken or self.is_link_silent:
-                pending = self._observe_frame(frames.popleft()._replace(captured_at_s=now_s), 0)
-                pending.outcome = DeliverResult(0, self._skip_reason, None, 0, None, None)
-                self._deliver_results()
+            elif requests or is_overtaken or self.is_link_silent:
+                self._skip_frame(frames.popleft())
             else:
                 if not self._is_ticking:
                     self._send_schedule(self._pacing.restart_ticks(now_s))
                 return
 
+    def _decide_skip(self, request: EncodeFrame, frame: Frame) -> bool:
+        """Return whether `frame` leaves the request's tick to the next frame."""
+        wait_s = request.captured_at_s - frame.captured_at_s
+        is_early = wait_s > self._pacing.period_s + self._allowance_s + _EARLY_MARGIN_S
+        self._early_frame_count = self._early_frame_count + 1 if is_early else 0
+        self._skip_credit = min(self._skip_credit + _SKIP_FRACTION, _MAX_SKIP_COUNT)
+        is_due = self._source_kind is SourceKind.LIVE and self._early_frame_count >= _MIN_EARLY_FRAME_COUNT
+        if is_skipped := is_due and self._skip_credit >= 1:
+            self._skip_credit -= 1
+        return is_skipped
+
+    def _skip_frame(self, frame: Frame) -> None:
+        if not self._has_capture_times:
+            frame = frame._replace(captured_at_s=self._get_time_s(), age_s=0)
+        self._observe_frame(frame, 0).outcome = DeliverResult(0, self._skip_reason, None, 0, None, None)
+        self._deliver_results()
+
     def _encode_frame(self, request: EncodeFrame, frame: Frame) -> None:
-        self._captured_at_s, tick_frame = request.captured_at_s, frame
-        if frame.captured_at_s != request.captured_at_s:
-            timestamp_s = frame.timestamp_s if frame.has_source_time else request.captured_at_s
-            tick_frame = frame._replace(timestamp_s=timestamp_s, captured_at_s=request.captured_at_s)
-        self.send_message(FrameEncoded(request.tick_number, self._compute_cells(request, tick_frame)))
+        self._captured_at_s = start_s = tick_s = request.captured_at_s
+        if self._has_capture_times:
+            start_s = min(frame.deadline_start_s, max(frame.captured_at_s, tick_s - self._pacing.lead_s))
+        self._pacing.observe_wait(tick_s - frame.captured_at_s)
+        timestamp_s = frame.timestamp_s if frame.has_source_time else tick_s
+        frame = frame._replace(timestamp_s=timestamp_s, captured_at_s=tick_s, age_s=tick_s - start_s)
+        clean_cells = self._compute_cells(request, frame)
+        is_missed = clean_cells is None or self._get_time_s() > tick_s + RELEASE_OFFSET_S - NOISE_ALLOWANCE_S
+        self._pending[-1].timeout_outcome = DeliverResult(
+            request.tick_number,
+            request.reason or (Reason.DEVICE_OVERLOADED if is_missed else Reason.TIMEOUT),
+            None,
+            request.incarnation,
+            request.sequence if request.release_cost else None,
+            request.model_version,
+            request.release_cost,
+        )
+        self.send_message(FrameEncoded(request.tick_number, clean_cells))
         if outcome := self._early_outcomes.pop(request.tick_number, None):
             self._accept_outcome(outcome)
-        pacing, now_s = self._pacing, self._get_time_s()
-        # At a shorter period, a drift ends when a frame is overtaken.
-        is_slow_source = pacing.period_s > pacing.request_lead_s + _MAX_QUEUE_DELAY_S
-        has_drifted = now_s > frame.captured_at_s + _MAX_QUEUE_DELAY_S and not self._frames
-        if self._source_kind is SourceKind.LIVE and is_slow_source and has_drifted:
-            self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
 
     def _compute_cells(self, request: EncodeFrame, frame: Frame) -> CleanCells | None:
         """Use `frame` for the request's tick.
@@ -259,7 +313,7 @@ class CameraStateMachine:
             if pending.tick_number:
                 self._model_version = outcome.model_version
             boxes = self.detector.decode_result(pending.observation, reply)
-            latency_ms = (time.monotonic() - frame.captured_at_s) * 1000
+            latency_ms = (time.monotonic() - frame.deadline_start_s) * 1000
             if latency_ms > DEADLINE_MS or (pending.tick_number and reason is Reason.DEVICE_OVERLOADED):
                 self._observe_overload()
             if reply is not None and latency_ms > DEADLINE_MS:

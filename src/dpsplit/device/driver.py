@@ -91,6 +91,7 @@ class Driver:
             compute_limits(runtime.configuration.privacy.build_profile(), fps=camera.view.fps),
             is_recorded=camera.source_digest is not None,
             now_s=time.monotonic(),
+            capture_lead_s=camera.capture_lead_s,
         )
         self._link: EdgeLink = EdgeLink(
             runtime,

@@ -36,6 +36,7 @@ class Camera:
     plan: FramePlan | None = None  # None for a live source
     awaits_results: bool = False  # the source gives a frame only after the previous frame's result
     label_directory: Path | None = None
+    capture_lead_s: float = 0  # by which a live frame's capture is planned to precede its tick
 
     def extend_frame_limit(self, frame_limit: int) -> int:
         """Return a limit that covers the same frames in a copy that also has the hidden and the absent frames."""
@@ -65,11 +66,16 @@ class Camera:
 class Frame(NamedTuple):
     index: int  # type: ignore[assignment]
     timestamp_s: float  # on the source's own time axis
-    captured_at_s: float  # on `time.monotonic`; the deadline counts from here
+    captured_at_s: float  # on `time.monotonic`, when the device gets the frame
     pixels: NDArray[np.uint8]
     labels: NDArray[np.float32] | None = None
     has_source_time: bool = True  # if False, the time of the frame's tick replaces `timestamp_s`
     is_repeated: bool = False  # the source has delivered it before, so its release holds none of its cells
+    age_s: float = 0  # at `captured_at_s`, such as the time of its decoding
+
+    @property
+    def deadline_start_s(self) -> float:
+        return self.captured_at_s - self.age_s
 
 
 class Reason(enum.StrEnum):

@@ -24,7 +24,7 @@ from dpsplit.device.driver import Driver
 from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.jitter_selector import JitterSelector
 from dpsplit.device.models import HeldModel
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S
+from dpsplit.device.offload_queue import NOISE_ALLOWANCE_S, RELEASE_OFFSET_S
 from dpsplit.device.ticker import Ticker
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.release import create_release
@@ -32,8 +32,6 @@ from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 0.02
-# Noise is drawn this long before the release leaves, so that its time does not show whether the frame had cells.
-_NOISE_ALLOWANCE_S = 0.003
 # For this long before a release, the parent gets no message: the pixel work that it starts could delay the release.
 _QUIET_INTERVAL_S = 0.008
 # Orders a timer after the driver's timer for the same time.
@@ -168,7 +166,7 @@ class _LinkProcess:
         self._writer.send_message(message)
         if isinstance(message, transitions.EncodeFrame) and message.release_cost:
             self._answers[message.tick_number] = transitions.FrameEncoded(message.tick_number, None)
-            due_at_s = message.captured_at_s + RELEASE_OFFSET_S - _NOISE_ALLOWANCE_S
+            due_at_s = message.captured_at_s + RELEASE_OFFSET_S - NOISE_ALLOWANCE_S
             self._due_answers.append((due_at_s, message.tick_number))
             self._loop.call_at(due_at_s, self._collect_answers, due_at_s)
             self._writer.pause_before_release(message.captured_at_s + RELEASE_OFFSET_S)

@@ -12,9 +12,12 @@ from dpsplit.device.transitions import Action, DeliverResult, FrameEncoded, Mode
 from dpsplit.privacy.release import CleanCells, Release, create_release
 from dpsplit.protocol.datagrams import DEADLINE_MS, ReplyHeader, RequestHeader, Status
 
-# A release leaves this long after capture, whether or not the frame has been encoded.
+# A release leaves this long after its tick, whether or not the frame has been encoded.
 RELEASE_OFFSET_S = 0.015
-# The wait for a reply ends this long after capture, which leaves time to decode the local result.
+# Noise is drawn this long before the release leaves, so that its time does not show whether the frame had cells.
+NOISE_ALLOWANCE_S = 0.003
+# The wait for a reply ends this long after capture, which leaves time to decode the local result. An edge has
+# this long after the tick, so that a release whose reply would be late still enters the feed.
 REPLY_TIMEOUT_S = DEADLINE_MS / 1000 - 0.015
 _REFUSAL_REASONS = {status.value: Reason[f"REFUSED_{status.name}"] for status in Status if status is not Status.OK}
 
@@ -34,12 +37,14 @@ class Tick(Struct, eq=False):
     reply: bytes | None = None
     timer_s: float = math.inf  # infinite once the tick has its outcome
     is_sent: bool = False
+    is_retry_planned: bool = False
 
 
 class OffloadQueue:
     """Gives exactly one outcome for each tick added, in order, by its own timer if no reply arrives."""
 
-    def __init__(self, sessions: SessionPair, actions: list[Action]) -> None:
+    def __init__(self, sessions: SessionPair, actions: list[Action], capture_lead_s: float) -> None:
+        self._capture_lead_s = capture_lead_s
         self._sessions = sessions
         self._actions = actions
         self.ticks: collections.deque[Tick] = collections.deque()
@@ -65,18 +70,21 @@ class OffloadQueue:
             if tick.timer_s > now_s:
                 continue
             assert tick.header is not None
-            tick.timer_s = timeout_at_s = tick.captured_at_s + REPLY_TIMEOUT_S
+            timeout_at_s = tick.captured_at_s + REPLY_TIMEOUT_S
+            tick.timer_s = timeout_at_s - self._capture_lead_s
             if not tick.is_sent:
                 tick.is_sent, release = True, tick.release or self._create_release(tick, None)
                 self._sessions.send_release(tick.header, release, timeout_at_s, now_s)
                 retry_at_s = now_s + self._sessions.retry_timeout_s
                 if retry_at_s + self._sessions.round_trip_s < timeout_at_s:
-                    tick.timer_s = retry_at_s
-            elif now_s >= timeout_at_s:
+                    tick.timer_s, tick.is_retry_planned = min(retry_at_s, tick.timer_s), True
+                continue
+            if tick.is_retry_planned and now_s < timeout_at_s:
+                tick.is_retry_planned = False
+                self._sessions.retry_release(tick.header.sequence, now_s)
+            if now_s >= tick.timer_s:
                 tick.reason = Reason.TIMEOUT if self._sessions.primary else Reason.EDGE_UNREACHABLE
                 tick.timer_s = math.inf
-            else:
-                self._sessions.retry_release(tick.header.sequence, now_s)
         self._deliver_outcomes()
 
     def receive_reply(self, header: ReplyHeader, body: bytes, now_s: float) -> None:
@@ -87,7 +95,7 @@ class OffloadQueue:
             return
         if header.status != Status.OK:
             tick.reason = _REFUSAL_REASONS.get(header.status, Reason.REFUSED_MALFORMED)
-        elif now_s > tick.captured_at_s + DEADLINE_MS / 1000:
+        elif now_s > tick.captured_at_s - self._capture_lead_s + DEADLINE_MS / 1000:
             tick.reason = Reason.TIMEOUT
         else:
             tick.reply = body

@@ -12,7 +12,8 @@ from dpsplit.device.link_messages import StartTicks
 
 # A live frame precedes its tick by this much, which hides the time of its transfer, decoding and encoding.
 LIVE_LEAD_S = 0.04
-# Its request precedes the tick by this much, so that a slow board can encode a frame for a later tick.
+CALL_LEAD_S = 0.025  # of an image from the Python interface, which needs no transfer or decoding
+# A live frame's request precedes the tick by this much, so that a slow board can encode a frame for a later tick.
 LIVE_REQUEST_LEAD_S = 0.2
 # A recording is encoded this many ticks ahead.
 RECORDED_LEAD_TICK_COUNT = 12
@@ -23,6 +24,8 @@ _RATE_TOLERANCE = 1.05
 # A slow clock lengthens the period in steps of this factor, so that the period shows no single frame's arrival time.
 _CLOCK_FACTOR_STEP = 1.02
 _RATE_RETRY_INTERVAL_S = 600.0
+# Up to this period, a frame can meet its deadline at any phase of the ticks, so they keep their phase.
+_MAX_FIXED_PHASE_PERIOD_S = 1 / 12
 
 
 class Pacing:
@@ -32,7 +35,7 @@ class Pacing:
         self.request_lead_s = max(lead_s, min_request_lead_s)
         self._source_times_s: list[float] = []
         self._gap_count = 0
-        self._window_start_s = 0.0
+        self._window_start_s, self._min_wait_s = 0.0, math.inf
         self._clock_ratios = collections.deque([1.0], maxlen=2)  # of the latest windows; a stall affects only one
         self._late_call_times_s: collections.deque[float] = collections.deque(maxlen=_MIN_GAP_COUNT)
         self._follows_calls_until_s: float | None = None
@@ -40,11 +43,15 @@ class Pacing:
     def restart_ticks(self, ready_at_s: float) -> StartTicks:
         """Return the schedule whose first tick suits a frame that is available at `ready_at_s`."""
         first_capture_s = math.ceil(ready_at_s / _PHASE_STEP_S) * _PHASE_STEP_S + self.lead_s
-        self._source_times_s, self._gap_count = [], 0
+        self._source_times_s, self._gap_count, self._min_wait_s = [], 0, math.inf
         return StartTicks(first_capture_s, self.period_s, self.request_lead_s)
 
+    def observe_wait(self, wait_s: float) -> None:
+        """Take the time from a live frame's arrival to its tick."""
+        self._min_wait_s = min(self._min_wait_s, wait_s)
+
     def observe_live_frame(self, source_time_s: float, now_s: float, *, follows_empty_tick: bool) -> StartTicks | None:
-        """Return a new schedule if the source's rate has changed, as that of a camera does at night."""
+        """Return a new schedule if the source's rate has changed, or if a slow source has drifted from the ticks."""
         times_s = self._source_times_s
         if not times_s:
             self._window_start_s = now_s
@@ -56,11 +63,15 @@ class Pacing:
         self._clock_ratios.append((now_s - self._window_start_s) / (source_time_s - times_s[0]))
         period_s = max(statistics.fmean(intervals_s[1:-1]), self._min_period_s) * self._compute_clock_factor()
         is_slower = self._gap_count >= _MIN_GAP_COUNT and period_s > self.period_s * _RATE_TOLERANCE
+        has_drifted = 2 * _PHASE_STEP_S < self._min_wait_s - self.lead_s < self.period_s
         self._source_times_s, self._gap_count, self._window_start_s = [source_time_s], 0, now_s
-        if not is_slower and period_s * _RATE_TOLERANCE > self.period_s:
+        self._min_wait_s = math.inf
+        if is_slower or period_s * _RATE_TOLERANCE <= self.period_s:
+            self.period_s = period_s
+        elif not (has_drifted and self.period_s > _MAX_FIXED_PHASE_PERIOD_S):
             return None
-        self.period_s = period_s
-        return self.restart_ticks(now_s + period_s)
+        # The link has already requested the ticks of the next `request_lead_s`.
+        return self.restart_ticks(now_s + max(1, math.ceil(self.request_lead_s / self.period_s)) * self.period_s)
 
     def _compute_clock_factor(self) -> float:
         """Return the real seconds per second of a source whose clock is slow, rounded down, and otherwise 1."""

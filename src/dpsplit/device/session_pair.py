@@ -54,7 +54,8 @@ class _SentRelease(Struct):
 
 
 class SessionPair:
-    def __init__(self, budget: Budget, actions: list[Action]) -> None:
+    def __init__(self, budget: Budget, actions: list[Action], capture_lead_s: float) -> None:
+        self._capture_lead_s = capture_lead_s
         self._budget = budget
         self._actions = actions
         self.primary: EdgeSession | None = None
@@ -166,7 +167,7 @@ class SessionPair:
             if session.number == number:
                 if session is primary is sent.sessions[0] and sent.sessions.count(session) == 1:
                     self._record_response_time(now_s - sent.sent_at_s, header)
-                sent.is_on_time.setdefault(session, is_served and now_s <= sent.timeout_at_s)
+                sent.is_on_time.setdefault(session, is_served and now_s <= sent.timeout_at_s - self._capture_lead_s)
         return is_served or sent.is_on_time.keys() >= set(sent.sessions)
 
     def _prepare_departure(self, primary: EdgeSession, now_s: float) -> None:

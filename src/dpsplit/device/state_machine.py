@@ -40,12 +40,18 @@ class DeviceStateMachine:
     """After each input, the driver performs the actions in order, and gives `TimerExpired` at `timer_s`."""
 
     def __init__(
-        self, model: transitions.ModelLoaded, limits: SpendingLimits, *, is_recorded: bool, now_s: float
+        self,
+        model: transitions.ModelLoaded,
+        limits: SpendingLimits,
+        *,
+        is_recorded: bool,
+        now_s: float,
+        capture_lead_s: float = 0,
     ) -> None:
         self._actions: list[transitions.Action] = []
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
-        self._sessions = SessionPair(self.budget, self._actions)
-        self._queue = OffloadQueue(self._sessions, self._actions)
+        self._sessions = SessionPair(self.budget, self._actions, capture_lead_s)
+        self._queue = OffloadQueue(self._sessions, self._actions, capture_lead_s)
         self.budget.get_unsent_cost = self._queue.compute_unsent_cost
         self._bucket = TokenBucket(limits)
         self._controller = NoiseController(limits)
@@ -184,7 +190,15 @@ class DeviceStateMachine:
             del self.training_times_s[0]
         self._actions.append(
             transitions.EncodeFrame(
-                tick.number, frame.captured_at_s, cost, self._sequence, is_training_frame, budget.reserved_indexes
+                tick.number,
+                frame.captured_at_s,
+                cost,
+                self._sequence,
+                is_training_frame,
+                budget.reserved_indexes,
+                reason,
+                budget.incarnation,
+                self._model.version,
             )
         )
         self._queue.add_tick(tick)

@@ -23,7 +23,7 @@ Action: TypeAlias = Command | Event
 
 
 class FrameDue(Input, frozen=True):
-    """One tick of the source's schedule. It may precede `captured_at_s`, from which the deadline counts."""
+    """One tick of the source's schedule. It may precede `captured_at_s`, which is the tick's time."""
 
     frame_index: int
     timestamp_s: float
@@ -95,6 +95,10 @@ class EncodeFrame(Command, frozen=True):
     sequence: int
     is_training_frame: bool
     reserved_indexes: range | None  # the frames of a recorded source that this run alone may use
+    # A result needs these if the frame's deadline precedes the tick's outcome.
+    reason: Reason | None = None
+    incarnation: int = 0
+    model_version: int | None = None
 
 
 class DeliverResult(Command, frozen=True):

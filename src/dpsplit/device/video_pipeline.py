@@ -22,6 +22,7 @@ from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_files import FeedLines, LineFile
 from dpsplit.device.results import ResultFormat
@@ -126,6 +127,8 @@ class VideoPipeline:
             history_path=history_path,
             orientation=job.properties.orientation,
             max_fps=max_fps,
+            # A token bucket of one cap cannot pay for a frame that follows its predecessor within a period.
+            has_min_interval=runtime.configuration.privacy.build_profile().burst_frame_count <= 1,
         )
         job = dataclasses.replace(job, source=source)
         self._camera = camera = Camera(
@@ -138,6 +141,7 @@ class VideoPipeline:
             is_recording=not (source.is_live or job.is_service),
             plan=job.plan,
             label_directory=job.label_directory,
+            capture_lead_s=LIVE_LEAD_S * source.is_live,
         )
         self._runtime = runtime
         self._job = job
@@ -210,9 +214,16 @@ class VideoPipeline:
                     writes.popleft().result()
                 while len(writes) >= _MAX_OUTPUT_BACKLOG and not job.source.is_live:
                     await asyncio.shield(asyncio.wrap_future(writes.popleft()))
+                now_s = time.monotonic()
+                age_s = max(0, now_s - frame.arrived_at_s)
                 last_result = await self._device.submit_frame(
                     Frame(
-                        frame.frame_index, frame.source_time_s, time.monotonic(), pixels, is_repeated=frame.is_repeated
+                        frame.frame_index,
+                        frame.source_time_s,
+                        now_s,
+                        pixels,
+                        is_repeated=frame.is_repeated,
+                        age_s=age_s,
                     )
                 )
                 last_result.add_done_callback(functools.partial(self._queue_result, frame))

@@ -88,7 +88,7 @@ class PrecomputedDevice(Device):
             super()._send_to_camera(message)
 
     def _deliver_result(self, outcome: DeliverResult, frame: Frame, model: Model) -> None:
-        reason, reply, latency_ms = outcome.reason, outcome.reply, (time.monotonic() - frame.captured_at_s) * 1000
+        reason, reply, latency_ms = outcome.reason, outcome.reply, (time.monotonic() - frame.deadline_start_s) * 1000
         if reply is not None and latency_ms > DEADLINE_MS:
             reason, reply = Reason.TIMEOUT, None
         self._on_result(

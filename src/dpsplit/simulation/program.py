@@ -23,6 +23,7 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
@@ -194,7 +195,10 @@ class SimulationProgram:
         )
         device = create_device(
             runtime,
-            camera=Camera(view=CameraView(fps=fps, warp_secret=derive_warp_secret(runtime.credentials.key_path))),
+            camera=Camera(
+                view=CameraView(fps=fps, warp_secret=derive_warp_secret(runtime.credentials.key_path)),
+                capture_lead_s=LIVE_LEAD_S,
+            ),
             on_result=record_result,
             home_edge=self._configuration.edges[plan.district].name,
             graphs=self._graphs,

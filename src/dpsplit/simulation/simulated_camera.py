@@ -45,7 +45,7 @@ class LoadShedder:
     """
 
     def __init__(self, table: FaultTable, host_frame_rate: float, network: NetworkSettings) -> None:
-        slack_s = REPLY_TIMEOUT_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
+        slack_s = REPLY_TIMEOUT_S - LIVE_LEAD_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
         self.slack_s = max(slack_s, _MIN_SLACK_S)
         self._table = table
         self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
@@ -70,7 +70,7 @@ class LoadShedder:
 
 @dataclass(frozen=True)
 class SimulatedCamera:
-    """Frame n has its tick at `phase_s + n / fps`. The scene advances in real time, whatever `fps` is.
+    """Frame n has its tick at `phase_s + n / fps`, `LIVE_LEAD_S` after its capture. The scene advances in real time.
 
     A frame is submitted when the `Ticker` requests it. It is recorded as skipped if the ticker or the shedder omits it.
     """
@@ -137,7 +137,14 @@ class SimulatedCamera:
     def _submit_frame(self, index: int, start_monotonic_s: float) -> None:
         timestamp_s = self.phase_s + index / self.fps
         clip, position = self.scene.clip, self.scene.locate_frame(get_scene_index(timestamp_s))
-        frame = Frame(index, timestamp_s, start_monotonic_s + timestamp_s, clip.frames[position], clip.labels[position])
+        frame = Frame(
+            index,
+            timestamp_s,
+            start_monotonic_s + timestamp_s,
+            clip.frames[position],
+            clip.labels[position],
+            age_s=LIVE_LEAD_S,
+        )
         self.recorder.record_capture(frame, clip.ignore_regions[position])
         start_cpu_time_s = time.thread_time()
         self.submit_frame(frame)

@@ -8,6 +8,7 @@ import numpy as np
 
 from dpsplit.device.events import ModelActivated
 from dpsplit.device.frames import Reason
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.protocol.budget_messages import RESERVE_BUDGET
 from dpsplit.protocol.datagrams import DEADLINE_MS, ENVELOPE_STRUCT, REPLY_STRUCT, REQUEST_STRUCT, TAG_BYTES
 from dpsplit.simulation.checker.device_history import (
@@ -74,7 +75,7 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
     results = join_records(run.results, "frame_index", captures["frame_index"])
     times_s = captures["value"] - run_record.start_monotonic_s
     has_result, is_offloaded = results["kind"] > 0, results["status"] == 1
-    latencies_ms = (results["time_s"] - captures["value"]) * 1000
+    latencies_ms = (results["time_s"] - captures["value"] + LIVE_LEAD_S) * 1000
     pauses = [fault for fault in history.own_faults if fault.action in STOPPING_ACTIONS]
     is_timed = has_result & ~history.is_during(captures["value"], pauses, margin_s=_PAUSE_MARGIN_S)
     is_eligible = ~run.has_reason(results, *INELIGIBLE_REASONS)

@@ -3,6 +3,7 @@
 import numpy as np
 
 from dpsplit.device.frames import Reason
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.protocol.datagrams import DEADLINE_MS, Kind, Status
 from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
@@ -55,7 +56,8 @@ def _check_labels(run: ProcessRun) -> None:
     replies = join_records(accepted, "body_digest", offloaded["body_digest"] ^ releases["sequence"])
     has_reply = (releases["kind"] > 0) & (replies["kind"] > 0) & (replies["time_s"] <= offloaded["time_s"])
     run.check_items("D4", indexes, has_reply, "frame {} is offloaded without an edge's reply to its release")
-    reply_latencies_ms = (replies["time_s"] - join_records(run.captures, "frame_index", indexes)["value"]) * 1000
+    tick_times_s = join_records(run.captures, "frame_index", indexes)["value"]
+    reply_latencies_ms = (replies["time_s"] - tick_times_s + LIVE_LEAD_S) * 1000
     is_on_time = np.maximum(reply_latencies_ms, offloaded["value"]) <= DEADLINE_MS
     run.check_items("D2", indexes, is_on_time, f"frame {{}} is delivered as offloaded after {DEADLINE_MS} ms")
 

@@ -1,0 +1,133 @@
+"""A live frame's 150 ms count from its capture. The clock is a mock."""
+
+import time
+
+import numpy as np
+import pytest
+
+from dpsplit.camera.video_schedule import LiveSchedule
+from dpsplit.device.camera_state import SourceKind
+from dpsplit.device.frames import Frame, Reason
+from dpsplit.device.link_messages import StartTicks
+from dpsplit.device.offload_queue import RELEASE_OFFSET_S
+from dpsplit.device.pacing import LIVE_LEAD_S
+from dpsplit.device.ticker import Ticker
+from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
+from dpsplit.protocol.datagrams import Kind
+from tests.device.test_camera_state import LIMITS, Camera
+from tests.device.test_failover import FPS, PRIMARY, TwoEdges
+from tests.device.test_state_machine import World
+
+PIXELS = np.zeros((192, 256, 3), np.uint8)
+
+
+@pytest.fixture
+def camera(monkeypatch):
+    camera = Camera(SourceKind.LIVE)
+    monkeypatch.setattr(time, "monotonic", lambda: camera.now_s)
+    return camera
+
+
+def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03):
+    """Run the camera against the shipped ticker and an edge that answers every release, in steps of 2 ms."""
+    ticker, machine, start_s = Ticker(None, wall_offset_s=0), camera.machine, camera.now_s
+    machine._pacing.period_s = machine._pacing._min_period_s = 1 / fps
+    outcomes, message_count = [], 0
+    for elapsed_s in np.arange(0, arrivals_s[-1] + 0.5, 0.002):
+        camera.now_s = now_s = start_s + elapsed_s
+        while camera.frame_count < len(arrivals_s) and arrivals_s[camera.frame_count] <= elapsed_s:
+            camera.submit_frame(fps)
+        for message in camera.messages[message_count:]:
+            ticker.start_ticks(message) if isinstance(message, StartTicks) else ticker.record_encoded_frame(now_s)
+        message_count = len(camera.messages)
+        if ticker.request_at_s <= now_s and (tick := ticker.take_tick(now_s)):
+            number = tick.frame_index + 1
+            machine.handle_message(EncodeFrame(number, tick.captured_at_s, LIMITS.levels[0], number, False, None))
+            reply_at_s = tick.captured_at_s + RELEASE_OFFSET_S + response_time_s
+            outcomes.append((reply_at_s, DeliverResult(number, None, b"", 1, number, 1)))
+        if outcomes and outcomes[0][0] <= now_s:
+            machine.handle_message(outcomes.pop(0)[1])
+        machine.expire_frames(now_s)
+    assert [result.frame_index for result in camera.results] == list(range(len(arrivals_s)))
+    assert max(result.latency_ms for result in camera.results) <= 150
+    return np.array([result.source == "offloaded" for result in camera.results])
+
+
+def test_reply_later_than_the_deadline_after_the_capture_is_not_offloaded(camera):
+    camera.submit_frame()
+    camera.issue_request()
+    camera.now_s += 0.17
+    camera.machine.handle_message(DeliverResult(1, None, b"", 1, 1, 1))
+    (result,) = camera.results
+    assert result.source == "local"
+
+
+def test_slow_board_gives_a_local_result_in_time_and_still_releases_the_frame(camera):
+    camera.machine.handle_message(EncodeFrame(1, camera.now_s + 0.1, 8000, 7, False, None, None, 3, 1))
+    camera.machine.submit_frame(Frame(0, 0, camera.now_s, PIXELS, age_s=0.06))
+    camera.now_s = camera.machine.timer_s
+    camera.machine.expire_frames(camera.now_s)
+    camera.machine.handle_message(DeliverResult(1, None, b"", 3, 7, 1))
+    (result,), (answer,) = camera.results, camera.list_answers()
+    assert (result.reason, result.latency_ms) == (Reason.TIMEOUT, pytest.approx(135))
+    assert (result.incarnation, result.sequence, result.cost, result.model_version) == (3, 7, 8000, 1)
+    assert answer.clean_cells is not None
+
+
+@pytest.mark.parametrize("source_kind", [SourceKind.LIVE, SourceKind.CALLS])
+@pytest.mark.parametrize("has_request", [False, True])
+def test_stalled_link_delays_no_result(source_kind, has_request):
+    camera = Camera(source_kind)
+    if has_request:
+        camera.issue_request()
+    camera.submit_frame()
+    camera.machine.expire_frames(camera.now_s + 0.13)
+    assert not camera.results
+    camera.machine.expire_frames(camera.now_s + 0.14)
+    assert [result.source for result in camera.results] == ["local"]
+
+
+@pytest.mark.parametrize("fps", [1, 3, 5, 10, 15])
+@pytest.mark.parametrize("first_delay_s", [0, 0.03, 0.06, 0.09, 0.12, 0.2])
+def test_source_meets_the_deadline_at_any_phase_of_its_first_frame(camera, fps, first_delay_s):
+    arrivals_s = np.maximum(np.arange(25 * fps) / fps, first_delay_s)
+    assert run_source(camera, arrivals_s, fps=fps)[18 * fps :].all()
+
+
+def test_frames_meet_the_deadline_again_after_a_stall_and_the_ticks_do_not_move(camera):
+    arrivals_s = np.arange(150) / 15
+    arrivals_s[30:34] = arrivals_s[33]
+    assert run_source(camera, arrivals_s)[40:].all()
+    assert sum(isinstance(message, StartTicks) for message in camera.messages) == 1
+
+
+def test_frames_of_a_link_that_keeps_stalling_are_released_although_they_are_late(camera):
+    arrivals_s = np.arange(900).reshape(-1, 15) / 15
+    arrivals_s[:, 10:14] = arrivals_s[:, 13:14]
+    run_source(camera, arrivals_s.ravel())
+    assert sum(isinstance(message, FrameEncoded) for message in camera.messages) > 0.97 * 900
+
+
+def test_backlog_of_the_decoder_counts_as_the_age_of_a_frame():
+    schedule = LiveSchedule(15)
+    for index in range(30):
+        schedule.admit_frame(index / 15, 100 + index * 0.08)
+    assert schedule.arrived_at_s == pytest.approx(100 + 29 / 15)
+
+
+def test_link_ends_the_wait_after_the_capture_and_leaves_the_edge_its_time():
+    worlds = [World(capture_lead_s=lead_s).go_online() for lead_s in (0, LIVE_LEAD_S)]
+    for world in worlds:
+        world.capture_frame()
+        world.advance_clock(0.1)
+    assert [[outcome.reason for outcome in world.outcomes] for world in worlds] == [[], [Reason.TIMEOUT]]
+    for world in worlds:
+        world.advance_clock(0.1)
+    headers = [[header for _, header, _ in world.requests if header.kind == Kind.RELEASE] for world in worlds]
+    assert headers[1][0].remaining_ms == headers[0][0].remaining_ms and len(headers[0]) == len(headers[1]) == 2
+
+
+def test_standby_takes_over_from_an_edge_that_is_late_only_after_the_capture():
+    edges = TwoEdges(0.03, capture_lead_s=LIVE_LEAD_S)
+    edges.run_frames(5 * FPS, lambda number, _: 0.1 if number == PRIMARY else 0.03)
+    assert len(edges.takeover_times_s) == 1
