@@ -10,7 +10,9 @@ One of the round's opening testers found it. A camera that stamps 25 frames/s an
 
 ## Fix
 
-The reference delay may rise by the time in which the decoder waited for data. A slow decoder never waits, so its backlog still ends the connection, and so does a jump of 2 s. A link that is steadily too slow cannot be told from a slow clock, and is no longer reconnected.
+The delay may grow at the rate of the camera's clock. The first fix allowed all the time in which the decoder waited for data, and so hid a slow link ([bug 753](bug-753-slow-link-backlog.md)).
+
+The script then counted 641 crossings against 669 of the exact camera, and in another run 670 against 653. The difference is the noise between two cameras.
 
 If two successive windows of 3 s show a slow clock, the period grows by that ratio, rounded down to a power of 1.02 so that it shows no single arrival time. Rescaling the timestamps was rejected: whoever delays the link could then obtain more releases per second of video.
 

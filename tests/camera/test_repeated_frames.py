@@ -8,7 +8,8 @@ import threading
 import pytest
 
 from dpsplit.camera.frame_history import FrameHistory
-from dpsplit.camera.video import FileReplacedError, identify_recording, parse_source, read_frames
+from dpsplit.camera.video import FileReplacedError, identify_recording, parse_source, probe_source, read_frames
+from dpsplit.camera.video_schedule import plan_frames
 from dpsplit.device.video_pipeline import open_source
 from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
 
@@ -105,3 +106,43 @@ def test_file_is_read_beyond_a_long_run_of_zeros(tmp_path):
     path.write_bytes(content[: len(content) // 2] + bytes(2**22) + content[len(content) // 2 :])
     *_, last_frame = read_frames(parse_source(str(path)), None, threading.Event())
     assert last_frame.timestamp_s > 19
+
+
+def test_constant_picture_of_an_earlier_connection_is_repeated_for_one_keyframe_interval():
+    def get_picture(number):
+        return b"black" if 20 <= number < 60 or number >= 200 else b"%d" % number
+
+    history = FrameHistory(None)
+    assert list_repeated_numbers(history, range(95), get_picture=get_picture) == []
+    assert list_repeated_numbers(history, range(150, 900), get_picture=get_picture) == list(range(200, 210))
+    history = FrameHistory(None)
+    list_repeated_numbers(history, range(95), get_picture=get_picture)
+    assert list_repeated_numbers(history, range(95), get_picture=get_picture) == [*range(30), *range(60, 95)]
+
+
+@pytest.mark.parametrize("is_recording", [False, True])
+def test_frame_that_overtook_its_predecessors_at_a_disconnection_is_recognised(is_recording):
+    history = FrameHistory(None)
+    list_repeated_numbers(history, [*range(42), 44])
+    assert list_repeated_numbers(history, range(99), is_recording=is_recording) == list(range(45))
+
+
+@pytest.mark.parametrize("last_number", [17, 35])
+def test_frames_that_a_lost_packet_had_damaged_are_recognised(last_number):
+    history, numbers = FrameHistory(None), [number for number in range(last_number + 1) if number != 13]
+    list_repeated_numbers(history, numbers, get_picture=lambda number: b"%d" % number + b"damaged" * (13 < number < 20))
+    assert list_repeated_numbers(history, range(99)) == list(range(max(20, last_number + 1)))
+
+
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+@pytest.mark.parametrize("max_fps", [None, 5])
+def test_plan_has_a_tick_for_each_frame_of_a_file_that_repeats_a_short_segment(tmp_path, b_frame_count, max_fps):
+    path = write_test_pattern(tmp_path / "street.mp4", duration_s=2, options=("-g", 10, "-bf", b_frame_count))
+    run_ffmpeg("-i", path, "-c", "copy", "-f", "segment", "-segment_time", 0.5, tmp_path / "part-%d.ts")
+    (path := tmp_path / "joined.ts").write_bytes(b"".join((tmp_path / f"part-{i}.ts").read_bytes() for i in "0112"))
+    properties, frames = (
+        probe_source(source := parse_source(str(path))),
+        read_frames(source, max_fps, threading.Event()),
+    )
+    plan = plan_frames(properties.frame_times_s, nominal_fps=properties.nominal_fps, max_fps=max_fps)
+    assert [frame.frame_index for frame in frames] == plan.frame_indexes.tolist()

@@ -109,3 +109,34 @@ def test_burst_of_one_cap_pays_for_every_frame_that_passes(source_fps, expected_
             costs.append(bucket.add_frame(schedule.source_time_s))
             bucket.spend_tokens(costs[-1])
     assert set(costs[1:]) == {limits.cap} and len(costs) == pytest.approx(60 * expected_fps, abs=2)
+
+
+def list_reconnection_times_s(intervals_s):
+    """Return the source's times at which frames that arrive at these intervals end a connection."""
+    (schedule := LiveSchedule(25)).start_connection(START_S)
+    times_s = []
+    for index, (interval_s, now_s) in enumerate(zip(intervals_s, START_S + np.cumsum(intervals_s), strict=True)):
+        schedule.add_idle_time(interval_s)
+        try:
+            schedule.admit_frame(index / 25, now_s)
+        except UnavailableError:
+            times_s.append(index / 25)
+            schedule.start_connection(now_s)
+    return times_s
+
+
+@pytest.mark.parametrize("link_fraction", [0.5, 0.7, 0.9])
+def test_backlog_of_a_slow_link_ends_the_connection(link_fraction):
+    sizes = np.where(np.arange(1500) % 50, np.random.default_rng(0).uniform(0.7, 1.3, 1500), 20)
+    times_s = list_reconnection_times_s(sizes / sizes.mean() / 25 / link_fraction)
+    assert times_s and np.diff([0, *times_s]).max() < 20
+
+
+def test_slow_clock_with_jitter_stays_connected():
+    arrivals_s = np.arange(15_000) / 21 + np.random.default_rng(0).uniform(0, 0.02, 15_000)
+    assert list_reconnection_times_s(np.diff(arrivals_s)) == []
+
+
+def test_link_that_has_caught_up_is_not_taken_for_a_slow_clock_again():
+    slow_intervals_s = [1 / 21] * 750
+    assert list_reconnection_times_s([*slow_intervals_s, *[0.001] * 150, *slow_intervals_s])

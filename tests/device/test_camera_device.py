@@ -149,6 +149,16 @@ async def test_service_offloads_without_a_writable_disk_and_logs_why(cluster, tm
     assert (await cluster.read_account()).incarnation <= 2  # opened once, and closed
 
 
+async def test_file_reserves_twenty_seconds_ahead_at_a_low_rate(cluster, tmp_path):
+    path = write_test_pattern(tmp_path / "street.mp4", fps=30, duration_s=30)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(CameraDevice, "submit_frame", mock.AsyncMock(side_effect=DpsplitError("first frame")))
+        with pytest.raises(DpsplitError, match="first frame"):
+            await detect_file(cluster, path, max_fps=1)
+    (limit_path,) = cluster.configuration.get_data_directory(Role.DEVICE, "camera").glob("frame-limit-*")
+    assert int(limit_path.read_text()) == pytest.approx(20 * 30, abs=20)
+
+
 async def test_live_camera_follows_a_new_version_and_outlasts_a_pause_of_its_link(cluster):
     model = load_packaged_model()
     model = model.replace_trainable_vector(model.get_trainable_vector() + 0.001)

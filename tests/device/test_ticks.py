@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from dpsplit.camera.video_schedule import FramePlan
+from dpsplit.camera.video_schedule import FramePlan, SourceClock
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.link_messages import StartTicks
 from dpsplit.device.pacing import Pacing
@@ -97,17 +97,19 @@ def test_only_a_recording_slows_down_and_once_for_a_run_of_reported_misses(plan,
 
 
 def test_live_period_follows_a_slow_clock_and_shows_no_arrival_time():
-    def list_periods_s(arrivals_s):
-        pacing = Pacing(period_s=1 / 15, lead_s=0.04)
-        changes = [
-            pacing.observe_live_frame(index / 15, now_s, follows_empty_tick=True)
-            for index, now_s in enumerate(arrivals_s)
-        ]
+    def list_periods_s(arrivals_s, decoding_s=0.01):
+        pacing, clock, changes = Pacing(period_s=1 / 15, lead_s=0.04), SourceClock(), []
+        for index, (now_s, interval_s) in enumerate(zip(arrivals_s[1:], np.diff(arrivals_s), strict=True)):
+            clock.measure_lag_s(1 / 15, interval_s, idle_s=interval_s - decoding_s)
+            changes.append(
+                pacing.observe_live_frame(index / 15, now_s, follows_empty_tick=True, clock_ratio=clock.ratio)
+            )
         return [change.period_s for change in changes if change]
 
     arrivals_s = np.arange(900) / 12.7
     (period_s,) = list_periods_s(arrivals_s)
     assert 0.98 / 12.7 < period_s <= 1 / 12.7
+    assert list_periods_s(arrivals_s, decoding_s=1 / 12.7) == []
     assert list_periods_s(arrivals_s + np.random.default_rng(0).uniform(0, 0.02, 900)) == [period_s]
     for stall_index in range(40, 100):
         arrivals_s = np.arange(300) / 15
@@ -120,3 +122,14 @@ def test_service_plays_a_variable_rate_in_real_time():
     ticker = Ticker(FramePlan(np.arange(310), timestamps_s), wall_offset_s=0, is_real_time=True)
     ticker.start_ticks(StartTicks(0, 1 / 15, 0.8))
     assert [tick.captured_at_s for tick in take_ticks(ticker, 310)] == pytest.approx(timestamps_s, abs=0.002)
+
+
+def test_ticks_do_not_depend_on_the_decoding_time():
+    def list_schedules(decoding_s):
+        pacing, interval_s = Pacing(period_s=1 / 15, lead_s=0.04), max(decoding_s, 1 / 15)
+        return [
+            pacing.observe_live_frame(index / 15, index * interval_s, follows_empty_tick=decoding_s > 1 / 15)
+            for index in range(150)
+        ]
+
+    assert list_schedules(0.08) == list_schedules(0.01)

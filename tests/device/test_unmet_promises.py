@@ -16,7 +16,6 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.pacing import Pacing
 from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.evaluation.pipeline import release_observations
 from dpsplit.privacy.profiles import get_profile
@@ -25,6 +24,7 @@ from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
 from tests.audit.test_attacks import attack_candidates
 from tests.device.test_failover import FPS, PRIMARY, TwoEdges, get_throttled_delay_s
+from tests.device.test_ticks import start_ticker, take_ticks
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import run_ffmpeg, write_test_pattern
@@ -51,18 +51,13 @@ def test_reencoded_file_is_recognised(tmp_path):
         assert copy == original
 
 
-@pytest.mark.xfail(reason="bug 315: a slow decoder changes the ticks, outside any epsilon", raises=OpenBugError)
-def test_ticks_do_not_depend_on_the_decoding_time():
-    def list_schedules(decoding_s):
-        pacing, interval_s = Pacing(period_s=1 / 15, lead_s=0.04), max(decoding_s, 1 / 15)
-        return [
-            pacing.observe_live_frame(index / 15, index * interval_s, follows_empty_tick=decoding_s > 1 / 15)
-            for index in range(150)
-        ]
-
-    plain_schedules, detailed_schedules = list_schedules(0.01), list_schedules(0.08)
+@pytest.mark.xfail(reason="bug 315: a slow decoder pauses the ticks, outside any epsilon", raises=OpenBugError)
+def test_ticks_continue_while_a_slow_decoder_reconnects():
+    """A backlog of 2 s ends the connection. The next one takes 1 s to open, and 1 s and a keyframe to start."""
+    ticks = take_ticks(start_ticker(None, 1 / 15), 3 * 15, has_frames=False)
+    assert ticks
     with expect_open_bug():
-        assert detailed_schedules == plain_schedules
+        assert len(ticks) == 3 * 15
 
 
 @pytest.mark.xfail(reason="bug 316: the video and the secret identify a head in 5 minutes", raises=OpenBugError)

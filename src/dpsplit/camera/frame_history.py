@@ -18,6 +18,7 @@ import numpy as np
 MAX_FRAME_COUNT = 2**19  # 5.8 hours at 25 frames/s
 _ENTRY_SIZE_BYTES = 8
 _MAX_UNMATCHED_FRAME_COUNT = 1500  # after which a connection counts as live, and is searched no further
+_MAX_LOST_FRAME_COUNT = 8  # that an earlier connection has skipped between those that it has recorded
 _CLOSE_TIMEOUT_S = 1
 
 _logger = logging.getLogger(__name__)
@@ -43,6 +44,8 @@ class FrameHistory:
         self._is_recording, self._is_searching = is_recording, True
         self._new_frame_count = self._unmatched_frame_count = self._still_frame_count = 0
         self._picture_digest = b""
+        self._matched_entries: set[int] = set()
+        self._following_count = 0  # of the earlier connection's frames after the latest match
 
     def record_frame(self, picture_digest: bytes, *, is_keyframe: bool) -> bool:
         """Return whether an earlier connection has delivered this frame."""
@@ -51,12 +54,16 @@ class FrameHistory:
         self._picture_digest, self._still_frame_count = picture_digest, self._still_frame_count + 1 if is_still else 0
         digest = hashlib.sha256(picture_digest + b"%d" % self._still_frame_count).digest()
         entry = int.from_bytes(digest[:_ENTRY_SIZE_BYTES]) | 1
-        if (self._is_searching or self._is_recording) and (is_keyframe or not self._unmatched_frame_count):
-            ages = (self._next_index - 1 - np.flatnonzero(self._entries == np.uint64(entry))) % MAX_FRAME_COUNT
-            if (ages >= self._new_frame_count).any():
-                # A cache ends at the newest frame, so a picture that stays identical is not taken for one for ever.
-                self._is_searching, self._unmatched_frame_count = self._new_frame_count not in ages, 0
-                return True
+        if self._is_searching and entry in self._matched_entries:  # a constant picture would match without end
+            self._following_count = 0
+            return False
+        if (self._is_searching or self._is_recording) and self._match_entry(entry):
+            return True
+        # After a lost packet, the earlier connection has decoded other pixels, up to the next keyframe.
+        if self._following_count and not is_keyframe:
+            self._following_count -= 1
+            return True
+        self._following_count = 0
         self._new_frame_count += 1
         self._unmatched_frame_count += 1
         self._is_searching &= self._unmatched_frame_count < _MAX_UNMATCHED_FRAME_COUNT
@@ -65,6 +72,19 @@ class FrameHistory:
         if self._writer and self._writes.qsize() < _MAX_UNMATCHED_FRAME_COUNT:
             self._writes.put((index, entry))
         return False
+
+    def _match_entry(self, entry: int) -> bool:
+        ages = (self._next_index - 1 - np.flatnonzero(self._entries == np.uint64(entry))) % MAX_FRAME_COUNT
+        if not len(ages := ages[ages >= self._new_frame_count] - self._new_frame_count):
+            return False
+        # A cache ends at the newest frame, so a picture that stays identical is not taken for one for ever.
+        self._is_searching, self._unmatched_frame_count = 0 not in ages, 0
+        self._following_count = int(ages.min()) + _MAX_LOST_FRAME_COUNT if self._is_searching else 0
+        if not self._is_recording:
+            if len(self._matched_entries) == _MAX_UNMATCHED_FRAME_COUNT:
+                self._matched_entries.clear()
+            self._matched_entries.add(entry)
+        return True
 
     def close(self) -> None:
         if self._writer:

@@ -100,6 +100,7 @@ class SourceFrame(NamedTuple):
     is_repeated: bool = False  # an earlier connection or segment has delivered it; this derives from pixels
     fps: float = 0  # the present rate of a live source's schedule
     arrived_at_s: float = math.inf  # of a live frame, on `time.monotonic`, before its decoding and any backlog
+    clock_ratio: float = 1  # see `SourceClock`
 
 
 class VideoProperties(NamedTuple):
@@ -274,6 +275,7 @@ def _read_connection(
     source: VideoSource, schedule: LiveSchedule, history: FrameHistory, stop: threading.Event
 ) -> Iterator[SourceFrame]:
     """Return if `stop` is set, or at the end of a recording whose duration the server has stated."""
+    read_at_s = math.inf
 
     def read_packets() -> Iterator["av.Packet[av.VideoStream]"]:
         nonlocal read_at_s
@@ -285,7 +287,6 @@ def _read_connection(
             yield packet
             start_s = time.monotonic()
 
-    read_at_s = math.inf
     with _open_stream(source) as stream:
         duration_s, reformatter, time_s, is_repeated = _get_duration_s(stream), VideoReformatter(), None, False
         schedule.start_connection(time.monotonic())
@@ -309,6 +310,7 @@ def _read_connection(
                     is_repeated,
                     schedule.fps,
                     min(read_at_s, schedule.arrived_at_s),
+                    schedule.clock.ratio,
                 )
     if stop.is_set():
         return

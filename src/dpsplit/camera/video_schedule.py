@@ -1,6 +1,7 @@
 """Which frames of a source are used. Decisions read timestamps and the clock, never pixels."""
 
 import math
+import statistics
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -14,6 +15,11 @@ STALL_TIMEOUT_S = 5.0
 # A server may begin a connection with cached frames, which an earlier connection or run has already released.
 WARM_UP_S = 1.0
 _MAX_BACKLOG_S = 2.0
+_CLOCK_WINDOW_S, _MIN_CLOCK_SAMPLE_COUNT = 3.0, 8  # real seconds
+# The delay may grow this much faster than the clock's measured drift, and by the drift of any oscillator.
+_DRIFT_MARGIN_FACTOR, _MIN_DRIFT = 1.1, 0.001
+_MIN_MEDIAN_FRACTION = 0.92  # of the mean interval, above which the intervals count as alike
+_MIN_IDLE_S = 0.002  # a read that finds its data takes less
 _MAX_REORDERING_S = 1.0
 _MIN_GAP_S = 0.9  # a missing segment is at least this long
 _RATE_WINDOW_S, _RATE_TOLERANCE = 5.0, 1.1
@@ -61,12 +67,18 @@ class RecordedSchedule:
 
 
 def sort_packet_times(packet_times_s: Sequence[float | None]) -> Sequence[float | None]:
-    """Return the timestamps in presentation order. The parts between timestamp resets are sorted separately."""
-    if None in packet_times_s:
-        return packet_times_s
-    times_s = np.array(packet_times_s)
-    reset_indexes = np.flatnonzero(np.diff(times_s) < -_MAX_REORDERING_S) + 1
-    return np.concatenate([np.sort(part) for part in np.split(times_s, reset_indexes)]).tolist()
+    """Return the timestamps in presentation order. A reset or a repeated segment starts a part that is sorted alone."""
+    times_s: list[float | None] = []
+    part: set[float] = set()
+    previous_s = -math.inf
+    for time_s in packet_times_s:
+        if time_s is None:
+            return packet_times_s
+        if time_s in part or time_s < previous_s - _MAX_REORDERING_S:
+            times_s += sorted(part)
+            part.clear()
+        part.add(previous_s := time_s)
+    return [*times_s, *sorted(part)]
 
 
 def plan_frames(frame_times_s: Sequence[float | None], *, nominal_fps: float, max_fps: float | None) -> FramePlan:
@@ -92,6 +104,41 @@ def count_absent_frames(frame_times_s: Sequence[float | None], fps: float) -> ND
     return np.cumsum(np.where(gaps_s > _MIN_GAP_S, np.ceil(np.minimum(gaps_s * fps, 2**32)), 0), dtype=np.int64)
 
 
+class SourceClock:
+    """Tells the delay of a camera whose clock is slow from a backlog.
+
+    A slow clock lengthens all intervals between frames alike. A slow link delays mostly the large frames, which a
+    median ignores, and a slow decoder never waits for data.
+    """
+
+    def __init__(self) -> None:
+        self.ratio = 1.0  # real seconds per second of the timestamps
+        self._is_trusted = True
+        self.start_connection()
+
+    def start_connection(self) -> None:
+        self._intervals_s: list[tuple[float, float]] = []
+        self._window_s = self._real_window_s = self._drift_s = self._max_drift_s = self._lag_s = 0.0
+
+    def measure_lag_s(self, source_interval_s: float, interval_s: float, *, idle_s: float) -> float:
+        """Take the times between two frames, and return the delay that the clock does not explain."""
+        max_drift_s = source_interval_s * (_MIN_DRIFT + _DRIFT_MARGIN_FACTOR * (self.ratio - 1))
+        lag_s = max(0, self._lag_s + interval_s - source_interval_s - min(max_drift_s, idle_s))
+        self._drift_s = max(0, self._drift_s + interval_s - source_interval_s + self._lag_s - lag_s)
+        self._lag_s, self._max_drift_s = lag_s, max(self._max_drift_s, self._drift_s)
+        if self._drift_s < self._max_drift_s - _MAX_BACKLOG_S:  # no clock catches up, so the link had held frames back
+            self._is_trusted, self.ratio = False, 1
+        self._intervals_s.append((source_interval_s, interval_s if idle_s > _MIN_IDLE_S else 0))
+        self._window_s, self._real_window_s = self._window_s + source_interval_s, self._real_window_s + interval_s
+        is_due = self._real_window_s >= _CLOCK_WINDOW_S or (self.ratio == 1 and lag_s > _MAX_BACKLOG_S / 2)
+        if is_due and len(self._intervals_s) >= _MIN_CLOCK_SAMPLE_COUNT:
+            median = statistics.median(real_s / source_s for source_s, real_s in self._intervals_s)
+            mean = sum(real_s for _, real_s in self._intervals_s) / self._window_s
+            self.ratio = max(1, mean if median > _MIN_MEDIAN_FRACTION * mean else median) if self._is_trusted else 1
+            self._intervals_s, self._window_s, self._real_window_s = [], 0.0, 0.0
+        return lag_s
+
+
 class LiveSchedule:
     """Passes the first frame of each period of `fps` on the source's own time axis, whatever the link's delay does.
 
@@ -104,9 +151,11 @@ class LiveSchedule:
         self.fps, self._max_fps, self._has_min_interval = fps, max_fps, has_min_interval
         self._frame_index = -1
         self.source_time_s = 0.0  # of the latest frame that passed
+        self.clock = SourceClock()
         self.start_connection(0)
 
     def start_connection(self, now_s: float) -> None:
+        self.clock.start_connection()
         self._ready_at_s = now_s + WARM_UP_S
         self._advanced_at_s = now_s
         self._latest_time_s = -math.inf
@@ -121,10 +170,7 @@ class LiveSchedule:
         return self._latest_time_s + self._min_delay_s
 
     def add_idle_time(self, duration_s: float) -> None:
-        """Count time in which the decoder waited for data.
-
-        A delay that grows in that time comes from a source whose clock is slow, and is no backlog.
-        """
+        """Count time in which the decoder waited for data. A delay that grows in that time is not the decoder's."""
         self._idle_s += duration_s
 
     def admit_frame(self, time_s: float | None, now_s: float) -> int | None:
@@ -136,10 +182,10 @@ class LiveSchedule:
                 raise UnavailableError(f"the source's timestamps have not advanced for {STALL_TIMEOUT_S:g} s")
             return None
         is_first_frame = self._latest_time_s == -math.inf
+        intervals_s = time_s - self._latest_time_s, now_s - self._advanced_at_s
+        is_late = not is_first_frame and self.clock.measure_lag_s(*intervals_s, idle_s=self._idle_s) > _MAX_BACKLOG_S
         self._latest_time_s, self._advanced_at_s = time_s, now_s
-        delay_s = now_s - time_s
-        is_late = delay_s > self._min_delay_s + _MAX_BACKLOG_S
-        self._min_delay_s, self._idle_s = min(self._min_delay_s + self._idle_s, delay_s), 0.0
+        self._min_delay_s, self._idle_s = min(self._min_delay_s + self._idle_s, now_s - time_s), 0.0
         if is_first_frame or now_s < self._ready_at_s:
             return None
         if is_late:

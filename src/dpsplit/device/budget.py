@@ -3,6 +3,9 @@
 import math
 from collections.abc import Callable
 
+import numpy as np
+from numpy.typing import NDArray
+
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.transitions import GrantReceived
 from dpsplit.privacy.spending import SpendingLimits
@@ -87,6 +90,13 @@ class Budget:
         """Return the least time for which a live camera can release without another grant. A recording has none."""
         grant_s = self.unspent_grant / (self._fps * self.limits.cap)
         return 0.0 if self._is_recorded else max(0.0, min(grant_s, self.lease_ends_at_s - now_s))
+
+    def follow_plan(self, frame_indexes: NDArray[np.int64]) -> None:
+        """Size a file's reservations by the indexes of the frames that are used. A low `fps` skips many."""
+        if len(frame_indexes):
+            end_indexes = np.minimum(np.arange(len(frame_indexes)) + self._block_frame_count, len(frame_indexes) - 1)
+            span = int((frame_indexes[end_indexes] - frame_indexes).max())
+            self._block_frame_count = max(self._block_frame_count, span)
 
     def forfeit_grant(self) -> None:
         self.grant: Signed | None = None

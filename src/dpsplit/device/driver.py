@@ -93,6 +93,8 @@ class Driver:
             now_s=time.monotonic(),
             capture_lead_s=camera.capture_lead_s,
         )
+        if camera.plan is not None:
+            self.machine.budget.follow_plan(camera.plan.frame_indexes)
         self._link: EdgeLink = EdgeLink(
             runtime,
             home_edge=runtime.configuration.get_endpoint(Role.EDGE, home_edge),

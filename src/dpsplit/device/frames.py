@@ -72,6 +72,7 @@ class Frame(NamedTuple):
     has_source_time: bool = True  # if False, the time of the frame's tick replaces `timestamp_s`
     is_repeated: bool = False  # the source has delivered it before, so its release holds none of its cells
     age_s: float = 0  # at `captured_at_s`, such as the time of its decoding
+    clock_ratio: float = 1  # real seconds per second of `timestamp_s`
 
     @property
     def deadline_start_s(self) -> float:

@@ -35,8 +35,8 @@ class Pacing:
         self.request_lead_s = max(lead_s, min_request_lead_s)
         self._source_times_s: list[float] = []
         self._gap_count = 0
-        self._window_start_s, self._min_wait_s = 0.0, math.inf
-        self._clock_ratios = collections.deque([1.0], maxlen=2)  # of the latest windows; a stall affects only one
+        self._min_wait_s = math.inf
+        self._clock_ratios = collections.deque([1.0], maxlen=2)  # of the latest windows
         self._late_call_times_s: collections.deque[float] = collections.deque(maxlen=_MIN_GAP_COUNT)
         self._follows_calls_until_s: float | None = None
 
@@ -50,22 +50,21 @@ class Pacing:
         """Take the time from a live frame's arrival to its tick."""
         self._min_wait_s = min(self._min_wait_s, wait_s)
 
-    def observe_live_frame(self, source_time_s: float, now_s: float, *, follows_empty_tick: bool) -> StartTicks | None:
+    def observe_live_frame(
+        self, source_time_s: float, now_s: float, *, follows_empty_tick: bool, clock_ratio: float = 1
+    ) -> StartTicks | None:
         """Return a new schedule if the source's rate has changed, or if a slow source has drifted from the ticks."""
         times_s = self._source_times_s
-        if not times_s:
-            self._window_start_s = now_s
         times_s.append(source_time_s)
         self._gap_count += follows_empty_tick
         if len(times_s) < _MIN_WINDOW_FRAME_COUNT or source_time_s < times_s[0] + _MIN_WINDOW_S:
             return None
         intervals_s = sorted(later - earlier for earlier, later in itertools.pairwise(times_s))
-        self._clock_ratios.append((now_s - self._window_start_s) / (source_time_s - times_s[0]))
+        self._clock_ratios.append(clock_ratio)
         period_s = max(statistics.fmean(intervals_s[1:-1]), self._min_period_s) * self._compute_clock_factor()
         is_slower = self._gap_count >= _MIN_GAP_COUNT and period_s > self.period_s * _RATE_TOLERANCE
         has_drifted = 2 * _PHASE_STEP_S < self._min_wait_s - self.lead_s < self.period_s
-        self._source_times_s, self._gap_count, self._window_start_s = [source_time_s], 0, now_s
-        self._min_wait_s = math.inf
+        self._source_times_s, self._gap_count, self._min_wait_s = [source_time_s], 0, math.inf
         if is_slower or period_s * _RATE_TOLERANCE <= self.period_s:
             self.period_s = period_s
         elif not (has_drifted and self.period_s > _MAX_FIXED_PHASE_PERIOD_S):

@@ -224,6 +224,7 @@ class VideoPipeline:
                         pixels,
                         is_repeated=frame.is_repeated,
                         age_s=age_s,
+                        clock_ratio=frame.clock_ratio,
                     )
                 )
                 last_result.add_done_callback(functools.partial(self._queue_result, frame))

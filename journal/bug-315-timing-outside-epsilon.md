@@ -1,0 +1,31 @@
+# Bug 315: timing and file digests show outside any epsilon (open)
+
+## How it showed
+
+A reading of the journal, history and manual found it. A slow decoder changes a live camera's ticks, a slow caller of the Python interface shows its call times, and an accountant sees which files start alike.
+
+## Cause
+
+The schedule follows the source, so that a dead or slow camera spends no budget on empty ticks.
+
+## Fix
+
+Since bug 305 the period followed the frames' arrival, and so a slow decoder, in steps of 2%. It now follows only a drift that `SourceClock` measures while the decoder waits for data. A decoder that needs 80 ms at 15 frames/s gets the same schedule as one that needs 10 ms, until its backlog reaches 2 s.
+
+The rest stays open.
+
+| Channel | Option | Why it was not built |
+| --- | --- | --- |
+| The pause of a reconnection | Never pause | A dead camera would spend its budget at the full rate. |
+| | Pause on noised misses, and probe with rare ticks | Without a grant or an edge there is no release to read. It needs another ticker. |
+| The phase below 12 frames/s | Keep it fixed | Results stay late for as long as the drift lasts (bug 318). |
+| A caller's times | Keep the ticks | A caller of one image a minute would pay for 900 releases per image. |
+| The digest of a file | Keep it on the device | A lost disk would release the file again (bug 314). |
+
+The leak of 0.01 to 0.02 bit/s in [device-timing.md](device-timing.md) needs runs of 30 minutes, which were not repeated.
+
+## Test
+
+`test_ticks_do_not_depend_on_the_decoding_time` and `test_live_period_follows_a_slow_clock_and_shows_no_arrival_time`. The expected failure is `test_ticks_continue_while_a_slow_decoder_reconnects`.
+
+Left to try: a ticker that pauses and resumes on noised misses alone.

@@ -1,0 +1,21 @@
+# Bug 753: a slow link builds a backlog, whose crossings are lost as observed time
+
+## How it showed
+
+A tester found it in the fix of bug 305. Behind a link with 70% of the stream's rate, a camera fell 24 s behind, and counted 459 of 565 crossings with full `observed_s`.
+
+## Cause
+
+All time in which the decoder waited for data counted as the drift of a slow clock.
+
+## Fix
+
+`SourceClock` measures the drift. A slow clock lengthens all intervals alike, whereas a link delays mostly the keyframes, which the median interval ignores. Any other delay is a lag, and 2 s of it end the connection, so the lost time is missing.
+
+A stream whose frames all have one size, such as Motion JPEG, still looks like a slow clock behind a slow link. It does so only until the link first catches up: the device then accepts no drift for the rest of its run.
+
+Taking the median itself as the drift failed a test: 20 ms of jitter changed the period of the ticks. The mean applies if the median is within 8% of it.
+
+## Test
+
+`test_backlog_of_a_slow_link_ends_the_connection`, `test_slow_clock_with_jitter_stays_connected` and `test_link_that_has_caught_up_is_not_taken_for_a_slow_clock_again`
