@@ -90,7 +90,11 @@ async def test_a_query_waits_for_the_peer_although_every_edge_answers(room):
         assert events == ["peer"]
 
 
-async def test_a_client_completes_the_answers_of_a_service_that_reaches_neither_one_edge_nor_its_peer(room):
+async def test_a_client_completes_the_answers_of_a_service_that_reaches_neither_one_edge_nor_its_peer(
+    room, monkeypatch
+):
+    for name in ("_FAILOVER_DELAY_S", "_MERGE_DELAY_S"):  # so that no hedge supplies the second service's answer
+        monkeypatch.setattr(f"dpsplit.clients.feed_client.{name}", 60, raising=False)
     second = room.configuration.feed_services[1]
     async with (
         room.run_scripted_edge("edge-1", ScriptedWorker(("other",)), has_layout=False),
