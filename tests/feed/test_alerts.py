@@ -8,6 +8,7 @@ import sqlite3
 import pytest
 
 from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.feed import database
 from dpsplit.feed.cameras import CameraRecord, CameraTable
 from dpsplit.monitoring.cameras import fetch_cameras
 from dpsplit.privacy.layout import MOVED_STATUS
@@ -18,6 +19,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.client import connect_store
 from tests.feed.test_state import open_service
 from tests.support.control_room import poll_until
+from tests.support.deployment import wait_until
 from tests.support.feed import WALK, ScriptedWorker
 
 
@@ -161,3 +163,20 @@ async def test_an_acknowledgement_between_two_pages_hides_no_other_camera(monkey
     monkeypatch.setattr("dpsplit.monitoring.cameras.call_feed_service", list_page)
     response = await fetch_cameras(None, CamerasRequest(has_alert=True, limit=2))
     assert [camera.device_id for camera in response.cameras] == list("abcde")
+
+
+async def test_an_acknowledgement_outlasts_a_restart_of_the_service_while_the_store_is_down(room):
+    def has_copy():
+        with database.open_reader(room.directory / "data" / "feed" / "feed" / database.FILE_NAME) as reader:
+            return b"\xa5moved" in reader.execute("SELECT value FROM store_entries").fetchone()[0]
+
+    async with room.run_scripted_edge() as worker:
+        report_move(worker)
+        await wait_for_move_alert(room)
+        await asyncio.sleep(2)  # a move is dated to the second
+        await room.run_command("acknowledge", "camera")
+        await wait_until(has_copy)
+        await room.kill_server(Role.STORE, "store-0")
+        await room.kill_server()
+        await room.start_server()
+        assert "moved" not in [alert.kind for alert in (await room.fetch_camera()).alerts]

@@ -107,3 +107,15 @@ def test_a_snapshot_after_a_change_of_classes_has_no_track_of_the_previous_class
     output = decode_message(worker.feed.run_command(FeedCommand(0, needs_snapshot=True)), FeedOutput)
     (frame,) = _build_frames(output.snapshot, output.class_names, 0)
     assert (frame.model_version, frame.tracks) == (2, [])
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_a_recording_raises_no_alert_for_its_camera_and_its_published_frames_are_marked(is_recorded):
+    worker = ScriptedWorker(camera=msgspec.structs.replace(FIXED_CAMERA, is_recorded=is_recorded))
+    worker.add_frames(WALK[-1:] * 200, status=MOVED_STATUS)
+    output = decode_message(worker.feed.run_command(FeedCommand(0, needs_snapshot=True)), FeedOutput)
+    (frame,) = msgspec.to_builtins(_build_frames(output.snapshot, output.class_names, 0))
+    worker.feed.close_sessions([0])
+    liveness = output.liveness + decode_message(worker.feed.run_command(FeedCommand(0)), FeedOutput).liveness
+    assert liveness and any(item.view_state == "moved" for item in liveness) != is_recorded
+    assert frame.get("is_recorded", False) == is_recorded

@@ -41,7 +41,7 @@ ItemT = TypeVar("ItemT")
 _logger = logging.getLogger(__name__)
 
 
-class FeedFrame(Struct):
+class FeedFrame(Struct, omit_defaults=True):
     """`boxes` belong to the release `sequence`, and `tracks` to the older release `tracked_sequence`."""
 
     device_id: str
@@ -52,6 +52,7 @@ class FeedFrame(Struct):
     model_version: int
     tracked_sequence: int
     tracks: list[FeedTrack]
+    is_recorded: bool = False  # the frame is of a recording, and does not show the present
 
 
 class FeedMessage(Struct):

@@ -6,9 +6,10 @@ import sqlite3
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
-from msgspec import structs
+from msgspec import Struct, structs
 
 from dpsplit.feed import count_tables
+from dpsplit.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.feed.cameras import ALERT_DESCRIPTIONS, CameraRecord, CameraTable
 from dpsplit.feed.clock import advance_retention_time
 from dpsplit.feed.count_records import SHARD_COUNT
@@ -17,6 +18,7 @@ from dpsplit.feed.database import run_transaction
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.control_room_messages import AlertKind
 from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, compress_report, list_moves
 from dpsplit.protocol.identity import Role
 
@@ -25,6 +27,12 @@ _CLOCK_SETTLING_S = 60
 _SUM_INTERVAL_S = 60  # per shard
 _MAX_LISTED_RUN_COUNT = 100
 _MAX_PENDING_SHARD_BYTES = 2**22
+
+
+class _Acknowledgements(Struct):
+    """The part of a CameraSetup that applies before the store has answered."""
+
+    acknowledged_at_s: dict[AlertKind, float] = {}
 
 
 class FeedState:
@@ -41,7 +49,11 @@ class FeedState:
             records = {device_id: decode_message(content, CameraRecord) for device_id, content in rows}
             (self._retention_time_s,) = connection.execute("SELECT time_s FROM retention_clock").fetchone()
             (self.database_id,) = connection.execute("SELECT database_id FROM identity").fetchone()
+            query = "SELECT substr(key, length(?1) + 1), value FROM store_entries WHERE key GLOB ?1 || '*'"
+            rows = connection.execute(query, [CAMERA_PREFIX])
+            times_s = {name: decode_message(content, _Acknowledgements).acknowledged_at_s for name, content in rows}
         self.table = CameraTable(records, get_time_s())
+        self.table.set_acknowledgements(times_s)
 
     @functools.cached_property
     def counts(self) -> CountWriter:

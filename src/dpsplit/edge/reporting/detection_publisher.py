@@ -75,6 +75,7 @@ def _build_frames(
             model_version=latest.model_version,
             tracked_sequence=latest.tracked_sequence,
             tracks=[FeedTrack(names[index], score, box, track_id) for (box, score, index), track_id in own_tracks],
+            is_recorded=latest.is_recorded,
         )
         frames.append(frame)
     return frames

@@ -48,6 +48,7 @@ class LatestFrame(Struct, array_like=True, gc=False):
     reply: bytes
     tracked_sequence: int
     tracks: bytes  # TRACK_DTYPE records
+    is_recorded: bool = False
 
 
 class StreamItem(Struct, array_like=True, gc=False):

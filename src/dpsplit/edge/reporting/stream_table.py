@@ -81,7 +81,7 @@ class Stream:
             last_release_time_s=release_time_s,
             releases_per_s=frame_count / duration_s if duration_s >= 1 else None,
             model_version=summary.model_version,
-            view_state=summary.view_state if frame_count else None,
+            view_state=summary.view_state if frame_count and not self.camera.is_recorded else None,
             idle_reason=idle_reason,
             is_closed=is_closed,
             aspect_ratio=self.camera.frame_width * self.camera.pixel_aspect_ratio / self.camera.frame_height,

@@ -226,6 +226,7 @@ class WorkerFeed:
                 self.replies.get_latest_reply(session_id),
                 tracked_sequence,
                 self._table.latest_tracks[session_id, :track_count].tobytes(),
+                self._streams[session_id].camera.is_recorded,
             )
             for session_id, (sequence, timestamp_ms, version, tracked_sequence, track_count) in rows
         ]
