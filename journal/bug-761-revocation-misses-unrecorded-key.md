@@ -5,5 +5,7 @@
 - A second tester found the same for a helper that `init --from` of release 0.3 had certified, once `enroll helper` had overwritten its certificate.
 - Cause: that `init` recorded its keys neither in the authority nor in the store's log, and no upgrade step did.
 - Fix: each command that opens the authority records the keys in the machine's credential directories.
-- Still open: a key whose directory left before the first such command. No record of it exists, so only a revocation by name and time of issue could cover it, which every process would have to understand. That was not tried.
-- Tests: tests/pki/test_helper_revocation.py and tests/pki/test_unrecorded_keys.py, with an expected failure for the open part.
+- Second fix, for a key whose directory left before the first such command: each new certificate's subject says that the authority has recorded its key. In an older deployment, `revoke` also lists a digest of the role and name, which covers every certificate without that mark. It travels as one more key, so no format changes.
+- Rejected on paper: a revocation by name and time of issue. It depends on clocks, and a stolen operator key could have blocked a store member's name for good.
+- Cost: a certificate that release 0.3 signs for a revoked name is refused.
+- Tests: tests/pki/test_helper_revocation.py and tests/pki/test_unrecorded_keys.py.

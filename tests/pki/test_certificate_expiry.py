@@ -1,5 +1,6 @@
 """What a fleet does with certificates that have expired or will soon."""
 
+import re
 import time
 import types
 
@@ -62,12 +63,14 @@ async def test_accountant_refuses_a_device_whose_certificate_has_expired(fleet, 
         assert account.feature_spend == 0
 
 
-@pytest.mark.xfail(reason="bug 423: servers know only the certificates of recent callers", raises=OpenBugError)
-async def test_status_warns_of_an_idle_operators_certificate(fleet):
-    for name in "active", "idle":
+async def test_status_warns_of_an_idle_operators_certificate(fleet, tmp_path):
+    for name in "active", "idle", "renewed", "retired":
         issue_credentials(fleet.deployment, Role.OPERATOR, name, lifetime_days=55)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(authority, "CERTIFICATE_LIFETIME_DAYS", 55)
+        fleet.deployment.authority.issue_credentials(tmp_path / "laptop", Role.OPERATOR, "remote")
+    issue_credentials(fleet.deployment, Role.OPERATOR, "renewed", lifetime_days=700)
+    await fleet.run_command("revoke", "retired", "--role", "operator")
     await fleet.run_command("budget", "show", "--operator", "active")
     output = await fleet.run_command("status")
-    assert "operator active" in output
-    with expect_open_bug():
-        assert "operator idle" in output
+    assert sorted(re.findall(r"operator (\w+): the certificate expires", output)) == ["active", "idle", "remote"]

@@ -4,30 +4,67 @@ import asyncio
 import contextlib
 
 import pytest
-from msgspec.structs import replace
 
-from dpsplit.common.errors import DpsplitError
+from dpsplit.administration.operator_client import open_operator_client
+from dpsplit.common.errors import CallerRefusedError, DpsplitError, InvalidInputError
+from dpsplit.pki.revocation import revoke_credentials
 from dpsplit.protocol.datagrams import Status
-from dpsplit.protocol.fleet_statement import PUSH_STATEMENT
+from dpsplit.protocol.fleet_statement import MAX_REVOKED_CREDENTIAL_COUNT, PUSH_STATEMENT, FleetStatement
+from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty
 from tests.pki.test_fleet_statement import read_statement, sign_as
 from tests.support.accountant import open_operator
 from tests.support.edge_cluster import EdgeCluster, PartitionedNetwork
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
-@pytest.mark.xfail(reason="bug 418: a later statement replaces the revocations", raises=OpenBugError)
 async def test_stolen_operator_key_cannot_undo_a_revocation(fleet):
     stolen, revoked = (fleet.deployment.build_runtime(Role.OPERATOR, name) for name in ("stolen", "revoked"))
+    device = await fleet.enroll_device()
+    await fleet.run_command("revoke", "camera")
     await fleet.run_command("revoke", "revoked", "--role", "operator")
+    statement = (state := await read_statement(fleet, "edge-0")).statement
+    omitting = FleetStatement(
+        deployment_id=statement.deployment_id, number=state.min_new_number, servers=statement.servers
+    )
+    edge = fleet.configuration.edges[0]
+    await stolen.client.call_method(edge, PUSH_STATEMENT, sign_as(stolen, omitting), timeout_s=60)
+    for _ in range(2):  # before and after a restart
+        assert (await read_statement(fleet, "edge-0")).statement == omitting
+        for caller in revoked, device:
+            with pytest.raises(CallerRefusedError):
+                await caller.client.call_method(edge, GET_HEALTH, Empty(), timeout_s=60)
+        await fleet.stop_server("edge-0")
+        await fleet.start_server(Role.EDGE, "edge-0")
+    await fleet.run_command("revoke", "stolen", "--role", "operator")
     state = await read_statement(fleet, "edge-0")
-    assert state.is_revoked(revoked.credentials.identity)
-    signed = sign_as(stolen, replace(state.statement, number=state.min_new_number, revoked_credential_keys=()))
-    with contextlib.suppress(DpsplitError):
-        await stolen.client.call_method(fleet.configuration.edges[0], PUSH_STATEMENT, signed, timeout_s=60)
+    assert state.is_revoked(revoked.credentials.identity) and state.is_revoked(device.credentials.identity)
+
+
+async def test_stolen_operator_key_is_revoked_before_the_log_names_its_successor(fleet):
+    await fleet.run_command("enroll", "operator", "successor", "--revoke", "operator")
+    async with open_operator_client(fleet.deployment.build_runtime(Role.OPERATOR, "successor")) as client:
+        actions = await client.read_actions()
+    assert [(item.action, *item.changes) for item in actions] == [
+        ("revoke_certificate", "operator"),
+        ("issue_certificate", "successor"),
+    ]
+    assert "revoked" in await fleet.run_command("rounds", "pause", expected_status=1)
+
+
+@pytest.mark.xfail(reason="bug 418: an operator's key can fill the list of revoked keys", raises=OpenBugError)
+async def test_stolen_operator_key_cannot_block_its_revocation(fleet):
+    stolen = fleet.deployment.build_runtime(Role.OPERATOR, "stolen")
+    async with open_operator_client(stolen) as client:
+        keys = [index.to_bytes(32) for index in range(MAX_REVOKED_CREDENTIAL_COUNT)]
+        await client.change_statement(client.build_action("revoke_certificate", ""), revoked_credential_keys=keys)
+    async with open_operator(fleet.deployment) as operator:
+        with contextlib.suppress(InvalidInputError):
+            await revoke_credentials(operator, fleet.deployment.authority, Role.OPERATOR, ["stolen"])
     state = await read_statement(fleet, "edge-0")
     with expect_open_bug():
-        assert state.is_revoked(revoked.credentials.identity)
+        assert state.is_revoked(stolen.credentials.identity)
 
 
 @pytest.mark.xfail(reason="bug 419: an edge that reaches no server serves until the grant ends", raises=OpenBugError)

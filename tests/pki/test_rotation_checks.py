@@ -41,3 +41,14 @@ async def test_finish_fails_while_a_revoked_server_holds_the_new_signing_key(fle
         assert (await run_step("finish", expected_status=1))["revoked_key_holders"] == ["accountant late"]
     for step in "start", "switch", "finish":
         assert not (await run_step(step))["revoked_key_holders"]
+
+
+async def test_revoked_device_is_not_renewed(fleet):
+    for arguments in ("request", "bus-1"), ("sign", "bus-1.csr"), ("install", "bus-1.bundle"):
+        await fleet.run_command("enroll", *arguments)
+    await fleet.run_command("revoke", "bus-1")
+    paths = fleet.directory / "bus-1.bundle", fleet.directory / "credentials/device/bus-1/certificate.pem"
+    contents = [path.read_bytes() for path in paths]
+    for arguments in ("enroll", "renew"), ("enroll", "renew", "bus-1.bundle"), ("rotate", "start", "bus-1.bundle"):
+        assert "its key is revoked" in await fleet.run_command(*arguments)
+        assert [path.read_bytes() for path in paths] == contents

@@ -4,10 +4,10 @@ import shutil
 
 import pytest
 
+from dpsplit.pki.authority import Authority
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.credentials import Credentials
 from tests.pki.test_fleet_statement import read_statement
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 async def revoke_moved_monitor(fleet, destination):
@@ -24,9 +24,23 @@ async def test_revocation_covers_a_key_that_was_moved_after_the_upgrade(fleet, t
     assert await revoke_moved_monitor(fleet, tmp_path / "laptop")
 
 
-@pytest.mark.xfail(reason="bug 761: a key that left the machine before the upgrade is unknown", raises=OpenBugError)
-async def test_revocation_covers_a_key_that_was_moved_before_the_upgrade(fleet, tmp_path):
+@pytest.mark.parametrize("has_second_key", [True, False])
+async def test_revocation_covers_a_key_that_was_moved_before_the_upgrade(fleet, tmp_path, has_second_key):
+    directory, authority = fleet.directory / "credentials/monitor/monitor", fleet.deployment.authority
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(Authority, "_record_expiry", lambda *_: False)  # the certificate of an earlier release
+        authority.issue_credentials(directory, Role.MONITOR, "monitor")
     shutil.rmtree(fleet.directory / "authority/certified-1")
-    is_revoked = await revoke_moved_monitor(fleet, tmp_path / "laptop")
-    with expect_open_bug():
-        assert is_revoked
+    shutil.move(directory, moved_directory := tmp_path / "laptop")
+    if has_second_key:
+        authority.issue_credentials(tmp_path / "second-key", Role.MONITOR, "monitor")
+    await fleet.run_command("revoke", "monitor", "--role", "monitor")
+    assert (await read_statement(fleet, "edge-0")).is_revoked(Credentials(moved_directory).identity)
+
+    shutil.copytree(moved_directory, directory, dirs_exist_ok=True)
+    assert "monitor/certificate.pem: not renewed" in await fleet.run_command("enroll", "renew")
+    shutil.rmtree(directory)
+    for arguments in ("request", "monitor"), ("sign", "monitor.csr"):
+        await fleet.run_command("enroll", *arguments, "--role", "monitor")
+    await fleet.run_command("enroll", "install", "monitor.bundle")
+    assert not (await read_statement(fleet, "edge-0")).is_revoked(Credentials(directory).identity)

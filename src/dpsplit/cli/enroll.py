@@ -221,17 +221,31 @@ def enroll_devices_locally(
 
 @app.command("operator")
 def create_operator(
-    name: str, configuration: ConfigurationGroup, authority: AuthorityGroup, reason: ReasonOption = ""
+    name: str,
+    configuration: ConfigurationGroup,
+    authority: AuthorityGroup,
+    revoked_names: Annotated[
+        list[str] | None, typer.Option("--revoke", help="An operator to revoke before it can learn the new key.")
+    ] = None,
+    reason: ReasonOption = "",
 ) -> Result:
     """With the authority alone: create an operator on this machine, after every other is lost or revoked."""
     from dpsplit.pki.enrollment import check_name, log_certificates
+    from dpsplit.pki.revocation import revoke_credentials
     from dpsplit.protocol.identity import Role, read_identity
 
     directory = configuration.get_credentials_directory(Role.OPERATOR, check_name(name))
     identity = read_identity(authority.issue_credentials(directory, Role.OPERATOR, name))
     runtime = build_operator_runtime(configuration, name)
+    if revoked_names:  # every operator can read the log, and revoke a key that it names
+        run_with_client(
+            runtime,
+            lambda client: revoke_credentials(client, authority, Role.OPERATOR, revoked_names, reason),
+            allows_rollback=True,
+        )
     run_with_client(runtime, lambda client: log_certificates(client, [identity], reason), allows_rollback=True)
-    return describe_changes("enrolled", [name], 1, f"next: pass --operator {name}, and revoke each lost or stolen key")
+    note = f"; {', '.join(revoked_names)} revoked" if revoked_names else ", and revoke each lost or stolen key"
+    return describe_changes("enrolled", [name], 1, f"next: pass --operator {name}{note}")
 
 
 @app.command("helper")
@@ -256,11 +270,15 @@ def renew_certificates(
 ) -> Result:
     """As the operator: certify the same keys again, in new bundles. Without a BUNDLE, renew this machine's in place."""
     from dpsplit.pki.certificate_requests import renew_bundles, renew_local_credentials
+    from dpsplit.pki.revocation import read_revoked_device_keys
 
+    revoked_keys = read_revoked_device_keys(configuration)
     if bundle_paths:
-        renewed_count = renew_bundles(configuration, authority, bundle_paths, output_directory)
+        renewed_count = renew_bundles(
+            configuration, authority, bundle_paths, output_directory, revoked_device_keys=revoked_keys
+        )
     else:
-        renewed_count = renew_local_credentials(configuration, authority)
+        renewed_count = renew_local_credentials(configuration, authority, revoked_device_keys=revoked_keys)
     text = f"renewed: {renewed_count}; a running process uses its new certificate after its next start"
     return Result({"renewed_count": renewed_count}, text)
 

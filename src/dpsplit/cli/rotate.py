@@ -34,8 +34,11 @@ def rotate_keys(
         runtime,
         lambda client: advance_rotation(client, earlier_authority, step, confirm_lagging_hosts=confirm, reason=reason),
     )
-    renewed_count = renew_local_credentials(runtime.configuration, authority)
-    renewed_count += renew_bundles(runtime.configuration, authority, bundle_paths or [])
+    revoked_keys = runtime.fleet.revoked_device_keys
+    renewed_count = renew_local_credentials(runtime.configuration, authority, revoked_device_keys=revoked_keys)
+    renewed_count += renew_bundles(
+        runtime.configuration, authority, bundle_paths or [], revoked_device_keys=revoked_keys
+    )
     text = f"renewed: {renewed_count:,}; next, install the credentials on each host and restart it, one at a time"
     holders = sorted({f"{item.role} {item.name}" for item in authority.list_revoked_key_holders() if step == "finish"})
     if holders:

@@ -1,9 +1,10 @@
 """`dpsplit status`."""
 
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
-from dpsplit.cli.operator import MonitorRuntime, run_calls
+from dpsplit.cli.operator import ConfigurationOption, MonitorRuntime, run_calls
 from dpsplit.cli.output import Result, format_number, format_table
 
 _SAMPLE_INTERVAL_S = 1
@@ -22,11 +23,13 @@ _DISTRICT_COLUMNS = {
 }
 
 
-def get_status(runtime: MonitorRuntime) -> Result:
+def get_status(runtime: MonitorRuntime, configuration_path: ConfigurationOption = Path()) -> Result:
     """Print the state of servers, districts, budgets and rounds. Exit with status 1 if a server cannot serve."""
     import asyncio
 
+    from dpsplit.configuration.deployment import get_deployment_directory
     from dpsplit.monitoring.status import StatusPoller
+    from dpsplit.pki.expiry import list_expiry_warnings
 
     async def sample_status() -> dict[str, Any]:
         poller = StatusPoller(runtime)
@@ -35,6 +38,8 @@ def get_status(runtime: MonitorRuntime) -> Result:
         return await poller.poll_servers(summary_timeout_s=None)
 
     status = run_calls(runtime, sample_status())
+    warnings = list_expiry_warnings(runtime, get_deployment_directory(configuration_path))
+    status["warnings"] = list(dict.fromkeys(status["warnings"] + warnings))
     return Result(status, _format_status(status), has_failed=not status["is_healthy"])
 
 

@@ -11,7 +11,7 @@ from dpsplit.feed.camera_setups import build_action_put
 from dpsplit.feed.clock import FeedClock
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX, OperatorToken, SignInRequest
-from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Store, Transaction
 from dpsplit.store.records import decode_record, read_record
@@ -27,6 +27,7 @@ class _TokenRecord(Struct, frozen=True):
     expires_at_s: float
     is_link: bool  # a link's token is good for one sign-in, and for nothing else
     format_version: Literal[1] = 1
+    may_be_unrecorded: bool = True  # of the operator's `Identity`
 
 
 class OperatorTokens:
@@ -37,7 +38,13 @@ class OperatorTokens:
         """Return the token of a link, and delete some expired tokens."""
         now_s = self._clock.get_time_s()
         token = OperatorToken(secrets.token_urlsafe(24), operator.name, now_s + TOKEN_LIFETIME_S)
-        record = _TokenRecord(operator.name, operator.key_digest, token.expires_at_s, is_link=True)
+        record = _TokenRecord(
+            operator.name,
+            operator.key_digest,
+            token.expires_at_s,
+            is_link=True,
+            may_be_unrecorded=operator.may_be_unrecorded,
+        )
         puts = build_action_put(operator.name, "sign_in", "", {}, now_s)
         puts[_build_key(token.token)] = encode_message(record)
         entries = (await self._store.scan_prefix(TOKEN_PREFIX)).items()
@@ -62,7 +69,9 @@ class OperatorTokens:
         if (
             not record
             or record.is_link
-            or record.key_digest in self._runtime.fleet.revoked_credential_keys
+            or self._runtime.fleet.is_revoked(
+                Identity(Role.OPERATOR, record.operator, record.key_digest, record.may_be_unrecorded)
+            )
             or not 0 < record.expires_at_s - self._clock.get_time_s() < 2 * TOKEN_LIFETIME_S
         ):
             raise PermissionDeniedError(f"this needs an operator: {_SIGN_IN_STEP}")

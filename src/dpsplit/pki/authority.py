@@ -8,6 +8,7 @@ import logging
 import os
 import secrets
 import shutil
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal, Self, get_args
@@ -22,7 +23,7 @@ from msgspec.structs import replace
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_small_file, synchronize_directory, write_files_atomically
-from dpsplit.protocol.identity import Identity, Role, build_subject, read_identity
+from dpsplit.protocol.identity import Identity, Role, build_subject, compute_key_digest, read_identity
 from dpsplit.protocol.signatures import Trust
 from dpsplit.transport import credentials
 
@@ -40,6 +41,7 @@ ROTATED_ROLES = (*_SIGNING_ROLES, Role.STORE)  # only a rotation ends every righ
 _ROTATION_FILE_NAME = "rotation.json"
 _NEXT_DIRECTORY_NAME = "next"
 _CERTIFIED_DIRECTORY_NAME = "certified-1"  # the number is the format's version
+_COMPLETE_RECORD_PATH = Path(_CERTIFIED_DIRECTORY_NAME, "complete")  # absent if an earlier release ran `init`
 _AUTHORITY_KEY_USAGE = x509.KeyUsage(
     key_cert_sign=True,
     crl_sign=True,
@@ -171,7 +173,12 @@ class Authority:
     @classmethod
     def create(cls, directory: Path) -> Self:
         _create_key_set(directory)
+        write_files_atomically({directory / _COMPLETE_RECORD_PATH: b""})
         return cls(directory)
+
+    @property
+    def has_recorded_every_key(self) -> bool:
+        return (self.directory / _COMPLETE_RECORD_PATH).exists()
 
     @property
     def revoked_key_digests(self) -> frozenset[bytes]:
@@ -208,12 +215,20 @@ class Authority:
 
     def record_identities(self, identities: Iterable[Identity]) -> None:
         """Remember the keys of servers, operators and monitors, so that no store can hide one from a revocation."""
-        directory = self.directory / _CERTIFIED_DIRECTORY_NAME
-        write_files_atomically({directory / item.role / item.name / item.key_digest.hex(): b"" for item in identities})
+        write_files_atomically({path: b"" for path in map(self._get_record_path, identities) if not path.exists()})
 
     def list_identities(self) -> set[Identity]:
-        paths = self.directory.glob(f"{_CERTIFIED_DIRECTORY_NAME}/*/*/[!.]*")
-        return {Identity(Role(path.parts[-3]), path.parts[-2], bytes.fromhex(path.name)) for path in paths}
+        return set(_list_records(self.directory))
+
+    def _get_record_path(self, identity: Identity) -> Path:
+        return self.directory / _CERTIFIED_DIRECTORY_NAME / identity.role / identity.name / identity.key_digest.hex()
+
+    def _record_expiry(self, identity: Identity) -> bool:
+        """Return whether the key is recorded. A renewal also works in a read-only directory."""
+        path, expires_at_s = self._get_record_path(identity), time.time() + CERTIFICATE_LIFETIME_DAYS * 86400
+        with contextlib.suppress(OSError):
+            write_files_atomically({path: b"%d" % expires_at_s})
+        return path.exists()
 
     def list_revoked_key_holders(self) -> list[Identity]:
         """Return the servers that were revoked after the latest `switch`, whose keys that rotation does not retire."""
@@ -253,8 +268,10 @@ class Authority:
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH, *([] if role is Role.DEVICE else [ExtendedKeyUsageOID.SERVER_AUTH])]
         key_set = self._key_sets[0]
         issuer = (key_set.device_root if role is Role.DEVICE else key_set.server_root).subject
+        identity = Identity(role, name, compute_key_digest(public_key))
+        subject = build_subject(role, name, is_recorded=role is not Role.DEVICE and self._record_expiry(identity))
         return (
-            _start_certificate(build_subject(role, name), issuer, public_key, CERTIFICATE_LIFETIME_DAYS)
+            _start_certificate(subject, issuer, public_key, CERTIFICATE_LIFETIME_DAYS)
             .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(key_set.key.public_key()), critical=False)
@@ -309,6 +326,20 @@ class Authority:
         next_trust_path.unlink()
         synchronize_directory(self._next_directory)
         shutil.rmtree(self._next_directory)
+
+
+def read_expiry_times_s(directory: Path) -> dict[Identity, int]:
+    """Return when each key's latest certificate expires, as far as the authority in `directory` has recorded that."""
+    expiry_times_s = {}
+    for identity, path in _list_records(directory).items():
+        with contextlib.suppress(ValueError):  # it is empty if an earlier release signed the certificate
+            expiry_times_s[identity] = int(read_small_file(path))
+    return expiry_times_s
+
+
+def _list_records(directory: Path) -> dict[Identity, Path]:
+    paths = directory.glob(f"{_CERTIFIED_DIRECTORY_NAME}/*/*/[!.]*")
+    return {Identity(Role(path.parts[-3]), path.parts[-2], bytes.fromhex(path.name)): path for path in paths}
 
 
 def get_step(number: int) -> Step:

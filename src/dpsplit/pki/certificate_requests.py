@@ -7,7 +7,7 @@ key is sealed to the request's key. The host installs the bundle.
 import contextlib
 import functools
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -159,7 +159,12 @@ def install_bundle(configuration: Configuration, path: Path) -> x509.Certificate
 
 
 def renew_bundles(
-    configuration: Configuration, authority: Authority, paths: Iterable[Path], output_directory: Path | None = None
+    configuration: Configuration,
+    authority: Authority,
+    paths: Iterable[Path],
+    output_directory: Path | None = None,
+    *,
+    revoked_device_keys: Container[bytes] = (),
 ) -> int:
     """Certify each bundle's key again, by default in place, and return their number.
 
@@ -167,7 +172,7 @@ def renew_bundles(
     """
 
     def renew_bundle(path: Path) -> tuple[Path, Identity, bytes] | None:
-        if not (applicant := _accept_renewal(authority, _read_bundle(path)[1], path)):
+        if not (applicant := _accept_renewal(authority, _read_bundle(path)[1], path, revoked_device_keys)):
             return None
         return path, applicant.identity, _encode_bundle(configuration, authority, applicant)
 
@@ -181,7 +186,9 @@ def renew_bundles(
     return len(contents)
 
 
-def renew_local_credentials(configuration: Configuration, authority: Authority) -> int:
+def renew_local_credentials(
+    configuration: Configuration, authority: Authority, *, revoked_device_keys: Container[bytes] = ()
+) -> int:
     """Renew each credential directory of this machine for its present key, and return their number."""
     trust_json = authority.trust_json
 
@@ -190,7 +197,7 @@ def renew_local_credentials(configuration: Configuration, authority: Authority) 
             certificate = x509.load_pem_x509_certificate(read_small_file(path))
         except _PARSE_ERRORS as error:
             raise InvalidInputError(f"{path}: not a certificate: {error}") from error
-        if not (applicant := _accept_renewal(authority, certificate, path)):
+        if not (applicant := _accept_renewal(authority, certificate, path, revoked_device_keys)):
             return {}
         role, directory = applicant.identity.role, path.parent
         shared_contents = {
@@ -256,9 +263,11 @@ def _has_content(path: Path, content: bytes) -> bool:
     return False
 
 
-def _accept_renewal(authority: Authority, certificate: x509.Certificate, path: Path) -> Applicant | None:
+def _accept_renewal(
+    authority: Authority, certificate: x509.Certificate, path: Path, device_keys: Container[bytes]
+) -> Applicant | None:
     applicant = _build_applicant(certificate, path)
-    if applicant.identity.key_digest in authority.revoked_key_digests:
+    if applicant.identity.is_listed(authority.revoked_key_digests) or applicant.identity.is_listed(device_keys):
         _logger.warning("%s: not renewed, because its key is revoked", path)
         return None
     _verify_certificate(certificate, authority.get_trusted_roots(Role.DEVICE), path)

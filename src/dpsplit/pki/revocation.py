@@ -16,8 +16,9 @@ from dpsplit.configuration.rounds import parse_public_keys
 from dpsplit.pki.authority import Authority
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.fleet_statement import GET_STATEMENT, StatementRequest
-from dpsplit.protocol.identity import Identity, Role, compute_key_digest, read_identity
+from dpsplit.protocol.identity import Identity, Role, compute_key_digest, compute_name_digest, read_identity
 from dpsplit.transport.credentials import CERTIFICATE_FILE_NAME
+from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
@@ -29,7 +30,12 @@ async def revoke_credentials(
     runtime, fleet = client.runtime, client.runtime.fleet
     known_identities = await _list_identities(client, authority)
     identities = {item for item in known_identities if item.role is role and item.name in names}
-    if unknown_names := sorted(set(names) - {identity.name for identity in identities}):
+    known_names, name_digests = {identity.name for identity in identities}, {}
+    if not authority.has_recorded_every_key:  # the keys of `init` may have left this machine before an upgrade
+        known_names |= {endpoint.name for endpoint in fleet.get_endpoints(role)}
+        known_names |= {role.value} if role in (Role.OPERATOR, Role.MONITOR) else set()
+        name_digests = {name: compute_name_digest(role, name) for name in names}
+    if unknown_names := sorted(set(names) - known_names):
         path = runtime.configuration.get_credentials_directory(role, unknown_names[0]) / CERTIFICATE_FILE_NAME
         raise InvalidInputError(f"the log has no certificate of {role} {unknown_names[0]}, and {path} is not one")
     if runtime.credentials.identity in identities:
@@ -39,28 +45,32 @@ async def revoke_credentials(
 
     def check_store_majority() -> None:
         members = {endpoint.name for endpoint in fleet.get_endpoints(Role.STORE)}
-        keys = {item for item in known_identities if item.role is Role.STORE and item.name in members}
+        revoked_names = {
+            *names,
+            *(item.name for item in known_identities if item.role is Role.STORE and fleet.is_revoked(item)),
+            *(name for name in members if compute_name_digest(Role.STORE, name) in fleet.revoked_credential_keys),
+        }
         # A later key of a revoked name counts only once a member runs with it.
-        valid_names = {item.name for item in running_members - identities if not fleet.is_revoked(item)}
-        revoked_names = sorted(
-            {item.name for item in keys if item in identities or fleet.is_revoked(item)} - valid_names
-        )
-        if role is Role.STORE and 2 * len(revoked_names) > len(members):
+        valid_names = {item.name for item in running_members if not (item.name in names or fleet.is_revoked(item))}
+        lost_names = sorted(members & revoked_names - valid_names)
+        if role is Role.STORE and 2 * len(lost_names) > len(members):
             raise InvalidInputError(
-                f"without {', '.join(revoked_names)}, no store could record a new certificate; enrol a new key for "
+                f"without {', '.join(lost_names)}, no store could record a new certificate; enrol a new key for "
                 "each revoked member and start it first"
             )
 
     await client.read_statement()
     running_members = await _identify_members(runtime) if role is Role.STORE else set()
-    new_identities = [identity for identity in identities if not fleet.is_revoked(identity)]
+    keys = [*((item.name, item.key_digest) for item in identities), *name_digests.items()]
+    changed_names = sorted({name for name, key in keys if key not in fleet.revoked_credential_keys})
     action = client.build_action("revoke_certificate", reason)
+    action.changes.update({name: {} for name in names})
     action.changes.update({item.name: {"role": role.value, "key_digest": item.key_digest.hex()} for item in identities})
     await client.change_statement(
-        action, revoked_credential_keys=[item.key_digest for item in identities], check_previous=check_store_majority
+        action, revoked_credential_keys=[key for _, key in keys], check_previous=check_store_majority
     )
     authority.add_revocations(fleet.revoked_credential_keys)
-    return sorted({identity.name for identity in new_identities})
+    return changed_names
 
 
 async def _identify_members(runtime: Runtime) -> set[Identity]:
@@ -78,19 +88,30 @@ async def _identify_members(runtime: Runtime) -> set[Identity]:
     return members
 
 
+def read_revoked_device_keys(configuration: Configuration) -> frozenset[bytes]:
+    """Return the revocations that this machine's operators have saved. This calls no server."""
+    keys = frozenset[bytes]()
+    for path in (configuration.data_directory / Role.OPERATOR).glob(f"*/{STATEMENT_FILE_NAME}"):
+        with contextlib.suppress(InvalidInputError):  # its credentials have left this machine
+            keys |= Runtime(configuration, Role.OPERATOR, path.parent.name).fleet.revoked_device_keys
+    return keys
+
+
 def record_local_identities(configuration: Configuration, authority: Authority) -> None:
     """Record the keys that `init` of releases 0.1 and 0.2 left only in their credential directories."""
     with contextlib.suppress(OSError):  # the authority's directory may be read-only
-        authority.record_identities(_list_local_identities(configuration) - authority.list_identities())
+        authority.record_identities(read_local_expiry_times_s(configuration).keys() - authority.list_identities())
 
 
-def _list_local_identities(configuration: Configuration) -> set[Identity]:
-    identities = set()
+def read_local_expiry_times_s(configuration: Configuration) -> dict[Identity, int]:
+    """Return the expiry of each certificate in this machine's credential directories, except the devices'."""
+    expiry_times_s = {}
     for role in set(Role) - {Role.DEVICE}:
         for path in (configuration.credentials_directory / role).glob(f"*/{CERTIFICATE_FILE_NAME}"):
             with contextlib.suppress(ValueError):
-                identities.add(read_identity(x509.load_pem_x509_certificate(read_small_file(path))))
-    return identities
+                certificate = x509.load_pem_x509_certificate(read_small_file(path))
+                expiry_times_s[read_identity(certificate)] = int(certificate.not_valid_after_utc.timestamp())
+    return expiry_times_s
 
 
 async def _list_identities(client: OperatorClient, authority: Authority) -> set[Identity]:
@@ -98,7 +119,7 @@ async def _list_identities(client: OperatorClient, authority: Authority) -> set[
 
     The log is the store's word, so it cannot give a known key another name. What coordinators log is not read at all.
     """
-    identities = authority.list_identities() | _list_local_identities(client.runtime.configuration)
+    identities = authority.list_identities() | set(read_local_expiry_times_s(client.runtime.configuration))
     known_keys = {identity.key_digest for identity in identities}
     for key, entry in (await retry_unavailable(lambda: client.store.scan_prefix(records.ACTION_PREFIX))).items():
         for name, fields in records.decode_record(key, entry.value, OperatorAction).changes.items():

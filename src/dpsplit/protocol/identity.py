@@ -2,7 +2,8 @@
 
 import enum
 import hashlib
-from dataclasses import dataclass
+from collections.abc import Container
+from dataclasses import dataclass, field
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
@@ -36,11 +37,26 @@ class Identity:
     role: Role
     name: str
     key_digest: bytes
+    # The certificate is from a release whose authority did not record every key.
+    may_be_unrecorded: bool = field(default=False, compare=False)
+
+    def is_listed(self, revoked_keys: Container[bytes]) -> bool:
+        return self.key_digest in revoked_keys or (
+            self.may_be_unrecorded and compute_name_digest(self.role, self.name) in revoked_keys
+        )
 
 
-def build_subject(role: Role, name: str) -> x509.Name:
+def compute_name_digest(role: Role, name: str) -> bytes:
+    """Among revoked keys, this stands for each certificate of the name whose key may be unrecorded."""
+    return hashlib.sha256(f"dpsplit/1/unrecorded keys/{role}/{name}".encode()).digest()
+
+
+def build_subject(role: Role, name: str, *, is_recorded: bool = False) -> x509.Name:
     """The common name is the role, because etcd takes it as the user name."""
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, role.value), x509.NameAttribute(NameOID.USER_ID, name)])
+    values = {NameOID.COMMON_NAME: role.value, NameOID.USER_ID: name}
+    if is_recorded:
+        values[NameOID.ORGANIZATIONAL_UNIT_NAME] = "recorded"
+    return x509.Name([x509.NameAttribute(oid, value) for oid, value in values.items()])
 
 
 def compute_key_digest(public_key: CertificatePublicKeyTypes) -> bytes:
@@ -50,4 +66,6 @@ def compute_key_digest(public_key: CertificatePublicKeyTypes) -> bytes:
 def read_identity(certificate: x509.Certificate | x509.CertificateSigningRequest) -> Identity:
     attributes = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
     key_digest = compute_key_digest(certificate.public_key())
-    return Identity(Role(attributes[NameOID.COMMON_NAME]), attributes[NameOID.USER_ID], key_digest)
+    role = Role(attributes[NameOID.COMMON_NAME])
+    is_unmarked = isinstance(certificate, x509.Certificate) and NameOID.ORGANIZATIONAL_UNIT_NAME not in attributes
+    return Identity(role, attributes[NameOID.USER_ID], key_digest, is_unmarked and role is not Role.DEVICE)

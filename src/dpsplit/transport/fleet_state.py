@@ -1,11 +1,14 @@
 """The highest fleet statement that a process has verified, which it also keeps on its disk."""
 
 import asyncio
+import contextlib
 import hashlib
 import logging
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+
+from msgspec import Struct
 
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.files import create_private_directory, read_bounded_file, write_file_atomically
@@ -14,6 +17,8 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.fleet_statement import (
+    MAX_REVOKED_CREDENTIAL_COUNT,
+    MAX_REVOKED_DEVICE_COUNT,
     MAX_STATEMENT_BYTES,
     FleetStatement,
     SignedFleetStatement,
@@ -24,9 +29,17 @@ from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.credentials import Credentials
 
 STATEMENT_FILE_NAME = "fleet-statement.msgpack"
+_OMISSIONS_SUFFIX = ".omitted-1"  # the number is the format's version
 _CURRENT_TIMEOUT_S = 1.0
 
 _logger = logging.getLogger(__name__)
+
+
+class _OmittedRevocations(Struct, frozen=True):
+    """The keys that one statement has revoked, and a later one has omitted. They stay revoked."""
+
+    credential_keys: tuple[bytes, ...] = ()
+    device_keys: tuple[bytes, ...] = ()
 
 
 class FleetState:
@@ -34,6 +47,8 @@ class FleetState:
         self._configuration = configuration
         self._credentials = credentials
         self._path = data_directory / STATEMENT_FILE_NAME
+        self._omissions_path = self._path.with_name(STATEMENT_FILE_NAME + _OMISSIONS_SUFFIX)
+        self._omitted = _OmittedRevocations()
         self._write_lock = threading.Lock()
         self._listeners: list[Callable[[], None]] = []
         self._endpoints: dict[Role, list[Endpoint]] = {}
@@ -58,7 +73,7 @@ class FleetState:
 
     def is_revoked(self, identity: Identity) -> bool:
         keys = self.revoked_device_keys if identity.role is Role.DEVICE else self.revoked_credential_keys
-        return identity.key_digest in keys
+        return identity.is_listed(keys)
 
     def add_listener(self, listener: Callable[[], None]) -> None:
         """Call `listener` after each change of the statement."""
@@ -101,7 +116,7 @@ class FleetState:
         statement = self._decode_statement(signed)
         if statement.number or not admits_unsigned or statement.servers or statement.retired_servers:
             signer = verify_signer(signed, self._credentials.authority_pem)
-            if self.is_revoked(signer) if self.statement.number else signer.key_digest in self._trusted_revocations:
+            if self.is_revoked(signer) if self.statement.number else signer.is_listed(self._trusted_revocations):
                 raise PermissionDeniedError(f"the revoked operator {signer.name} has signed the fleet statement")
             if statement.number > compute_max_number(signed.certificate):
                 raise PermissionDeniedError(f"operator {signer.name} may not sign the number {statement.number}")
@@ -123,9 +138,17 @@ class FleetState:
         return statement
 
     def _apply_statement(self, signed: SignedFleetStatement, statement: FleetStatement) -> None:
+        credential_keys, device_keys = frozenset(statement.revoked_credential_keys), signed.decode_device_keys()
+        omitted = self._omitted
+        if self.statement.number:  # a store may have invented unsigned records
+            new_credential_keys = set(self.statement.revoked_credential_keys) - credential_keys
+            self._omitted = omitted = _OmittedRevocations(
+                _append_keys(omitted.credential_keys, new_credential_keys, MAX_REVOKED_CREDENTIAL_COUNT),
+                _append_keys(omitted.device_keys, self.revoked_device_keys - device_keys, MAX_REVOKED_DEVICE_COUNT),
+            )
         self.signed, self.statement = signed, statement
-        self.revoked_credential_keys = self._trusted_revocations.union(statement.revoked_credential_keys)
-        self.revoked_device_keys = signed.decode_device_keys()
+        self.revoked_credential_keys = self._trusted_revocations.union(credential_keys, omitted.credential_keys)
+        self.revoked_device_keys = device_keys.union(omitted.device_keys) if omitted.device_keys else device_keys
         for role, endpoints in self._endpoints.items():
             endpoints[:] = merge_endpoints(self._configuration, statement, role)
         for listener in self._listeners:
@@ -133,21 +156,38 @@ class FleetState:
 
     def _load_statement(self) -> None:
         """The signature is not verified again: the revocations must outlast a rotation of the authority."""
-        try:
+        with _ignore_unreadable_file(self._omissions_path):
+            content = read_bounded_file(self._omissions_path, MAX_STATEMENT_BYTES)
+            self._omitted = decode_message(content, _OmittedRevocations)
+        with _ignore_unreadable_file(self._path):
             content = read_bounded_file(self._path, MAX_STATEMENT_BYTES)
             self.assume_statement(decode_message(content, SignedFleetStatement))
-        except FileNotFoundError:
-            pass
-        except (OSError, ValueError, InvalidInputError) as error:
-            _logger.warning("%s is ignored: %s", self._path, error)
 
     def _save_statement(self) -> None:
         try:
             with self._write_lock:
                 create_private_directory(self._path.parent)
-                write_file_atomically(self._path, encode_message(self.signed))
+                signed, omitted = self.signed, self._omitted
+                if omitted != _OmittedRevocations():
+                    write_file_atomically(self._omissions_path, encode_message(omitted))
+                write_file_atomically(self._path, encode_message(signed))
         except OSError as error:
             _logger.warning("the fleet statement applies, but is not saved: %s", error)
+
+
+def _append_keys(keys: Iterable[bytes], new_keys: Iterable[bytes], max_count: int) -> tuple[bytes, ...]:
+    """The earliest have priority, so later statements cannot displace them."""
+    return tuple(dict.fromkeys((*keys, *new_keys)))[:max_count]
+
+
+@contextlib.contextmanager
+def _ignore_unreadable_file(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError:
+        pass
+    except (OSError, ValueError, InvalidInputError) as error:
+        _logger.warning("%s is ignored: %s", path, error)
 
 
 def merge_endpoints(configuration: Configuration, statement: FleetStatement, role: Role) -> list[Endpoint]:

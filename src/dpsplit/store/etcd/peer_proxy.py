@@ -34,7 +34,7 @@ def run_peer_proxy(parent: ParentConnection, settings: ProxySettings, revoked_ke
     reported_callers: dict[str, Identity] = {}
 
     def is_revoked(caller: Identity) -> bool:
-        return caller.key_digest in revoked_keys
+        return caller.is_listed(revoked_keys)
 
     async def choose_socket(caller: Identity) -> Path | None:
         if caller.role is not Role.STORE:
