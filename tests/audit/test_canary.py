@@ -73,15 +73,39 @@ def test_random_bytes_give_no_false_positive(value_count, size_bytes):
         assert find_canary(generator.integers(value_count, size=size_bytes, dtype=np.uint8).tobytes()) is None
 
 
-@pytest.mark.xfail(reason="bug 604: the scan misses a cropped, resized or reordered frame", raises=OpenBugError)
+def resize_frame(frame, size, resampling):
+    return np.asarray(Image.fromarray(frame).resize(size, resampling))
+
+
+TRANSFORMS = {
+    "cropped": lambda frame: frame[64:, 64:],
+    "resized": lambda frame: frame[::2, ::2],
+    "column order": lambda frame: frame.transpose(1, 0, 2),
+    "wide crop": lambda frame: frame[77:85, 101:196],
+    "tall crop in column order": lambda frame: frame[41:136, 101:109].transpose(1, 0, 2),
+    "datagram from the middle": lambda frame: frame.ravel()[96 * 768 + 100 :][:400],
+    "normalised crop": lambda frame: normalize_channels(frame[64:, 64:]).astype(np.float32).transpose(2, 0, 1),
+    "enlarged crop": lambda frame: frame[64:, 64:].repeat(2, 0).repeat(2, 1),
+    "averaged to a half": lambda frame: resize_frame(frame, (128, 96), Image.Resampling.BOX),
+    "averaged to a quarter": lambda frame: resize_frame(frame, (64, 48), Image.Resampling.BOX),
+}
+
+
+@pytest.mark.parametrize("transform", TRANSFORMS)
+@pytest.mark.parametrize("condition", ["day", "night", "fog"])
+@pytest.mark.parametrize("has_canary", [True, False])
+def test_transformed_frame_is_reported(transform, condition, has_canary):
+    (frame,) = render_clip(SceneSettings(seed=3, frame_count=1, condition=condition, has_canary=has_canary)).frames
+    assert (find_canary(TRANSFORMS[transform](frame).tobytes()) is not None) == has_canary
+
+
+@pytest.mark.xfail(reason="bug 604: the scan misses a small crop or an interpolated frame", raises=OpenBugError)
 @pytest.mark.parametrize(
     "transform",
-    [lambda frame: frame[64:, 64:], lambda frame: frame[::2, ::2], lambda frame: frame.transpose(1, 0, 2)],
-    ids=["cropped", "resized", "column order"],
+    [lambda frame: frame[64:112, 64:112], lambda frame: resize_frame(frame, (160, 120), Image.Resampling.BILINEAR)],
+    ids=["small crop", "interpolated"],
 )
-def test_transformed_frame_is_reported(transform):
+def test_small_or_interpolated_copy_is_reported(transform):
     (frame,) = render_clip(SceneSettings(seed=3, frame_count=1, has_canary=True)).frames
-    assert find_canary(frame.tobytes())
-    encoding = find_canary(transform(frame).tobytes())
     with expect_open_bug():
-        assert encoding
+        assert find_canary(transform(frame).tobytes())

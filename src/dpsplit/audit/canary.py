@@ -20,7 +20,6 @@ from dpsplit.scenes.canary_pixels import CANARY_BITS
 _PIXEL_STRIDES = (1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 16, 24, 27, 28, 32)
 _IS_EQUAL_TO_NEXT = (CANARY_BITS[1:] == CANARY_BITS[:-1]).tolist()
 _MIN_SIZE_BYTES = len(CANARY_BITS)
-_MAX_DATAGRAM_SIZE_BYTES = 2048
 _MAX_DECODED_SIZE_BYTES = 2**24
 _MAX_NESTING_DEPTH = 3
 
@@ -43,22 +42,13 @@ def find_canary(data: bytes, depth: int = 0) -> str | None:
     """Return the encoding in which `data` contains the canary pixels, such as "base64, png, ...", or None."""
     if len(data) < _MIN_SIZE_BYTES:
         return None
-    if _may_contain_array(data) and (stride := _find_pixel_stride(data)):
+    if stride := _find_pixel_stride(data):
         return f"array with a {stride}-byte pixel stride"
     if depth < _MAX_NESTING_DEPTH:
         for encoding, content in _decode_contents(data):
             if inner_encoding := find_canary(content, depth + 1):
                 return f"{encoding}, {inner_encoding}"
     return None
-
-
-def _may_contain_array(data: bytes) -> bool:
-    """The canary's two halves are a multiple of 8 bytes apart, so it repeats at least two distinct 64-bit words."""
-    if len(data) > _MAX_DATAGRAM_SIZE_BYTES:
-        return True
-    words = memoryview(data)[: len(data) // 8 * 8].cast("Q").tolist()
-    repetition_count = len(words) - len(set(words))
-    return repetition_count > 1 and repetition_count >= words.count(words[-1])  # the last word may be padding
 
 
 def _find_pixel_stride(data: bytes) -> int | None:
