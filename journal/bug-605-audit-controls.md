@@ -4,4 +4,6 @@
 
 **Fixed.** `audit` prints its report and exits 1 if the best attacker's control gains under a tenth of the range above chance. `audit --timing` had only printed a note, and now exits 1 too. The test is `test_audit_whose_control_does_not_leak_fails` in `tests/audit/test_attacks.py`.
 
-**Open, not tried.** A head is still pasted at the top centre of a person's box. `test_pasted_heads_cover_the_faces_of_other_subjects` shows it.
+**Partly fixed: the heads.** They were pasted at the top centre of a person's box. They now go to the top of the pixels that differ from the video's median, if the background is visible above the box. On 18 synthetic subjects, which also guided the rule, the face's centre is covered in most frames for 15, against 9 before. A first version followed the silhouette down by two heads, and put a dim head on the chest. On contact sheets of six real videos, lone people improved, a moving camera was unchanged, and in crowds the head sometimes went to a neighbour. `test_pasted_heads_cover_the_faces_of_cyclists` shows the fix.
+
+**Open.** Two subjects pass before a moving car, and one is seen from a moving camera. `test_pasted_heads_cover_the_faces_before_a_moving_car` shows it. Left to try: a head or pose detector, which would be a new download.

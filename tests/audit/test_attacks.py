@@ -155,14 +155,24 @@ def test_audit_whose_control_does_not_leak_fails(monkeypatch, is_timing):
         audit_model(timing=is_timing, as_json=True)
 
 
-@pytest.mark.xfail(reason="bug 605: the audit often pastes a head beside the face", raises=OpenBugError)
-def test_pasted_heads_cover_the_faces_of_other_subjects(tmp_path):
+def list_covered_fractions(tmp_path, indexes):
+    """Return the share of the frames in which the pasted head covers the face's centre, for each synthetic subject."""
     covered_fractions = []
-    for index in range(3):
+    for index in indexes:
         appearance = render_appearance(0, "walking", index, 150)
         write_video(path := tmp_path / f"street-{index}.mkv", np.array(appearance.frames[-150:]))
         regions = extract_appearances(path, appearance_count=1, duration_s=10)[0].released_regions
         centers = (appearance.released_regions[:, :2] + appearance.released_regions[:, 2:]) / 2
         covered_fractions.append(((regions[:, :2] <= centers) & (centers <= regions[:, 2:])).all(1).mean())
+    return covered_fractions
+
+
+def test_pasted_heads_cover_the_faces_of_cyclists(tmp_path):
+    assert min(list_covered_fractions(tmp_path, (2, 4, 5))) > 0.5
+
+
+@pytest.mark.xfail(reason="bug 605: a head before a moving background is pasted beside the face", raises=OpenBugError)
+def test_pasted_heads_cover_the_faces_before_a_moving_car(tmp_path):
+    covered_fractions = list_covered_fractions(tmp_path, (0, 1))
     with expect_open_bug():
         assert min(covered_fractions) > 0.5

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dpsplit.audit.appearances import HISTORY_TIMES_S, SCENARIOS, Appearance, render_appearance
 from dpsplit.audit.galleries import Subject
@@ -25,6 +26,9 @@ _MIN_SCORE = 0.4
 _MIN_VISIBLE_FRACTION = 0.6
 _MIN_PARKED_IOU = 0.8
 _HEAD_FRACTION = 1 / 6  # of a person's height
+_BACKGROUND_FRAME_COUNT = 30  # their median is the background
+_MIN_FOREGROUND_CONTRAST = 25  # in levels of a colour channel
+_MIN_HEAD_WIDTH = 0.3  # of a silhouette's first row, relative to the head's size
 _PLATE_REGION = np.array([0.35, 0.62, 0.65, 0.74])  # in fractions of a vehicle's box
 
 
@@ -70,7 +74,11 @@ def extract_appearances(path: Path, *, appearance_count: int, duration_s: float)
         )
 
     starts = range(len(frames) % max(frame_count, 1), len(frames), max(frame_count, 1))
-    heads = {start: np.array([*_follow_heads(detections[start : start + frame_count])]) for start in starts}
+    background = np.median(frames[:: len(frames) // _BACKGROUND_FRAME_COUNT + 1], 0) if frames else np.zeros(0)
+    heads = {
+        start: np.array([*_follow_heads(detections[start : start + frame_count], frames[start:], background)])
+        for start in starts
+    }
     visible_starts = [start for start in starts if heads[start].any(1).mean() >= _MIN_VISIBLE_FRACTION]
     visible_starts.sort(key=lambda start: (heads[start][:, 1] - heads[start][:, 3]).mean())
     appearances = [
@@ -84,17 +92,32 @@ def extract_appearances(path: Path, *, appearance_count: int, duration_s: float)
     return appearances
 
 
-def _follow_heads(detections: list[Boxes]) -> Iterator[Boxes]:
+def _follow_heads(detections: list[Boxes], frames: list[Pixels], background: NDArray[np.floating]) -> Iterator[Boxes]:
     """Follow one person, and continue with the tallest when that one is lost. A frame without any has zeros."""
     box = np.zeros(4, np.float32)
-    for boxes in detections:
+    for boxes, frame in zip(detections, frames, strict=False):
         if not len(people := boxes[boxes[:, 5] != VEHICLE, :4]):
             yield np.zeros(4, np.float32)
             continue
         ious = compute_iou(box, people)
         box = people[ious.argmax() if ious.max() > 0.3 else (people[:, 3] - people[:, 1]).argmax()]
-        size, x = max(2, _HEAD_FRACTION * (box[3] - box[1])), (box[0] + box[2]) / 2
-        yield np.array([x - size / 2, box[1], x + size / 2, box[1] + size], np.float32)
+        yield _locate_head(box, frame, background)
+
+
+def _locate_head(box: Boxes, frame: Pixels, background: NDArray[np.floating]) -> Boxes:
+    """Return the top of a person's silhouette, or the top centre of `box` if the background is not visible around it.
+
+    A cyclist's head is off the centre, and the detector's box can start at the shoulders.
+    """
+    size, x, y = max(2, _HEAD_FRACTION * (box[3] - box[1])), (box[0] + box[2]) / 2, box[1]
+    corners = np.rint(np.array([box[0], y - size, box[2], y + 2 * size]).clip(0) * INPUT_SCALE).astype(int)
+    area, pixel_count = np.s_[corners[1] : corners[3], corners[0] : corners[2]], round(size * INPUT_SCALE)
+    is_foreground = np.abs(frame[area] - background[area]).max(2) > _MIN_FOREGROUND_CONTRAST
+    rows = np.flatnonzero(is_foreground.sum(1) > _MIN_HEAD_WIDTH * pixel_count)
+    if len(rows) and 0 < rows[0] < 1.5 * pixel_count:
+        columns = is_foreground[rows[0] : rows[0] + pixel_count * 2 // 3].nonzero()[1]
+        x, y = (corners[:2] + (np.median(columns) + 0.5, rows[0])) / INPUT_SCALE
+    return np.array([x - size / 2, y, x + size / 2, y + size], np.float32)
 
 
 def _find_parked_plate(detections: list[Boxes]) -> Boxes | None:
