@@ -117,14 +117,28 @@ def test_bus_is_not_moved_when_it_leaves_its_first_stop_for_a_road_whose_view_ch
     assert np.concatenate(observe_stages((30, keep_frame), (30, drive_slowly)))[:, 1].max() < 0.1
 
 
-@pytest.mark.xfail(reason="bug 227: no turn is reported for hours after 10 s of change", raises=OpenBugError)
 def test_turn_is_reported_two_minutes_after_the_view_kept_changing():
     def pan_camera(frame, index):
         return np.roll(frame, (24 * index, 30 * index), (0, 1))
 
     *_, turned = observe_stages((20, keep_frame), (15, pan_camera), (120, keep_frame), (20, turn_camera))
+    assert turned[-1, 1] == 1
+
+
+def test_bus_that_has_driven_for_a_minute_is_not_moved_after_a_stop_of_minutes():
+    frames = render_frames(is_moving=True)
+    stages = (60, keep_frame), (200, lambda *_: frames[0]), (3, keep_frame), (20, lambda *_: frames[29])
+    assert not np.concatenate(observe_stages(*stages, is_moving=True)).any()
+
+
+@pytest.mark.xfail(reason="bug 227: a turn that takes over 10 s is not reported", raises=OpenBugError)
+def test_slow_turn_is_reported():
+    def pan_camera(frame, index):
+        return np.roll(frame, (4 * min(index - 150, 56), 5 * min(index - 150, 56)), (0, 1))
+
+    _, turned = observe_stages((40, keep_frame), (150, pan_camera))
     with expect_open_bug():
-        assert turned[-1, 1] == 1
+        assert turned[:, 1].max() > 0.5
 
 
 @pytest.mark.xfail(reason="bug 227: a bus's first short drive is reported as a turn", raises=OpenBugError)

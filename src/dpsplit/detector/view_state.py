@@ -26,6 +26,9 @@ _MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match
 _STEADY_MATCH_RANGE = (0.7, 0.9)  # a new view must match its own last second this well
 _DETAIL_RATIO_RANGE = (0.12, 0.3)  # the fraction of detailed tiles, relative to the usual one
 _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this long is mounted on a vehicle
+# A trip lasts until the view has been still for `_TRIP_END_RANGE_S`. If all trips together were shorter than
+# `_DRIVE_RANGE_S`, they may have been turns by hand, and the camera is fixed again once still for `_SETTLING_RANGE_S`.
+_TRIP_END_RANGE_S, _DRIVE_RANGE_S, _SETTLING_RANGE_S = (5.0, 15.0), (35.0, 45.0), (80.0, 90.0)
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
 _STEADY_RANGE_S = (5.0, 10.0)  # a camera is fixed once it has kept one view for this long
 _MIN_USUAL_DETAIL = 0.08
@@ -51,6 +54,7 @@ class ViewMonitor:
         self._checked_at_s = -math.inf
         self._reference = self._recent = np.zeros(self._tile_indexes.shape, np.float32)
         self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
+        self._still_s, self._trip_s = _TRIP_END_RANGE_S[1], 0.0
         self.covered_probability = self.moved_probability = 0.0
 
     def observe_frame(self, pixels: Pixels, timestamp_s: float) -> None:
@@ -69,8 +73,7 @@ class ViewMonitor:
         is_unsteady = max(is_changing, is_displaced * (1 - _step(recent_match, _STEADY_MATCH_RANGE)))
 
         self._covered_s = (1 - is_open) * min(self._covered_s + step_s, _PERSISTENCE_RANGE_S[1])
-        self._motion_s = self._motion_s * math.exp(-step_s / _MOTION_TIME_CONSTANT_S) + is_unsteady * step_s
-        self._motion_s = min(self._motion_s, 100 * _MOTION_RANGE_S[1])
+        self._observe_motion(is_unsteady, step_s)
         self._steady_s += is_open * (1 - is_displaced) * step_s
         is_fixed = _step(self._steady_s, _STEADY_RANGE_S) * (1 - _step(self._motion_s, _MOTION_RANGE_S))
         self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + (1 - is_unsteady) * step_s)
@@ -84,6 +87,14 @@ class ViewMonitor:
         self._reference = self._reference + weight * (tiles - self._reference)
         self._usual_detail += weight * (detail - self._usual_detail)
         self._recent = self._recent + is_open * min(1, step_s / _RECENT_TIME_CONSTANT_S) * (tiles - self._recent)
+
+    def _observe_motion(self, is_unsteady: float, step_s: float) -> None:
+        decay = math.exp(-step_s / _MOTION_TIME_CONSTANT_S)
+        self._still_s = (1 - is_unsteady) * (self._still_s + step_s)
+        self._trip_s = self._trip_s * decay + (1 - _step(self._still_s, _TRIP_END_RANGE_S)) * step_s
+        is_settled = _step(self._still_s, _SETTLING_RANGE_S) * (1 - _step(self._trip_s, _DRIVE_RANGE_S))
+        self._motion_s = self._motion_s * decay + (is_unsteady - is_settled) * step_s
+        self._motion_s = min(max(self._motion_s, 0), 100 * _MOTION_RANGE_S[1])
 
 
 def _select_whole_blocks(start: int, size: int) -> slice:

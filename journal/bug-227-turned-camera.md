@@ -1,0 +1,21 @@
+# Bug 227: a turned camera goes unnoticed, and a bus is taken for one (partly open)
+
+- **Found by:** A reading of the journal, history and manual.
+- **Symptom:** After 10 s of a changing view, as while a fitter adjusts a camera, no turn was reported for hours.
+- **Cause:** That much motion marked the camera as a vehicle's, with a time constant of four hours.
+- **Fix:** The monitor also sums the durations of trips, each of which ends with 10 s of stillness. If they total under 40 s, then 90 s of stillness make the camera fixed again.
+- **Test:** `test_turn_is_reported_two_minutes_after_the_view_kept_changing` in `tests/detector/test_view_state.py`. The two expected failures there show what remains.
+
+The trials use 32 real fixed cameras and 15 moving ones. Turns are computed shifts, and stops are still frames. The same clips chose the variant.
+
+| Variant | Shifts found, of 96 | After a pan of 15 s | Turns of 8 s; 20 s, of 32 | False: fixed, of 32 | False: a first drive, of 180 | False: after a long drive, of 135 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 72 | 0 | 1; 0 | 0 | 93 | 0 |
+| Each still second cancels 0.1 s of motion, and the reference waits | 72 | 71 | 20; 12 | 0 | 113 | 24 |
+| That, and separate maps of horizontal and vertical edges | 81 | 76 | 20; 12 | 2 | 156 | 9 |
+| Trips, and the reference waits | 72 | 70 | 5; 5 | 0 | 95 | 2 |
+| **Trips** | 72 | 72 | 1; 0 | 0 | 93 | 0 |
+
+The first drives last 3 to 8 s between two stops, after the device's start. Such a drive looks like a turn, so every variant that finds more turns also accuses more buses.
+
+Left to try: an enrolled setting that says whether a camera is fixed, which would remove that conflict, and a stored reference, without which a turn while the device is off stays unnoticed.
