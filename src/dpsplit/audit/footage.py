@@ -116,7 +116,7 @@ def _locate_head(box: Boxes, frame: Pixels, background: NDArray[np.floating]) ->
     rows = np.flatnonzero(is_foreground.sum(1) > _MIN_HEAD_WIDTH * pixel_count)
     if len(rows) and 0 < rows[0] < 1.5 * pixel_count:
         columns = is_foreground[rows[0] : rows[0] + pixel_count * 2 // 3].nonzero()[1]
-        x, y = (corners[:2] + (np.median(columns) + 0.5, rows[0])) / INPUT_SCALE
+        x, y = (np.add(corners[:2], (np.median(columns) + 0.5, rows[0]))) / INPUT_SCALE
     return np.array([x - size / 2, y, x + size / 2, y + size], np.float32)
 
 
