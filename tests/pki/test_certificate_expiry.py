@@ -6,13 +6,11 @@ import types
 
 import pytest
 
-from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.errors import UnavailableError
 from dpsplit.pki import authority
 from dpsplit.protocol.identity import Role
-from dpsplit.transport import certificate_validity, datagram_client
-from tests.support.accountant import DeviceRun
+from dpsplit.transport import certificate_validity
 from tests.support.edge_cluster import EdgeCluster
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 def issue_credentials(deployment, role, name, *, lifetime_days):
@@ -43,24 +41,6 @@ async def test_devices_leave_an_edge_whose_certificate_expires(tmp_path, monkeyp
         await wait_for_edge("edge-1")
         with pytest.raises(UnavailableError, match="expired"):
             await cluster.open_session(await cluster.enroll_device("other"))
-
-
-@pytest.mark.xfail(reason="bug 420: datagram calls carry no certificate", raises=OpenBugError)
-async def test_accountant_refuses_a_device_whose_certificate_has_expired(fleet, monkeypatch):
-    await fleet.enroll_device()
-    issue_credentials(fleet.deployment, Role.DEVICE, "camera", lifetime_days=-1)
-    run = DeviceRun(fleet.deployment.build_runtime(Role.DEVICE, "camera"))
-    assert run.runtime.credentials.expires_at_s < time.time()
-    shift_clock(monkeypatch, datagram_client, days=-2)  # a device with a correct clock makes no call
-    try:
-        await run.open_incarnation()
-        await run.reserve_budget(16_000)
-    except DpsplitError as error:
-        if "expired" not in str(error):
-            raise
-    account = await fleet.read_account()
-    with expect_open_bug():
-        assert account.feature_spend == 0
 
 
 async def test_status_warns_of_an_idle_operators_certificate(fleet, tmp_path):

@@ -6,13 +6,25 @@ import contextlib
 import pytest
 
 from dpsplit.administration.operator_client import open_operator_client
-from dpsplit.common.errors import CallerRefusedError, DpsplitError, InvalidInputError
+from dpsplit.common.errors import (
+    CallerRefusedError,
+    DpsplitError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from dpsplit.pki.revocation import revoke_credentials
 from dpsplit.protocol.datagrams import Status
-from dpsplit.protocol.fleet_statement import MAX_REVOKED_CREDENTIAL_COUNT, PUSH_STATEMENT, FleetStatement
+from dpsplit.protocol.fleet_statement import (
+    MAX_REVOKED_CREDENTIAL_COUNT,
+    PUSH_STATEMENT,
+    REPORT_STATEMENT,
+    FleetStatement,
+)
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport import statement_relay
 from tests.pki.test_fleet_statement import read_statement, sign_as
 from tests.support.accountant import open_operator
 from tests.support.edge_cluster import EdgeCluster, PartitionedNetwork
@@ -67,14 +79,47 @@ async def test_stolen_operator_key_cannot_block_its_revocation(fleet):
         assert state.is_revoked(stolen.credentials.identity)
 
 
-@pytest.mark.xfail(reason="bug 419: an edge that reaches no server serves until the grant ends", raises=OpenBugError)
+async def partition_edge(cluster):
+    """Cut the edge off from every server, and return an operator's network that does not reach it either."""
+    (network := PartitionedNetwork()).unreachable_roles.add(Role.EDGE)
+    for name, server_network in cluster.networks.items():
+        server_network.unreachable_roles.update(Role if name == "edge-0" else [Role.EDGE])
+    await cluster.wait_for_edge_status(lambda status: "partitioned" in str(status.problems))
+    return network
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_stop", [False, True], ids=["revocation", "stop"])
+async def test_partitioned_edge_learns_from_a_camera_that_it_must_not_serve(tmp_path, monkeypatch, is_stop):
+    monkeypatch.setattr(statement_relay, "_DEVICE_POLL_INTERVAL_S", 0.5)
+    async with EdgeCluster(tmp_path).run_servers() as cluster, cluster.run_device() as camera:
+        await camera.detect_until(lambda result: result.source == "offloaded")
+        device = await cluster.enroll_device("stolen")
+        network, edge = await partition_edge(cluster), cluster.configuration.edges[0]
+        forged = sign_as(device, FleetStatement(number=1000, is_offloading_stopped=True))
+        with pytest.raises(PermissionDeniedError):
+            await device.client.call_method(edge, REPORT_STATEMENT, forged, timeout_s=60)
+        session = await cluster.open_session(device)
+        await session.release_until(lambda reply: reply.status == Status.OK)
+        async with open_operator(cluster.deployment, network=network) as operator:
+            await (operator.set_offloading_stopped(True) if is_stop else operator.revoke_devices(["stolen"]))
+        await cluster.wait_for_edge_status(lambda status: "stops offloading or revokes" in str(status.problems))
+        await camera.detect_until(lambda result: result.source != "offloaded")
+        with pytest.raises(UnavailableError, match="stops offloading or revokes"):
+            await cluster.open_session(device)
+        await cluster.wait_for_edge_status(lambda status: status.session_count == 0)
+
+        for server_network in cluster.networks.values():
+            server_network.unreachable_roles.clear()
+        async with open_operator(cluster.deployment) as operator:
+            await operator.set_offloading_stopped(False)
+        await camera.detect_until(lambda result: result.source == "offloaded")
+
+
+@pytest.mark.xfail(reason="bug 419: no camera tells a partitioned edge of the revocation", raises=OpenBugError)
 async def test_partitioned_edge_stops_serving_a_revoked_device(tmp_path):
     async with EdgeCluster(tmp_path).run_servers() as cluster:
-        device, network = await cluster.enroll_device(), PartitionedNetwork()
-        network.unreachable_roles.add(Role.EDGE)
-        for name, server_network in cluster.networks.items():
-            server_network.unreachable_roles.update(Role if name == "edge-0" else [Role.EDGE])
-        await cluster.wait_for_edge_status(lambda status: "partitioned" in str(status.problems))
+        device, network = await cluster.enroll_device(), await partition_edge(cluster)
         async with open_operator(cluster.deployment, network=network) as operator:
             await operator.revoke_devices(["camera"])
         await asyncio.sleep(3)  # three polls of the statement

@@ -88,6 +88,8 @@ class Account(Struct, frozen=True, kw_only=True):
     lease_s: int = 0  # the longest that the open run was given
     restore_version: int = 0  # of the open run's grants
     certificate_expires_at_s: int = 0
+    # From the enrolment, a certificate that the device has shown, or its first run after release 0.3; else 0.
+    admitted_until_s: int = 0
     credential_number: int = 0  # that the latest run has reported, or 0
     settings: CameraSettings | None = None
     weakest_settings: CameraSettings | None = None
@@ -123,6 +125,15 @@ def check_device_key(account: Account, key_digest: bytes) -> None:
         raise PermissionDeniedError(f"the certificate's key is not the enrolled key of device {account.device_id}")
     if account.is_revoked:
         raise PermissionDeniedError(f"device {account.device_id} is revoked")
+
+
+def is_certificate_expired(account: Account, now_s: float) -> bool:
+    """A device of release 0.3 cannot show its certificate, so the expiry that it states counts for its account."""
+    return 0 < (account.admitted_until_s or account.certificate_expires_at_s) < now_s
+
+
+def record_certificate(account: Account, expires_at_s: int) -> Account:
+    return replace(account, admitted_until_s=max(account.admitted_until_s, expires_at_s))
 
 
 def fence_incarnation(account: Account, *, increment: int = 1) -> Account:
@@ -177,6 +188,8 @@ def open_incarnation(
         lease_s=0,
         restore_version=restore_version,
         certificate_expires_at_s=request.certificate_expires_at_s or account.certificate_expires_at_s,
+        admitted_until_s=account.admitted_until_s
+        or (request.certificate_expires_at_s if request.credential_number else 0),
         credential_number=request.credential_number,
         settings=request.settings,
         weakest_settings=merge_weakest_settings(account.weakest_settings, request.settings),

@@ -11,6 +11,8 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Literal, TypeVar
 
+from cryptography import x509
+
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.fleet_reader import FleetReader
 from dpsplit.accountant.lease_clock import LeaseClock
@@ -29,7 +31,8 @@ from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.account_messages import GET_FLEET_SUMMARY, LIST_DEVICES
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LIST_EDGES
-from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.fleet_statement import CERTIFICATE_ERRORS, is_certified
+from dpsplit.protocol.identity import Identity, read_identity
 from dpsplit.protocol.signatures import Signed, Signer, StatementT, verify_statement
 from dpsplit.store.batching import Batcher
 from dpsplit.store.client import connect_store
@@ -65,6 +68,7 @@ async def run_accountant(runtime: Runtime) -> None:
             budget_messages.CLOSE_INCARNATION: accountant.close_incarnation,
             budget_messages.RESERVE_BUDGET: accountant.reserve_budget,
             budget_messages.CHARGE_UPDATE: accountant.charge_update,
+            budget_messages.PRESENT_CERTIFICATE: accountant.accept_certificate,
             GET_FLEET_SUMMARY: fleet_reader.get_fleet_summary,
             LIST_DEVICES: fleet_reader.list_devices,
         }
@@ -195,6 +199,18 @@ class _Accountant:
         signed = self._signer.sign_statement(receipt)
         return budget_messages.ChargeUpdateResponse(signed.body, signed.signature, account.training_spend)
 
+    async def accept_certificate(self, caller: Identity, certificate_der: bytes) -> messages.Empty:
+        try:
+            certificate = x509.load_der_x509_certificate(certificate_der)
+            is_own = read_identity(certificate) == caller
+        except CERTIFICATE_ERRORS as error:
+            raise InvalidInputError(f"the certificate is malformed: {error}") from error
+        if not (is_own and is_certified(certificate, self._runtime.credentials.authority_pem)):
+            raise UnavailableError(f"no trusted authority has issued this certificate to device {caller.name}")
+        expires_at_s = int(certificate.not_valid_after_utc.timestamp())
+        await self._update_account(caller, lambda account, _: ledger.record_certificate(account, expires_at_s))
+        return messages.Empty()
+
     async def _report_rollback(self, evidence: str) -> None:
         await self._store.report_rollback(evidence)
         raise UnavailableError(describe_rollback(evidence))
@@ -245,6 +261,8 @@ class _Accountant:
             lease_s = max(account.lease_s, budget_messages.MIN_LEASE_S)
             is_lease_expired = self._lease_clock.is_expired(entry.revision, lease_s=lease_s)
             new_account = transition(account, is_lease_expired)
+            if ledger.is_certificate_expired(new_account, time.time()):
+                raise UnavailableError(budget_messages.EXPIRED_CERTIFICATE_TEXT)
             if new_account == account and not renews_lease:
                 return account, is_lease_expired
             if await self._store.commit_transaction(

@@ -189,7 +189,9 @@ class OperatorClient:
                     f"device {device_id} is enrolled with another key; --replace moves its account to a new board"
                 )
             account = account or ledger.create_account(device_id, key_digest, plan)
-            return replace(account, certificate_expires_at_s=expires_at_s, credential_number=0)
+            return replace(
+                account, certificate_expires_at_s=expires_at_s, admitted_until_s=expires_at_s, credential_number=0
+            )
 
         action = self.build_action("replace_board" if replace_keys else "enroll", reason)
         return await self._update_accounts(enrollments, enroll_device, action)

@@ -13,12 +13,14 @@ from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.edge.metrics import EdgeCollector
+from dpsplit.edge.missed_statement import MissedStatement
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.datagrams import MIN_PROTOCOL_VERSION, Status
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, MAX_LISTED_IDLE_COUNT, EdgeStatus
+from dpsplit.protocol.fleet_statement import REPORT_STATEMENT
 from dpsplit.protocol.health_messages import Problem
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.signatures import verify_statement
@@ -43,6 +45,7 @@ class _Edge:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
         self._validity = OwnValidity(runtime.credentials)
+        self._missed_statement = MissedStatement(runtime.fleet)
         self._pool = pool = WorkerPool(runtime, lambda digest_prefix: self._models.request_model(digest_prefix))
         self._policy_dependency = Dependency(Role.ACCOUNTANT, "the fleet statement")
         self._federation: EdgeFederation = EdgeFederation(
@@ -61,6 +64,7 @@ class _Edge:
         registry.register(EdgeCollector(self._build_status))
         handlers: Handlers = {
             messages.OPEN_SESSION: self._open_session,
+            REPORT_STATEMENT: self._missed_statement.accept_report,
             GET_EDGE_STATUS: self._get_status,
             **self._federation.handlers,
             **self._feed.handlers,
@@ -96,6 +100,7 @@ class _Edge:
     def _list_problems(self) -> list[Problem]:
         descriptions = [*self._pool.list_problems(), *self._pool.statistics.list_problems(), self._feed.problem]
         descriptions.append(self._models.describe_approval_problem())
+        descriptions.append(self._missed_statement.find_problem())
         dependencies = self._policy_dependency, self._models.dependency
         return [*map(Problem, filter(None, descriptions)), *filter(None, map(Dependency.find_problem, dependencies))]
 
@@ -106,9 +111,13 @@ class _Edge:
         if description := self._describe_problems():
             raise UnavailableError(description)
 
+    def _find_refusal(self) -> str | None:
+        """Return why the devices must move. No feed service can connect to an edge whose certificate has expired."""
+        return self._validity.find_problem() or self._missed_statement.find_problem()
+
     def _check_caller(self, caller: Identity) -> None:
-        """An edge serves no device before it knows the revocations, or after its own certificate has expired."""
-        if caller.role is Role.DEVICE and (problem := self._validity.find_problem()):
+        """An edge serves no device before it knows the revocations."""
+        if caller.role is Role.DEVICE and (problem := self._find_refusal()):
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {problem}")
         if caller.role is Role.DEVICE and not self._runtime.fleet.current.is_set():
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {self._describe_problems()}")
@@ -163,7 +172,7 @@ class _Edge:
                 self._policy_dependency.record_failure(UnavailableError(fleet.source_error))
             else:
                 self._policy_dependency.record_success()
-            if self._validity.find_problem():  # no feed service can connect, so the devices must move
+            if self._find_refusal():
                 self._pool.close_sessions(lambda _: True)
             await asyncio.sleep(_SOURCE_CHECK_INTERVAL_S)
 

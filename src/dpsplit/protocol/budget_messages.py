@@ -16,6 +16,10 @@ from dpsplit.protocol.signatures import Signed, Statement
 MAX_GRANT_S = 1200
 MIN_LEASE_S = 90
 MAX_SOURCE_COUNT = 1000  # recorded sources per account
+# An accountant's UnavailableError with this text asks for `PRESENT_CERTIFICATE`. A device of release 0.3 logs it.
+EXPIRED_CERTIFICATE_TEXT = (
+    "the last certificate that this device has shown has expired; renew it, and upgrade dpsplit if it is at release 0.3"
+)
 # The name of a total on the wire states its unit, so a program that counts in another unit cannot decode the message.
 _TOTAL_FIELD_NAME = "total_milliepsilon"
 
@@ -130,3 +134,5 @@ RESERVE_BUDGET = Method(
     "reserve_budget", ReserveBudgetRequest, ReserveBudgetResponse, [Role.DEVICE], uses_datagrams=True
 )
 CHARGE_UPDATE = Method("charge_update", ChargeUpdateRequest, ChargeUpdateResponse, [Role.DEVICE], uses_datagrams=True)
+# It takes the caller's certificate, in DER. The other calls prove only that the caller holds its key.
+PRESENT_CERTIFICATE = Method("present_certificate", bytes, Empty, [Role.DEVICE], uses_datagrams=True)

@@ -19,7 +19,7 @@ from msgspec import Meta, Struct
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Identity, Role, read_identity
-from dpsplit.protocol.messages import Count, Digest, Name
+from dpsplit.protocol.messages import Count, Digest, Empty, Name
 from dpsplit.protocol.method import Method
 
 MAX_REVOKED_CREDENTIAL_COUNT = 1000  # every device and every trust file holds this list
@@ -58,6 +58,14 @@ class FleetStatement(Struct, frozen=True, kw_only=True):
     # The latest step of a rotation: the number of its credentials, and the identifier of that rotation's new keys.
     credential_number: Count = 0
     key_set_id: bytes = b""
+
+    def is_stricter(self, earlier: "FleetStatement") -> bool:
+        """Return whether this statement stops offloading, or may revoke a key, where `earlier` does not."""
+        return (
+            self.is_offloading_stopped > earlier.is_offloading_stopped
+            or self.revoked_devices_digest != earlier.revoked_devices_digest
+            or not set(self.revoked_credential_keys) <= set(earlier.revoked_credential_keys)
+        )
 
 
 class SignedFleetStatement(Struct, frozen=True):
@@ -158,4 +166,8 @@ PUSH_STATEMENT = Method(
     set(Role) - {Role.DEVICE, Role.MONITOR},
     max_request_bytes=MAX_STATEMENT_BYTES,
     allows_revoked_peer=True,
+)
+# A device shows its edge a statement that it has from another server. Its copy lacks the revoked devices.
+REPORT_STATEMENT = Method(
+    "report_statement", SignedFleetStatement, Empty, [Role.DEVICE], max_request_bytes=MAX_BODY_BYTES + 2**13
 )

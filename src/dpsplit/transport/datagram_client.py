@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import socket
 import struct
@@ -17,6 +18,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from dpsplit.common.errors import InvalidInputError, build_error
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol import datagram_calls
+from dpsplit.protocol.budget_messages import EXPIRED_CERTIFICATE_TEXT, PRESENT_CERTIFICATE
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagram_calls import ReplyKind, Result
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
 from dpsplit.protocol.fleet_statement import CERTIFICATE_ERRORS, is_certified
@@ -61,7 +64,12 @@ class DatagramClient:
             try:
                 with _create_socket(address) as udp_socket:
                     udp_socket.connect((address, endpoint.port))
-                    result = await self._fetch_result(udp_socket, endpoint, server, path, body, deadline_s)
+                    fetch_result = functools.partial(self._fetch_result, udp_socket, endpoint, server, deadline_s)
+                    result = await fetch_result(path, body)
+                    if result.error_code and result.body == EXPIRED_CERTIFICATE_TEXT.encode():
+                        certificate = encode_message(self._credentials.certificate_der)
+                        result = await fetch_result(PRESENT_CERTIFICATE.path, certificate)
+                        result = result if result.error_code else await fetch_result(path, body)
                 server.address_index = address_index
                 break
             except OSError:
@@ -72,7 +80,7 @@ class DatagramClient:
         return result.body
 
     async def _fetch_result(
-        self, udp_socket: socket.socket, endpoint: Endpoint, server: _Server, path: str, body: bytes, deadline_s: float
+        self, udp_socket: socket.socket, endpoint: Endpoint, server: _Server, deadline_s: float, path: str, body: bytes
     ) -> Result:
         credentials = self._credentials
         for _ in range(_MAX_EXCHANGE_COUNT):

@@ -115,14 +115,18 @@ class FleetState:
             return
         statement = self._decode_statement(signed)
         if statement.number or not admits_unsigned or statement.servers or statement.retired_servers:
-            signer = verify_signer(signed, self._credentials.authority_pem)
-            if self.is_revoked(signer) if self.statement.number else signer.is_listed(self._trusted_revocations):
-                raise PermissionDeniedError(f"the revoked operator {signer.name} has signed the fleet statement")
-            if statement.number > compute_max_number(signed.certificate):
-                raise PermissionDeniedError(f"operator {signer.name} may not sign the number {statement.number}")
+            self.verify_signature(signed)
         self._apply_statement(signed, statement)
         if statement.number:
             await asyncio.to_thread(self._save_statement)
+
+    def verify_signature(self, signed: SignedFleetStatement) -> None:
+        """Raise PermissionDeniedError unless an operator who may sign this statement has done so."""
+        signer, number = verify_signer(signed, self._credentials.authority_pem), signed.decode_body().number
+        if self.is_revoked(signer) if self.statement.number else signer.is_listed(self._trusted_revocations):
+            raise PermissionDeniedError(f"the revoked operator {signer.name} has signed the fleet statement")
+        if number > compute_max_number(signed.certificate):
+            raise PermissionDeniedError(f"operator {signer.name} may not sign the number {number}")
 
     def assume_statement(self, signed: SignedFleetStatement) -> None:
         """Apply `signed` without verifying or saving it, so that an operator can sign its content again."""

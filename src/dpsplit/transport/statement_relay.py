@@ -14,6 +14,7 @@ from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.fleet_statement import (
     GET_STATEMENT,
     PUSH_STATEMENT,
+    REPORT_STATEMENT,
     SignedFleetStatement,
     StatementRequest,
     StatementResponse,
@@ -162,7 +163,7 @@ async def follow_statement_on_device(
     runtime: Runtime, *, get_edge: Callable[[], Endpoint | None], on_revocation: Callable[[], None]
 ) -> None:
     """Fetch the statement when a server reports a higher number, and at long intervals, until cancelled."""
-    fleet, delay_s = runtime.fleet, _DEVICE_START_DELAY_S
+    fleet, delay_s, is_report_due = runtime.fleet, _DEVICE_START_DELAY_S, False
     pauses_s = generate_backoff_delays(first_delay_s=_DEVICE_START_DELAY_S, max_delay_s=_DEVICE_POLL_INTERVAL_S)
     while True:
         is_outdated = await wait_with_timeout(fleet.outdated.wait(), delay_s * random.uniform(0.5, 1.5))
@@ -170,9 +171,17 @@ async def follow_statement_on_device(
         if is_outdated or fleet.reported_number is None or delay_s == _DEVICE_POLL_INTERVAL_S:
             await asyncio.sleep(random.uniform(0, _DEVICE_JITTER_S))
             min_number, revoked_keys = fleet.reported_number or 0, fleet.revoked_credential_keys
-            await _fetch_from_any_server(runtime, get_edge() if is_outdated else None, min_number)
+            earlier_statement = fleet.statement
+            source = await _fetch_from_any_server(runtime, get_edge(), min_number, prefers_own_edge=is_outdated)
             if fleet.revoked_credential_keys != revoked_keys:
                 on_revocation()
+            is_report_due |= fleet.statement.is_stricter(earlier_statement)
+            if is_report_due and fleet.signed and (edge := get_edge()):
+                with contextlib.suppress(DpsplitError):
+                    if edge != source:  # it may be cut off from every other server
+                        signed = fleet.signed
+                        await runtime.client.call_method(edge, REPORT_STATEMENT, signed, timeout_s=_DEVICE_TIMEOUT_S)
+                    is_report_due = False
             if fleet.statement.number < min_number:  # the report may be false, and may be repeated
                 await asyncio.sleep(next(pauses_s))
             if fleet.statement.number >= (fleet.reported_number or 0):
@@ -181,17 +190,20 @@ async def follow_statement_on_device(
         delay_s = _DEVICE_POLL_INTERVAL_S if is_connected else min(2 * delay_s, _DEVICE_POLL_INTERVAL_S)
 
 
-async def _fetch_from_any_server(runtime: Runtime, first_edge: Endpoint | None, min_number: int) -> None:
-    """Edges come before accountants, because their number grows with the fleet."""
+async def _fetch_from_any_server(
+    runtime: Runtime, own_edge: Endpoint | None, min_number: int, *, prefers_own_edge: bool
+) -> Endpoint | None:
+    """Return the server that ended the search. Edges precede accountants, because their number grows with the fleet."""
     fleet = runtime.fleet
     edges, accountants = (_shuffle_endpoints(fleet.get_endpoints(role)) for role in (Role.EDGE, Role.ACCOUNTANT))
-    reply_count = 0
-    for endpoint in dict.fromkeys(filter(None, [first_edge, *edges, *accountants])):
+    others, reply_count = [endpoint for endpoint in (*edges, *accountants) if endpoint != own_edge], 0
+    for endpoint in filter(None, [own_edge, *others] if prefers_own_edge else [*others, own_edge]):
         with contextlib.suppress(DpsplitError):
             await fetch_statement(runtime, endpoint, timeout_s=_DEVICE_TIMEOUT_S)
             reply_count += 1
             if fleet.statement.number >= min_number or reply_count > _POLLED_EDGE_COUNT:
-                return
+                return endpoint
+    return None
 
 
 def _shuffle_endpoints(endpoints: Sequence[Endpoint]) -> list[Endpoint]:

@@ -1,0 +1,74 @@
+"""A datagram proves only that a device holds its key, so its account records how long that key is certified."""
+
+import contextlib
+import time
+
+import pytest
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec.structs import replace
+
+from dpsplit.accountant import ledger, server
+from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.pki.authority import Authority
+from dpsplit.pki.enrollment import build_default_plan
+from dpsplit.protocol import budget_messages, datagram_calls
+from dpsplit.protocol.identity import Role
+from dpsplit.transport import datagram_client
+from tests.pki.test_certificate_expiry import issue_credentials, shift_clock
+from tests.support.accountant import DeviceRun, enroll_devices, open_operator
+from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.support.store import serve_account_roles
+
+
+async def test_accountant_refuses_a_device_until_it_shows_a_renewed_certificate(deployment, monkeypatch, tmp_path):
+    issue_credentials(deployment, Role.DEVICE, "camera", lifetime_days=-1)
+    shift_clock(monkeypatch, datagram_client, days=-2)  # a device with a correct clock makes no call
+    async with serve_account_roles(deployment, [Role.ACCOUNTANT]), open_operator(deployment) as operator:
+        await enroll_devices(deployment, ["camera", "other"])
+        run = DeviceRun(deployment.build_runtime(Role.DEVICE, "camera"))
+        with pytest.raises(UnavailableError, match="expired"):
+            await run.open_incarnation(certificate_expires_at_s=int(time.time()) + 86400, credential_number=1)
+        public_key = run.runtime.credentials.private_key.public_key()
+        foreign = Authority.create(tmp_path / "foreign").sign_certificate(Role.DEVICE, "camera", public_key)
+        other = deployment.build_runtime(Role.DEVICE, "other").credentials
+        for content in other.certificate_der, foreign.public_bytes(Encoding.DER), b"":
+            with pytest.raises(DpsplitError, match=r"no trusted authority|malformed"):
+                await run.call_method(budget_messages.PRESENT_CERTIFICATE, content)
+        assert (await operator.read_accounts())["camera"].incarnation == 0
+
+        issue_credentials(deployment, Role.DEVICE, "camera", lifetime_days=1)
+        run = DeviceRun(deployment.build_runtime(Role.DEVICE, "camera"))
+        await run.open_incarnation()
+        assert (await run.reserve_budget(16_000))[0] == 16_000
+        shift_clock(monkeypatch, server, days=2)
+        with pytest.raises(UnavailableError, match="expired"):
+            await run.reserve_budget(32_000)
+        assert (await operator.read_accounts())["camera"].feature_spend == 16_000
+
+
+def test_stated_expiry_counts_only_until_a_device_has_run_this_release(deployment):
+    account = ledger.create_account("camera", bytes(32), build_default_plan(deployment.configuration))
+    for expires_at_s, credential_number, admitted_until_s in (100, 0, 100), (200, 0, 200), (300, 1, 300), (400, 0, 300):
+        request = budget_messages.OpenIncarnationRequest(account.incarnation, expires_at_s.to_bytes(32))
+        request = replace(request, certificate_expires_at_s=expires_at_s, credential_number=credential_number)
+        account = ledger.open_incarnation(account, request)
+        assert not ledger.is_certificate_expired(account, admitted_until_s)
+        assert ledger.is_certificate_expired(account, admitted_until_s + 1)
+
+
+@pytest.mark.xfail(reason="bug 420: a call's key derives from two lasting keys", raises=OpenBugError)
+async def test_stolen_key_does_not_open_a_recorded_call(deployment, monkeypatch):
+    datagrams, encrypt_request = [], datagram_calls.encrypt_request
+    monkeypatch.setattr(
+        datagram_calls, "encrypt_request", lambda *values: datagrams.append(encrypt_request(*values)) or datagrams[-1]
+    )
+    async with serve_account_roles(deployment, [Role.ACCOUNTANT]):
+        await enroll_devices(deployment, ["camera"])
+        await DeviceRun(deployment.build_runtime(Role.DEVICE, "camera")).open_incarnation()
+    stolen_key, call = deployment.build_runtime(Role.ACCOUNTANT).credentials.private_key, None
+    header = datagram_calls.read_request_header(datagrams[0])
+    with contextlib.suppress(InvalidTag, ValueError):
+        _, call = datagram_calls.decrypt_request(stolen_key, header, datagrams[0])
+    with expect_open_bug():
+        assert call is None
