@@ -10,7 +10,7 @@ All time in which the decoder waited for data counted as the drift of a slow clo
 
 ## Fix
 
-`SourceClock` measures the drift. A slow clock lengthens all intervals alike, whereas a link delays mostly the keyframes, which the median interval ignores. Any other delay is a lag, and 2 s of it end the connection, so the lost time is missing.
+`SourceClock` measures the drift. A slow clock lengthens all intervals alike, whereas a link delays mostly the keyframes, which the median interval ignores. Any other delay is a lag, and 2 s of it end the connection, so the lost time is missing. The script's camera then reconnects every 19 s, and 93 of its 121 observed seconds are flagged; it counts 397 of 572 crossings.
 
 A stream whose frames all have one size, such as Motion JPEG, still looks like a slow clock behind a slow link. It does so only until the link first catches up: the device then accepts no drift for the rest of its run.
 

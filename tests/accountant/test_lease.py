@@ -78,6 +78,7 @@ async def test_rebooted_board_takes_over_at_once_only_with_its_serial_number_and
     device_run, tmp_path, monkeypatch
 ):
     monkeypatch.setattr(board, "SERIAL_NUMBER_PATHS", [tmp_path / "missing", path := tmp_path / "serial-number"])
+    monkeypatch.setattr(board, "BLOCK_DEVICE_DIRECTORY", tmp_path)
     credentials = device_run.runtime.credentials
     for placeholder in "0000000000000000\0", "Default string\n", "03000200-0400-0500-0006-000700080009":
         path.write_text(placeholder)
@@ -92,6 +93,22 @@ async def test_rebooted_board_takes_over_at_once_only_with_its_serial_number_and
     assert await is_refused(run, SECOND_BOARD, board.HardwareLock(credentials).hardware_id)
     path.write_text("10000000a3f7c2d1\0")
     assert not await is_refused(run, SECOND_BOARD, board.HardwareLock(credentials).hardware_id)
+
+
+async def test_board_without_a_serial_number_is_recognised_by_its_memory_card(device_run, tmp_path, monkeypatch):
+    def get_hardware_id(serial_number):
+        path.write_text(f"035344534333324780{serial_number}014a00\n")
+        return board.HardwareLock(device_run.runtime.credentials).hardware_id
+
+    monkeypatch.setattr(board, "SERIAL_NUMBER_PATHS", [])
+    monkeypatch.setattr(board, "BLOCK_DEVICE_DIRECTORY", tmp_path)
+    (path := tmp_path / "mmcblk0/device/cid").parent.mkdir(parents=True)
+    assert get_hardware_id("00000000") is None
+    run = DeviceRun(device_run.runtime)
+    await run.open_incarnation(board_id=FIRST_BOARD, hardware_id=get_hardware_id("a3f7c2d1"))
+    await run.reserve_budget(10, lease_s=1200)
+    assert await is_refused(run, SECOND_BOARD, get_hardware_id("a3f7c2d2"))
+    assert not await is_refused(run, SECOND_BOARD, get_hardware_id("a3f7c2d1"))
 
 
 async def test_copied_key_releases_nothing_until_the_first_board_stops(tmp_path):
@@ -120,7 +137,7 @@ async def test_copied_key_releases_nothing_until_the_first_board_stops(tmp_path)
             await second.detect_until_offloaded()
 
 
-@pytest.mark.xfail(reason="bug 320: a board without a serial number waits for its own lease", raises=OpenBugError)
+@pytest.mark.xfail(reason="bug 320: a board without any hardware identifier waits for its lease", raises=OpenBugError)
 async def test_board_without_a_serial_number_offloads_again_after_a_power_loss(device_run):
     """The board's identifier includes the kernel's boot ID."""
     run = await open_run(device_run.runtime, FIRST_BOARD)

@@ -104,3 +104,10 @@ def test_transport_stream_is_read_beyond_a_change_of_its_packet_identifier(tmp_p
     ]
     (path := tmp_path / "joined.ts").write_bytes(b"".join(part.read_bytes() for part in parts))
     assert len(read_images(path)) >= 299  # FFmpeg loses one frame at the change
+
+
+@pytest.mark.parametrize("text", ["rtsp://me@example:top/secret@camera/street", "rtsp:/me:top?secret@camera/street"])
+def test_address_with_a_delimiter_in_its_password_is_refused_without_showing_it(text):
+    with pytest.raises(InvalidInputError) as error:
+        parse_source(text)
+    assert "top" not in str(error.value) and "secret" not in str(error.value)

@@ -1,5 +1,7 @@
+import signal
 import subprocess
 
+import pytest
 from PIL import Image
 
 from dpsplit.camera.calibration import load_calibration
@@ -21,6 +23,22 @@ def test_calibration_is_saved_only_after_confirmation_and_leaves_no_raw_frame(tm
     assert not preview_path.exists()
     calibration = load_calibration(tmp_path / "calibration.toml")
     assert (calibration.format_version, calibration.source_width, len(calibration.masks)) == (4, 320, 1)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGTERM])
+def test_signal_at_the_prompt_deletes_the_preview(tmp_path, signal_number):
+    command = [*COMMAND, "calibrate", write_test_pattern(tmp_path / "street.mp4")]
+    with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        assert b"?" in iter(lambda: process.stderr.read(1), b"")
+        process.send_signal(signal_number)
+        assert process.wait() != 0
+    assert not list(tmp_path.glob("calibration*"))
+
+
+def test_replacing_an_unreadable_calibration_is_announced_before_the_prompt(tmp_path):
+    (tmp_path / "calibration.toml").write_text("[[masks]\n")
+    arguments = ("calibrate", write_test_pattern(tmp_path / "street.mp4"))
+    assert "this replaces" in run_command(*arguments, input="n\n", cwd=tmp_path, expected_status=1).stderr
 
 
 def test_replacing_a_calibration_names_each_removed_mask_before_the_prompt(tmp_path):

@@ -101,6 +101,12 @@ def test_frames_meet_the_deadline_again_after_a_stall_and_the_ticks_do_not_move(
     assert sum(isinstance(message, StartTicks) for message in camera.messages) == 1
 
 
+@pytest.mark.parametrize("fps", [10, 15])
+def test_frames_meet_the_deadline_after_a_server_has_sent_its_cache_at_twice_the_rate(camera, fps):
+    indexes = np.arange(15 * fps)
+    assert run_source(camera, np.maximum(indexes / 2, indexes - 3 * fps) / fps, fps=fps)[13 * fps :].all()
+
+
 def test_frames_of_a_link_that_keeps_stalling_are_released_although_they_are_late(camera):
     arrivals_s = np.arange(900).reshape(-1, 15) / 15
     arrivals_s[:, 10:14] = arrivals_s[:, 13:14]

@@ -1,8 +1,11 @@
 import contextlib
+import fcntl
 import json
 import os
 import resource
+import select
 import stat
+import subprocess
 
 import av
 import numpy as np
@@ -18,7 +21,9 @@ from dpsplit.device.annotated_video import compute_class_color, draw_result, ope
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.result_files import LineFile
 from dpsplit.device.results import ResultFormat
+from tests.support.command import COMMAND
 from tests.support.replies import encode_reply
+from tests.support.video import write_test_pattern
 
 
 @pytest.mark.parametrize("is_service", [False, True])
@@ -91,3 +96,20 @@ def test_device_boxes_are_solid_and_feed_boxes_dashed_in_the_color_of_their_clas
     colors = [{color for _, color in image.crop((x - 2, 80, x + 3, 140)).getcolors()} for x in (50, 150)]
     assert colors == [{(0, 0, 0), compute_class_color(0)}, {(0, 0, 0), (255, 255, 255), compute_class_color(1)}]
     assert len({compute_class_color(index) for index in range(128)}) == 128
+
+
+def test_reader_that_stalls_does_not_block_a_stop(tmp_path):
+    os.mkfifo(pipe_path := tmp_path / "results")
+    with os.fdopen(os.open(pipe_path, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        fcntl.fcntl(reader, fcntl.F_SETPIPE_SZ, 4096)
+        path = write_test_pattern(tmp_path / "street.mp4", duration_s=120)
+        process = subprocess.Popen([*COMMAND, "detect", path, "--output", pipe_path])
+        try:
+            assert select.select([reader], [], [], 60)[0]
+            with os.fdopen(os.open(pipe_path, os.O_WRONLY | os.O_NONBLOCK), "wb", 0) as writer:
+                while writer.write(b" "):
+                    pass
+            process.terminate()
+            assert process.wait(30) == 1
+        finally:
+            process.kill()

@@ -16,10 +16,8 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.evaluation.pipeline import release_observations
 from dpsplit.privacy.profiles import get_profile
-from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
 from tests.audit.test_attacks import attack_candidates
@@ -33,14 +31,6 @@ from tests.tracking.test_head import send_releases, start_head
 
 def build_detector():
     return CameraDetector(load_graphs(None), load_packaged_model(), CameraView(fps=15, warp_secret=b"secret"))
-
-
-@pytest.mark.xfail(reason="bug 313: only the memory controller keeps frames out of swap", raises=OpenBugError)
-def test_unit_keeps_frames_off_the_disk_without_the_memory_controller(pytestconfig):
-    lines = (pytestconfig.rootpath / "deploy/dpsplit-device.service").read_text().splitlines()
-    assert {"CoredumpFilter=0", "OOMPolicy=continue"} <= set(lines)
-    with expect_open_bug():
-        assert "LimitMEMLOCK=infinity" in lines  # without it, the process cannot lock its memory
 
 
 @pytest.mark.xfail(reason="bug 314: a re-encoded file gets fresh noise", raises=OpenBugError)
@@ -70,15 +60,6 @@ def test_head_cannot_be_identified_from_five_minutes_of_releases():
         success_rate = attack_candidates(candidates, repeat_count=300 * 15 / 60)
     with expect_open_bug():
         assert success_rate < 0.25 + 0.1
-
-
-@pytest.mark.xfail(reason="bug 317: a copy of the key and the machine ID give the warp's secret", raises=OpenBugError)
-def test_operator_cannot_compute_the_secret_of_a_board_from_its_image(deployment, tmp_path):
-    key_path = deployment.build_runtime(Role.DEVICE, "bus").credentials.key_path
-    (copy_path := tmp_path / "operator-copy.pem").write_bytes(key_path.read_bytes())
-    board_secret, operator_secret = map(derive_warp_secret, (key_path, copy_path))
-    with expect_open_bug():
-        assert operator_secret != board_secret
 
 
 @pytest.mark.xfail(reason="bug 319: a device without hedges stays on a late edge", raises=OpenBugError)

@@ -22,8 +22,7 @@ def count_cells(rows):
     return (draw_cells(rows) >= 0).sum(1)
 
 
-# The garbage collector may close an earlier test's files during this one.
-@pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
+@pytest.mark.filterwarnings("error")
 @given(
     arrays(
         np.float32, st.tuples(st.integers(0, 200), st.just(6)), elements=st.floats(width=32) | st.floats(0, 1, width=32)

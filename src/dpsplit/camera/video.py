@@ -116,7 +116,7 @@ def parse_source(text: str) -> VideoSource:
     if match := re.match(r"([A-Za-z][A-Za-z0-9+.-]*)://(.*)", text.strip()):
         if (scheme := match[1].lower()) in ("rtsp", "rtsps"):
             # FFmpeg would take the user name for the host, and send it the rest of the password as a path.
-            if re.match(r"[^/?#@:\[]*:[^/?#@]*[/?#].*@", match[2]):
+            if re.match(r"[^/?#:\[]*:[^/?#]*[/?#].*@", match[2]):
                 raise InvalidInputError(
                     "write /, ? and # in an RTSP password as %2F, %3F and %23, and @ in its path as %40"
                 )
@@ -127,7 +127,8 @@ def parse_source(text: str) -> VideoSource:
         return VideoSource("v4l2", text)
     if not path.is_file():
         # A mistyped URL may hold a password.
-        raise InvalidInputError(f"{re.sub(r'^.*@', '...@', text.partition('?')[0])}: no such video file or device")
+        name = "the source" if re.search(r"\?.*@", text) else re.sub(r"^.*@", "...@", text.partition("?")[0])
+        raise InvalidInputError(f"{name}: no such video file or device")
     return VideoSource("file", text)
 
 

@@ -1,6 +1,6 @@
 """`dpsplit calibrate`."""
 
-import contextlib
+import signal
 from pathlib import Path
 from typing import Annotated
 
@@ -32,6 +32,7 @@ def calibrate_camera(
     """Record the parts of a camera's picture that the detector must not read. Other cameras need no calibration."""
     source = parse_source_argument(source_text)
     from dpsplit.camera.calibration import build_calibration, load_calibration, parse_mask, save_calibration
+    from dpsplit.camera.memory import protect_frames
     from dpsplit.camera.preview import draw_preview
     from dpsplit.camera.video import read_first_image
     from dpsplit.detector.frames import encode_png
@@ -39,12 +40,16 @@ def calibrate_camera(
     preview_path = output_path.with_name(f"{output_path.stem}-preview.png")
     check_outputs([output_path, preview_path], [Path(source.address)])
     parsed_masks = tuple(map(parse_mask, masks or ()))
+    protect_frames()
     image, letterbox, orientation = read_first_image(source)
     calibration = build_calibration(letterbox, parsed_masks, orientation)
-    with contextlib.suppress(InvalidInputError):  # `output_path` holds no calibration
+    try:
         for mask in load_calibration(output_path).masks:
             if mask not in parsed_masks:
                 print_note(f"this removes the mask {mask} from {output_path}; repeat it with --mask to keep it")
+    except InvalidInputError as error:
+        if output_path.is_file() and output_path.stat().st_size:
+            print_note(f"this replaces {output_path} with any masks that it has, which cannot be listed: {error}")
     if not is_confirmed:
         _confirm_preview(preview_path, encode_png(draw_preview(image, calibration)))
     save_calibration(output_path, calibration)
@@ -58,8 +63,10 @@ def _confirm_preview(path: Path, content: bytes) -> None:
     """The preview holds a raw frame, so `path` exists only until the prompt ends."""
     from dpsplit.common.files import write_file_atomically
 
-    write_file_atomically(path, content)
+    for signal_number in (signal.SIGHUP, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
     try:
+        write_file_atomically(path, content)
         if not typer.confirm(f"Open {path}. Is everything that the detector must not read covered in red?", err=True):
             raise DpsplitError("the preview was not confirmed, so no calibration was written")
     finally:

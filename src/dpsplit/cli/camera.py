@@ -72,11 +72,13 @@ class _CameraOptions:
         """Open the source, after checking that no output overwrites an input. `fields` are those of `VideoJob`."""
         source = parse_source_argument(self.source_text)
         from dpsplit.camera.calibration import find_calibration
+        from dpsplit.camera.memory import protect_frames
         from dpsplit.device.video_pipeline import VideoJob, open_source
 
         calibration_path = self.calibration_path or find_calibration(configuration_path)
         output_paths = [fields["output_path"], fields.get("video_path"), self.feed_path]
         check_outputs(output_paths, [Path(source.address), calibration_path, model_path])
+        protect_frames()
         return VideoJob(
             *open_source(source, calibration_path, is_service=fields["is_service"]),
             min_score=self.min_score,

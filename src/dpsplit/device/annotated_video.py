@@ -18,6 +18,7 @@ import av
 from av.video.reformatter import ColorRange, Colorspace, VideoReformatter
 from PIL import Image, ImageDraw, ImageFont
 
+from dpsplit.camera.memory import lock_memory
 from dpsplit.camera.video import VideoSource, read_frames
 from dpsplit.common.child_process import ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError
@@ -74,6 +75,7 @@ async def start_annotator(
 def _write_video(
     parent: ParentConnection, path: Path, recording: VideoSource | None, result_format: ResultFormat, fps: float
 ) -> None:
+    lock_memory()
     frames = read_frames(recording, None, threading.Event()) if recording else iter(())
     with open_video_writer(path, result_format.letterbox, fps) as write_image:
         for result, image in parent.read_messages():

@@ -13,6 +13,8 @@ SERIAL_NUMBER_PATHS = (
     Path("/sys/devices/soc0/serial_number"),
     Path("/sys/class/dmi/id/product_uuid"),
 )
+BLOCK_DEVICE_DIRECTORY = Path("/sys/block")
+_CARD_SERIAL_NUMBER_SLICE = slice(18, 28)  # of the hexadecimal CID; it covers the field of both SD and eMMC
 _NETWORK_NAMESPACE_PATH = Path("/proc/self/ns/net")
 _MAX_SERIAL_NUMBER_BYTES = 256
 # Firmware that has no serial number reports one of these, or a few repeated digits.
@@ -51,6 +53,15 @@ def read_serial_number() -> bytes | None:
             is_placeholder = any(placeholder in serial_number for placeholder in _PLACEHOLDERS)
             if len(set(serial_number)) >= _MIN_DISTINCT_CHARACTER_COUNT and not is_placeholder:
                 return serial_number
+    return _read_card_identifiers()
+
+
+def _read_card_identifiers() -> bytes | None:
+    """Return the CID registers of the board's eMMC and SD cards, which a copy of their image does not include."""
+    with contextlib.suppress(OSError):
+        identifiers = {path.read_bytes().strip() for path in BLOCK_DEVICE_DIRECTORY.glob("mmcblk*/device/cid")}
+        if any(len(set(each[_CARD_SERIAL_NUMBER_SLICE])) >= _MIN_DISTINCT_CHARACTER_COUNT for each in identifiers):
+            return b"cid/" + b"/".join(sorted(identifiers))
     return None
 
 

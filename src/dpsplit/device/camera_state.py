@@ -41,8 +41,9 @@ _ALLOWANCE_DECAY_FACTOR = 0.95  # per detection
 # A stall moves all later frames to later ticks. One frame is skipped once this many in a row were ready for the
 # preceding tick, with this margin.
 _MIN_EARLY_FRAME_COUNT, _EARLY_MARGIN_S = 3, 0.01
-# Each frame earns this fraction of a skip. On a link that keeps stalling, frames therefore stay late, and are counted.
-_SKIP_FRACTION, _MAX_SKIP_COUNT = 0.01, 10
+# A skip that an empty tick follows has cost a release. Each frame earns this fraction of one, so the frames of a link
+# that keeps stalling stay late, and are counted.
+_SKIP_FRACTION, _MAX_SKIP_COUNT, _MAX_RECENT_SKIP_COUNT = 0.01, 10, 5
 
 _logger = logging.getLogger(__name__)
 
@@ -80,7 +81,7 @@ class CameraStateMachine:
     ) -> None:
         # A recording's frame has no capture time on this clock, so its deadline counts from its tick.
         self._has_capture_times = source_kind is not SourceKind.FILE and not is_recording
-        self._early_frame_count, self._skip_credit = 0, float(_MAX_SKIP_COUNT)
+        self._early_frame_count, self._recent_skip_count, self._skip_credit = 0, 0, float(_MAX_SKIP_COUNT)
         self.detector = detector
         self._bucket = TokenBucket(compute_limits(profile, fps=detector.view.fps))
         self._pacing = pacing
@@ -212,6 +213,8 @@ class CameraStateMachine:
             if is_live and requests and now_s + self._allowance_s > requests[0].captured_at_s + RELEASE_OFFSET_S / 3:
                 self._early_outcomes.pop(requests.popleft().tick_number, None)
                 self._has_empty_tick = True
+                if self._recent_skip_count:
+                    self._recent_skip_count, self._skip_credit = self._recent_skip_count - 1, self._skip_credit - 1
                 self._observe_overload()
                 self._is_ticking &= not self._is_single_tick
             elif requests and not is_overtaken and not self._decide_skip(requests[0], frames[0]):
@@ -231,7 +234,7 @@ class CameraStateMachine:
         self._skip_credit = min(self._skip_credit + _SKIP_FRACTION, _MAX_SKIP_COUNT)
         is_due = self._source_kind is SourceKind.LIVE and self._early_frame_count >= _MIN_EARLY_FRAME_COUNT
         if is_skipped := is_due and self._skip_credit >= 1:
-            self._skip_credit -= 1
+            self._recent_skip_count = min(self._recent_skip_count + 1, _MAX_RECENT_SKIP_COUNT)
         return is_skipped
 
     def _skip_frame(self, frame: Frame) -> None:

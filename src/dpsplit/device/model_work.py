@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.camera.memory import lock_memory
 from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.graphs import Graphs
@@ -34,7 +35,14 @@ _logger = logging.getLogger(__name__)
 async def _compute_update_in_child(
     source: UpdateSource, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism, timeout_s: float
 ) -> NDArray[np.int64]:
-    return await compute_in_child(source.compute_update, model, frames, mechanism, timeout_s=timeout_s)
+    return await compute_in_child(_compute_locked_update, source, model, frames, mechanism, timeout_s=timeout_s)
+
+
+def _compute_locked_update(
+    source: UpdateSource, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism
+) -> NDArray[np.int64]:
+    lock_memory()
+    return source.compute_update(model, frames, mechanism)
 
 
 class ModelWork:

@@ -4,6 +4,8 @@ import contextlib
 import io
 import logging
 import os
+import select
+import threading
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -18,6 +20,7 @@ from dpsplit.privacy.accounting import convert_cost_to_epsilon
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack, TrackedFrame
 
 _MAX_UNMATCHED_COUNT = 4096
+_POLL_INTERVAL_S = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -45,24 +48,33 @@ class LineFile:
         self._is_service = is_service
         self._problems = ProblemLog(_logger)
         self._file: io.FileIO | None = None
+        self._lock, self._is_closed = threading.Lock(), False
         self._write_content(b"")
 
     def write_line(self, fields: dict[str, Any]) -> None:
-        self._write_content(msgspec.json.format(msgspec.json.encode(fields), indent=0) + b"\n")
+        with self._lock:
+            if not self._is_closed:
+                self._write_content(msgspec.json.format(msgspec.json.encode(fields), indent=0) + b"\n")
 
     def write_result(self, result: FrameResult) -> None:
         self.write_line(vars(result) | {"boxes": [*map(_format_box, result.boxes)]})
 
     def close(self) -> None:
-        if self._file is not None:
-            self._file.close()
+        """Also end another thread's wait for the reader of a pipe."""
+        self._is_closed = True
+        with self._lock:
+            if self._file is not None:
+                self._file.close()
 
     def _write_content(self, content: bytes) -> None:
         written_bytes = 0
         try:
             self._file = self._file or self._open_file()
-            while written_bytes < len(content):
-                written_bytes += self._file.write(content[written_bytes:])
+            while written_bytes < len(content) and not self._is_closed:
+                if not (size_bytes := self._file.write(content[written_bytes:]) or 0):
+                    (poller := select.poll()).register(self._file, select.POLLOUT)
+                    poller.poll(1000 * _POLL_INTERVAL_S)
+                written_bytes += size_bytes
         except OSError as error:
             if self._file and written_bytes:
                 with contextlib.suppress(OSError):
@@ -79,11 +91,10 @@ class LineFile:
                 if file.read() != b"\n":  # a power loss has cut the last line
                     file.write(b"\n")
         if not self._is_service:
-            return io.FileIO(self._path, "w")
+            os.set_blocking((output := io.FileIO(self._path, "w")).fileno(), False)
+            return output
         # With this flag, a pipe without a reader gives an error instead of blocking.
-        descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK)
-        os.set_blocking(descriptor, True)
-        return io.FileIO(descriptor, "a")
+        return io.FileIO(os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK), "a")
 
 
 class FeedLines:

@@ -18,6 +18,7 @@ from dpsplit.camera import video
 from dpsplit.camera.calibration import Calibration, build_calibration, load_calibration
 from dpsplit.camera.video_schedule import FramePlan, count_absent_frames, plan_frames
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice
@@ -33,6 +34,7 @@ _HISTORY_FILE_NAME = "frame-history-1.bin"  # the number is the format's version
 _PREFETCH_FRAME_COUNT = 8
 _MAX_OUTPUT_BACKLOG = 4096
 _LAST_RESULT_TIMEOUT_S = 120
+_STOP_WRITE_TIMEOUT_S = 5
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 _logger = logging.getLogger(__name__)
@@ -196,8 +198,13 @@ class VideoPipeline:
                 self._result_lines = open_lines(job.output_path)
             if job.feed_path:
                 self._feed_lines = FeedLines(open_lines(job.feed_path), self._format)
-            stack.push_async_callback(asyncio.to_thread, self._writer.shutdown)
+            stack.push_async_callback(self._finish_writes)
             yield
+
+    async def _finish_writes(self) -> None:
+        """A device that is stopped does not wait for a pipe's reader that has stalled."""
+        task, shutdown = asyncio.current_task(), asyncio.to_thread(self._writer.shutdown)
+        await (wait_with_timeout(shutdown, _STOP_WRITE_TIMEOUT_S) if task and task.cancelling() else shutdown)
 
     async def _submit_frames(self, frames: AsyncIterator[tuple[video.SourceFrame, Pixels]]) -> None:
         """Return at the last frame, or with `_next_frame` set if the source's rate has risen."""

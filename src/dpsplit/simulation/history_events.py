@@ -5,6 +5,7 @@ import collections
 import functools
 import os
 import struct
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeVar
@@ -46,6 +47,7 @@ class EventWriter:
 
     def __init__(self, path: Path) -> None:
         self._file = path.open("xb", buffering=0)
+        weakref.finalize(self, self._file.close).atexit = False
 
     def append_event(self, time_s: float, event: Event) -> None:
         content = encode_values((time_s, event.name, event))

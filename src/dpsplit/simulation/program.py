@@ -24,7 +24,6 @@ from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.pacing import LIVE_LEAD_S
-from dpsplit.device.warp_secret import derive_warp_secret
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.privacy.emission import EmittedObjects
@@ -196,7 +195,7 @@ class SimulationProgram:
         device = create_device(
             runtime,
             camera=Camera(
-                view=CameraView(fps=fps, warp_secret=derive_warp_secret(runtime.credentials.key_path)),
+                view=CameraView(fps=fps, warp_secret=runtime.credentials.compute_keyed_digest(b"warp")),
                 capture_lead_s=LIVE_LEAD_S,
             ),
             on_result=record_result,
