@@ -2,14 +2,16 @@
 
 import asyncio
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.administration.operator_client import open_operator_client
+from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.cli import budget, policy
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.pki.authority import Authority
+from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.pki.revocation import revoke_credentials
 from dpsplit.pki.rotation import advance_rotation
 from dpsplit.protocol.fleet_statement import sign_fleet_statement
@@ -145,3 +147,33 @@ async def test_raise_does_not_overwrite_a_total_that_was_chosen_during_its_promp
     with pytest.raises(ConflictError, match="since the preview"):
         await asyncio.to_thread(budget.app, arguments, standalone_mode=False)
     assert await read_total() == chosen_total
+
+
+async def interrupt_commit(client, monkeypatch, command):
+    """Return the transaction that `command` has sent, and that has not arrived."""
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(client.store, "commit_transaction", commit := mock.AsyncMock(side_effect=InterruptedError))
+        await command
+    return commit.call_args.args[0]
+
+
+@pytest.mark.parametrize("switch_name", ["offloading_stopped", "training_paused"])
+@pytest.mark.parametrize("value", [True, False])
+async def test_delayed_commit_does_not_undo_a_confirmed_switch(fleet, monkeypatch, switch_name, value):
+    async with open_client(fleet) as client:
+        await (set_switch := getattr(client, f"set_{switch_name}"))(value)
+        transaction = await interrupt_commit(client, monkeypatch, set_switch(not value))
+        await set_switch(value)
+        await client.store.commit_transaction(transaction)
+        assert getattr((await client.read_statement()).signed.decode_body(), f"is_{switch_name}") is value
+
+
+async def test_delayed_board_replacement_does_not_undo_a_confirmed_revocation(fleet, monkeypatch):
+    await fleet.enroll_device()
+    async with open_client(fleet) as client:
+        await client.revoke_devices(["camera"])
+        enrollments = {"camera": Enrollment(bytes(32), build_default_plan(fleet.configuration))}
+        transaction = await interrupt_commit(client, monkeypatch, client.enroll_devices(enrollments, replace_keys=True))
+        assert await client.revoke_devices(["camera"]) == []
+        await client.store.commit_transaction(transaction)
+        assert (await client.read_accounts())["camera"].is_revoked

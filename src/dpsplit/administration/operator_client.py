@@ -197,11 +197,17 @@ class OperatorClient:
         return await self._update_accounts(enrollments, enroll_device, action)
 
     async def revoke_devices(self, device_ids: Collection[str], *, reason: str = "") -> list[str]:
-        return await self._update_accounts(
-            device_ids,
-            lambda device_id, account: ledger.revoke_device(_require_account(device_id, account)),
-            self.build_action("revoke", reason),
-        )
+        """A revoked account is written again, so that no delayed commit of an earlier command takes effect."""
+        unrevoked_ids = set()
+
+        def revoke_device(device_id: str, account: Account | None) -> Account:
+            if (account := _require_account(device_id, account)).is_revoked:
+                return ledger.fence_incarnation(account)
+            unrevoked_ids.add(device_id)
+            return ledger.revoke_device(account)
+
+        written_ids = await self._update_accounts(device_ids, revoke_device, self.build_action("revoke", reason))
+        return [device_id for device_id in written_ids if device_id in unrevoked_ids]
 
     async def open_budgets(
         self, plans: Mapping[str, BudgetPlan], *, previewed: Mapping[str, Account] | None = None, reason: str = ""
@@ -217,12 +223,13 @@ class OperatorClient:
         return await self._update_accounts(plans, transition, self.build_action("raise_budget", reason))
 
     async def set_offloading_stopped(self, is_stopped: bool, *, reason: str = "") -> None:
+        """A switch is written even if it has that value, so that no delayed commit of an earlier command follows."""
         action = self.build_action("stop_offloading" if is_stopped else "resume_offloading", reason)
-        await self.change_statement(action, is_offloading_stopped=is_stopped)
+        await self.change_statement(action, is_offloading_stopped=is_stopped, is_forced=True)
 
     async def set_training_paused(self, is_paused: bool, *, reason: str = "") -> None:
         action = self.build_action("pause_rounds" if is_paused else "resume_rounds", reason)
-        await self.change_statement(action, is_training_paused=is_paused)
+        await self.change_statement(action, is_training_paused=is_paused, is_forced=True)
 
     async def log_action(self, action: OperatorAction, puts: Mapping[str, bytes] | None = None) -> None:
         """Log an action that changes no account, such as signing a server's certificate, and write `puts` with it."""
