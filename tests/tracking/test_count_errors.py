@@ -55,25 +55,60 @@ def test_occupancy_of_faint_parked_cars_is_right_or_flagged():
         assert is_flagged.mean() > 0.5 or mean_occupancy == pytest.approx(3, rel=0.15)
 
 
-@pytest.mark.xfail(reason="bug 223: a hidden companion who returns is counted twice", raises=OpenBugError)
-def test_hidden_companion_who_returns_under_a_new_track_is_counted_once():
+@pytest.mark.parametrize(
+    ("offset", "box_options", "is_expected"),
+    [(6, {}, True), (30, {}, False), (25, {"class_index": 2, "size": (50, 25)}, False)],
+    ids=["overlapping people", "separate people", "overlapping cars"],
+)
+def test_people_who_keep_overlapping_are_flagged(offset, box_options, is_expected):
+    """Both objects of a pair have a detection, so that their tracks are steady."""
+    objects = [
+        build_trajectory((start_s, 20 + x, 90 + y), (start_s + 6, 200 + x, 90 + y), **box_options)
+        for start_s in range(0, 60, 6)
+        for x, y in ((0, 0), (offset, 5))
+    ]
+    _, is_flagged = count_session(observe_trajectories(objects, 60))
+    assert is_flagged[20 * FPS :].mean() == pytest.approx(float(is_expected), abs=0.1)
+
+
+def count_doubled_companions(session_count):
     segments = [(0, 20, 90), (10, 220, 90)], [(0, 45, 80), (3, 85, 88)], [(4.5, 95, 150), (10, 205, 150)]
     observations = observe_trajectories([build_trajectory(*segment) for segment in segments], 11)
-    crossing_counts = list_unflagged_counts(observations, 40)
-    with expect_open_bug():
-        assert sum(count > 2 for count in crossing_counts) <= 2, crossing_counts
+    return sum(len(count_session(observations)[0].crossings) > 2 for _ in range(session_count))
 
 
-@pytest.mark.xfail(reason="bug 223: a person who starts to walk while hidden is not counted", raises=OpenBugError)
-def test_person_who_starts_to_walk_while_hidden_is_counted():
+def count_missed_hidden_starts(session_count):
     segments = [(0, 118, 90), (4, 118, 90)], [(5, 138, 90), (10, 238, 90)]
     observations = observe_trajectories([build_trajectory(*segment) for segment in segments], 10)
-    crossing_counts = list_unflagged_counts(observations, 200)
+    return sum(len(count_session(observations)[0].crossings) == 0 for _ in range(session_count))
+
+
+def test_hidden_companion_who_returns_under_a_new_track_is_mostly_counted_once():
+    assert count_doubled_companions(40) <= 15  # 5 are expected, and 39 without the rule for returns
+
+
+def test_person_who_starts_to_walk_while_hidden_is_mostly_counted():
+    assert count_missed_hidden_starts(200) <= 25  # 7 are expected, and 114 without the model of abrupt starts
+
+
+@pytest.mark.xfail(reason="bug 223: a hidden person is sometimes counted twice or never", raises=OpenBugError)
+def test_hidden_person_is_always_counted_once():
+    error_count = count_doubled_companions(60) + count_missed_hidden_starts(150)
     with expect_open_bug():
-        assert crossing_counts.count(0) <= 10
+        assert error_count == 0
 
 
-@pytest.mark.xfail(reason="bug 225: parked cars cross lines after a takeover's flag has ended", raises=OpenBugError)
+@pytest.mark.xfail(reason="bug 225: a takeover loses a crossing that is in progress", raises=OpenBugError)
+def test_person_who_crosses_during_a_takeover_is_counted():
+    observations = observe_trajectories([build_trajectory((0, 28, 90), (10, 228, 90))], 10)
+    totals = [
+        sum(len(count_session(part)[0].crossings) for part in (observations[:index], observations[index:]))
+        for index in range(4 * FPS, 6 * FPS)
+    ]
+    with expect_open_bug():
+        assert set(totals) == {1}
+
+
 def test_parked_cars_have_no_unflagged_crossing_after_a_takeover():
     layout = CameraLayout(tuple(Line(f"line {x}", ((x / 256, 0), (x / 256, 1))) for x in (72, 108, 180)))
     observations, crossing_count = observe_trajectories(park_cars(40, 35), 35)[5 * FPS :], 0
@@ -81,8 +116,7 @@ def test_parked_cars_have_no_unflagged_crossing_after_a_takeover():
         counts, is_flagged = count_session(observations, layout)
         is_flagged[: TAKEOVER_FLAG_DURATION_S * FPS] = True
         crossing_count += np.sum(~is_flagged[counts.crossings["frame_index"]])
-    with expect_open_bug():
-        assert crossing_count == 0
+    assert crossing_count == 0
 
 
 @pytest.mark.xfail(reason="bug 236: right counts are flagged as low_level", raises=OpenBugError)
@@ -94,9 +128,8 @@ def test_right_counts_at_a_low_level_are_not_flagged():
         assert is_flagged.mean() < 0.2, len(counts.crossings)
 
 
-@pytest.mark.xfail(reason="bug 224: a track that splits on a line is counted twice or never", raises=OpenBugError)
-@pytest.mark.parametrize("noise_fraction", [0, 0.01])
-def test_person_who_pauses_on_a_line_has_a_net_count_of_one(noise_fraction):
+def count_wrong_pauses(noise_fraction):
+    """Return how many of 500 people who pause on a line have a net count other than one."""
     walk = build_trajectory((0, 36, 90), (3, 128, 90), (11, 128, 90), (14, 220, 90), size=(11.5, 32.6))
     generator, wrong_count = np.random.default_rng(0), 0
 
@@ -109,5 +142,16 @@ def test_person_who_pauses_on_a_line_has_a_net_count_of_one(noise_fraction):
         for _ in range(10):
             counts, _ = count_session(observations, fps=10)
             wrong_count += np.sum(1 - 2 * counts.crossings["direction_index"]) != 1
+    return wrong_count
+
+
+@pytest.mark.parametrize(("noise_fraction", "max_wrong_count"), [(0, 5), (0.01, 15)])
+def test_person_who_pauses_on_a_line_mostly_has_a_net_count_of_one(noise_fraction, max_wrong_count):
+    assert count_wrong_pauses(noise_fraction) <= max_wrong_count  # 14 and 41 without the split rule
+
+
+@pytest.mark.xfail(reason="bug 224: a track that splits on a line can count twice or never", raises=OpenBugError)
+def test_person_who_pauses_on_a_line_always_has_a_net_count_of_one():
+    wrong_count = count_wrong_pauses(0.01)
     with expect_open_bug():
         assert wrong_count == 0

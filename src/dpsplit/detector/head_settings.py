@@ -36,6 +36,8 @@ class HeadSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     model_priors: ByMotionModel = (0.4, 0.65, 0.3)
     model_switch_rate_hz: Magnitude = 0.25
+    start_rate_hz: Magnitude = 0.15  # at which a standing person abruptly starts to walk, at about `start_speed`
+    start_speed: Magnitude = 1.5
     initial_speeds: ByMotionModel = (0.077, 0.58, 5.2)
     initial_growth_rates: ByMotionModel = (0.085, 0.12, 1.2)
     damping_rates_hz: ByMotionModel = (0.16, 0.049, 0.035)

@@ -37,7 +37,7 @@ ALERT_DESCRIPTIONS: dict[AlertKind, str] = {
     "crowded": "The camera sees more objects than its releases can carry. Its counts are too low, and flagged.",
     "low_level": "The camera's budget allows too low an epsilon for what it sees. Its counts are flagged.",
     "low_frame_rate": "Too few releases per second arrive for tracking. The camera's counts are flagged.",
-    "weak_tracks": "Objects are too faint, or too many and fast, to be followed. The counts are too low, and flagged.",
+    "weak_tracks": "Objects are too faint, too many and fast, or hide each other. The counts are too low, and flagged.",
     "silent": "No release of the camera reaches the feed.",
     "exhausted": "The privacy budget is spent. The camera detects on its own, and has no feed.",
     "closed": "The camera has no budget in epsilon yet, and so no feed. Run `dpsplit budget open`.",

@@ -8,10 +8,11 @@ import numpy as np
 
 from dpsplit.detector.frames import Letterbox
 from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, MAX_ZONE_POINT_COUNT, CameraLayout, Point
-from dpsplit.tracking import gaps
+from dpsplit.tracking import gaps, splits
 from dpsplit.tracking.bits import iterate_bits
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
 from dpsplit.tracking.lines import compute_distance
+from dpsplit.tracking.motion import MIN_UPRIGHT_ASPECT
 from dpsplit.tracking.records import MAX_TRACK_COUNT, MIN_COUNTED_SCORE, TrackedFrames, build_dtype
 from dpsplit.tracking.scene_states import COVERED, MOVED
 
@@ -29,7 +30,9 @@ _BORDER_MARGIN, _BORDER_TIME_S, _MIN_BORDER_SPEED = 0.25, 0.2, 0.3
 _EXIT_DURATION_MS = 1000
 # A person whose track ends beside another's may be hidden by that person, and crosses with them for this time. Both
 # boxes are upright and have travelled their extent, and their velocities differ by at most this fraction.
-_HIDDEN_DURATION_MS, _MIN_UPRIGHT_ASPECT, _MAX_VELOCITY_DIFFERENCE = 5000, 1.2, 0.5
+_HIDDEN_DURATION_MS, _MAX_VELOCITY_DIFFERENCE = 5000, 0.5
+# That person may return under a new track, within this many box heights of the other.
+_MAX_RETURN_DISTANCE, _MAX_HEIGHT_RATIO = 3.0, 1.5
 # An object that appears in these first frames may have entered earlier, when another session or layout counted it.
 _INITIAL_FRAME_COUNT = 5
 # Boxes are clipped to the picture, so a position can lie exactly on its border. Points on the border move outwards.
@@ -60,6 +63,7 @@ _PATH_DTYPE = build_dtype(
     exit_velocity=np.complex64,  # 0 if the box is not leaving the picture
     exit_timestamp_ms=np.int64,
     **gaps.PATH_FIELDS,
+    **splits.PATH_FIELDS,
     hidden_timestamp_ms=np.int64,
     hidden_track_id=np.int64,
     hidden_slot=np.int64,
@@ -146,7 +150,7 @@ def _reindex_lines(paths: Array, lines: Array, old_indexes: Array) -> None:
     offsets_x, offsets_y = paths["x"][:, None] - lines[:, 0], paths["y"][:, None] - lines[:, 1]
     distances = lines[:, 2] * offsets_y - lines[:, 3] * offsets_x
     paths["distances"][:, indexes] = np.where(is_kept, paths["distances"][:, old_indexes], distances)
-    for name in ("hidden_bits", "proxied_bits", "passed_bits", "jump_bits"):
+    for name in ("hidden_bits", "proxied_bits", "passed_bits", "jump_bits", "crossed_bits", "recent_bits"):
         paths[name] = (paths[name][:, None] >> old_indexes[is_kept] & 1) @ (1 << indexes[is_kept])
 
 
@@ -208,6 +212,7 @@ def _follow_track(path: Record, layout: Record, track: Record, is_new: bool, tim
     path.absent_count = 0
     if track.score >= MIN_COUNTED_SCORE and not path.is_counted:
         path.is_counted = True
+        splits.start_counting(path, timestamp_ms)
         gaps.discard_unexplained_crossings(path, layout, timestamp_ms)
 
 
@@ -223,6 +228,8 @@ def _settle_crossings(
         size = math.sqrt((line[3] * path.width) ** 2 + (line[2] * path.height) ** 2)
         is_beyond = distance * origin < 0 and abs(distance) > margin * size
         if is_beyond and abs(distance - origin) > _MIN_TRAVEL * size and path.is_counted:
+            if splits.find_successor(path, layout, paths, frame) != splits.NO_SUCCESSOR:
+                break
             path.distances[index], row = distance, rows[count]
             row.session_id, row.sequence, row.timestamp_ms = frame.session_id, frame.sequence, frame.timestamp_ms
             row.frame_index, row.first_sequence, row.track_id = frame_index, path.first_sequence, path.track_id
@@ -231,6 +238,8 @@ def _settle_crossings(
             has_crossed = bool(path.passed_bits >> index & 1) and not gaps.defer_jump(path, layout, index, size, frame)
             count += has_crossed and not path.proxied_bits >> index & 1
             path.proxied_bits &= ~(1 << index)
+            if has_crossed:
+                splits.record_crossing(path, index, frame.timestamp_ms)
             is_recent = np.uint32(frame.timestamp_ms - path.hidden_timestamp_ms) < _HIDDEN_DURATION_MS
             if has_crossed and is_recent and path.hidden_bits >> index & 1:
                 rows[count] = row
@@ -257,9 +266,18 @@ def _are_adjacent(path: Record, other: Record) -> bool:
 
 
 @compile_inline
+def _may_be_companion(path: Record, other: Record) -> bool:
+    """Return whether a new `path` may be the person whom `other` hid: it is near, as tall, and walks the same way."""
+    is_near = math.hypot(other.x - path.x, other.y - path.y) < _MAX_RETURN_DISTANCE * other.height
+    is_parallel = abs(other.velocity - path.velocity) < abs(other.velocity)
+    is_alike = max(path.height, other.height) < _MAX_HEIGHT_RATIO * min(path.height, other.height)
+    return bool(is_near and is_parallel and is_alike and other.class_index == path.class_index)
+
+
+@compile_inline
 def _is_walking(path: Record) -> bool:
     has_travelled = (path.x - path.start_x) ** 2 + (path.y - path.start_y) ** 2 > path.width * path.height
-    return bool(path.is_counted and has_travelled and path.height > _MIN_UPRIGHT_ASPECT * path.width)
+    return bool(path.is_counted and has_travelled and path.height > MIN_UPRIGHT_ASPECT * path.width)
 
 
 @compile_inline
@@ -279,6 +297,15 @@ def _hide_path(ended_slot: int, layout: Record, paths: Array, timestamp_ms: int)
 
 
 @compile_inline
+def _reveal_path(path: Record, paths: Array, is_first_count: bool) -> None:
+    """Stop counting a hidden person who may have reappeared as `path`."""
+    for other in paths:
+        if other.hidden_bits:
+            is_companion = _are_adjacent(path, other) or (is_first_count and _may_be_companion(path, other))
+            other.hidden_bits *= other.hidden_track_id != path.track_id and not is_companion
+
+
+@compile_inline
 def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_index: int, rows: Array) -> int:
     frame, count, absent_bits = tracked.frames[frame_index], 0, layout.slot_bits
     for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
@@ -288,11 +315,10 @@ def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_
             if is_new and layout.slot_bits & bit:
                 count += _end_path(path, layout, paths, tracked.frames, frame_index, rows[count:])
             was_present = not is_new and path.is_counted and path.absent_count < _ENDED_FRAME_COUNT
+            is_first_count = is_new or not path.is_counted
             _follow_track(path, layout, track, is_new, frame.timestamp_ms)
-            if path.is_counted and not was_present:  # a hidden person may have reappeared
-                for other in paths:
-                    if other.hidden_bits and (other.hidden_track_id == path.track_id or _are_adjacent(path, other)):
-                        other.hidden_bits = 0
+            if path.is_counted and not was_present:
+                _reveal_path(path, paths, is_first_count)
             count += _settle_crossings(path, layout, paths, _MARGIN, tracked.frames, frame_index, rows[count:])
             if track.score >= gaps.MIN_STEADY_SCORE:
                 gaps.record_steady_box(path, layout, frame.timestamp_ms)
@@ -301,7 +327,11 @@ def _find_crossings(layout: Record, paths: Array, tracked: TrackedFrames, frame_
         paths[slot].absent_count += 1
         if paths[slot].absent_count == _ENDED_FRAME_COUNT:
             count += _end_path(paths[slot], layout, paths, tracked.frames, frame_index, rows[count:])
-            _hide_path(slot, layout, paths, frame.timestamp_ms)
+            successor_slot = splits.find_successor(paths[slot], layout, paths, frame)
+            if successor_slot != splits.NO_SUCCESSOR:
+                splits.transfer_sides(paths[slot], paths[successor_slot], layout)
+            else:
+                _hide_path(slot, layout, paths, frame.timestamp_ms)
         layout.slot_bits ^= (paths[slot].absent_count == _MAX_ABSENT_FRAME_COUNT) << slot
     return count
 

@@ -255,6 +255,8 @@ def _output_frame(
             counts[1] += 1
             status.observe_track(session, row, pending, settings)
     frame.track_count = counts[1] - frame.track_start
+    status.clear_rare_class_ambiguity(output.tracks[frame.track_start : counts[1]])
+    status.observe_frame(session, output.tracks[frame.track_start : counts[1]], pending)
     counts[0] += 1
     session.output_count += 1
 

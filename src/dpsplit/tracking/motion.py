@@ -10,7 +10,8 @@ from dpsplit.tracking.scene_prior import predict_velocity
 from dpsplit.tracking.vector import Vector, create_vector, load_vector, store_vector
 
 MODEL_COUNT = 3
-_STILL_MODEL = 0
+_STILL_MODEL, _AGILE_MODEL = 0, 2
+MIN_UPRIGHT_ASPECT = 1.2  # of a person's box: its height, relative to its width
 _STOP_RATE_HZ = 3.0  # per unit of ambiguity, at which a track slows down and changes to the still model
 _MAX_LOG_EXTENT, _MAX_LOG_ASPECT = 5.7, 3.0
 _MAX_GROWTH = 0.3  # of the log extent in one step, as far as it changes velocities
@@ -122,13 +123,27 @@ def predict_models(track: Record, size: Vector, is_cut: bool, interval_s: float,
     switch_probability = 1 - 1 / (1 + settings.model_switch_rate_hz * noise_time_s)
     speed = math.sqrt(combined.velocity[0] ** 2 + combined.velocity[1] ** 2)
     border_drift = size * (is_cut * settings.border_drift * min(speed / extent, 2)) * create_vector(0.3, 0.3, 0.5, 1)
-    mean_drift = mean_noise = create_vector(0, 0, 0, 0)
+    start_rate_hz = settings.start_rate_hz * track.stillness * (size[1] > MIN_UPRIGHT_ASPECT * size[0])
+    start_probability = 1 - 1 / (1 + start_rate_hz * noise_time_s)
+    start_noise = create_vector(1, settings.vertical_factor**2, 0, 0) * (settings.start_speed * extent) ** 2
+    started = Gaussian(
+        combined.mean,
+        combined.velocity,
+        combined.variance,
+        combined.covariance,
+        combined.velocity_variance + start_noise,
+    )
+    mean_drift, mean_noise = create_vector(0, 0, 0, 0), start_probability * start_noise
     stop_probability = 1 - 1 / (1 + _STOP_RATE_HZ * track.ambiguity * interval_s)
     for index in range(MODEL_COUNT):
         inflow = switch_probability * settings.model_priors[index]
         weight = (1 - switch_probability) * track.model_weights[index] + inflow
-        track.model_weights[index] = weight + stop_probability * ((index == _STILL_MODEL) - weight)
         state = mix_gaussians(load_gaussian(track.models[index]), combined, inflow / weight)
+        weight *= 1 - start_probability
+        if index == _AGILE_MODEL:
+            weight += start_probability
+            state = mix_gaussians(state, started, start_probability / weight)
+        track.model_weights[index] = weight + stop_probability * ((index == _STILL_MODEL) - weight)
         planar = settings.accelerations[index] * extent + settings.speed_accelerations[index] * speed
         growth, position_drift = settings.growth_accelerations[index], settings.position_drifts[index]
         noise = create_vector(planar, planar * settings.vertical_factor, growth, 0.1 * growth)

@@ -12,7 +12,8 @@ from dpsplit.privacy.layout import (
     STATUS_INTERVAL,
     STILL_WEIGHT,
 )
-from dpsplit.tracking.compilation import Record, compile_inline
+from dpsplit.tracking.compilation import Array, Record, compile_inline
+from dpsplit.tracking.motion import MIN_UPRIGHT_ASPECT
 from dpsplit.tracking.records import MIN_COUNTED_SCORE
 from dpsplit.tracking.scene_states import CLEAR, COVERED, CROWDED, LOW_FRAME_RATE, LOW_LEVEL, MOVED, WEAK_TRACKS
 
@@ -44,6 +45,15 @@ _WARM_UP_S = 20.0  # At the start of a session all tracks are new, and many are 
 # `_TRACKS_PER_OBJECT` tracks, and a still track explains a share of itself.
 _SETTLING_S, _TRACKS_PER_OBJECT, _INITIAL_STILL_SHARE, _LATER_STILL_SHARE = 12.0, 1.5, 0.4, 0.8
 _AMBIGUOUS_VARIANCE = 0.12  # of a track's position, relative to its size
+_MIN_AMBIGUOUS_CLASS_SHARE = 1 / 3
+# Counts are flagged while people overlap another box for this share of their travel, in extents, and until it has
+# fallen to the second share. The prior is travel without overlap (journal/bug-222-unflagged-counts.md).
+_FLAGGED_OVERLAP_SHARE, _CLEARED_OVERLAP_SHARE = 0.27, 0.2
+_MIN_OVERLAP, _PRIOR_TRAVEL, _TRAVEL_TIME_CONSTANT_S = 0.3, 10.0, 60.0
+# Standing tracks below this score lack cells. With many of them, tracks move from one parked car to the next,
+# above all in a new session.
+_MAX_WEAK_SCORE, _WEAK_COUNT_TIME_CONSTANT_S = 0.6, 1.0
+_FLAGGED_WEAK_COUNT, _CLEARED_WEAK_COUNT, _NEW_SESSION_WEAK_COUNT = 10.0, 7.0, 4.0
 
 
 @compile_inline
@@ -104,15 +114,69 @@ def compute_ambiguity(session: Record, track: Record) -> float:
 
 
 @compile_inline
+def clear_rare_class_ambiguity(tracks: Array) -> None:
+    """A class with a small share of an output frame's `tracks` does not cause their excess, as people among cars."""
+    for track in tracks:
+        class_count = 0
+        for other in tracks[: len(tracks) * track.is_ambiguous]:
+            class_count += other.class_index == track.class_index
+        track.is_ambiguous = class_count > _MIN_AMBIGUOUS_CLASS_SHARE * len(tracks)
+
+
+@compile_inline
+def _compute_area(box: Array) -> float:
+    return float((box[2] - box[0]) * (box[3] - box[1]))
+
+
+@compile_inline
+def _compute_speed(track: Record) -> float:
+    """Return the part of an output track's speed that its jitter does not explain."""
+    speed = math.sqrt(track.velocity[0] ** 2 + track.velocity[1] ** 2)
+    return min(max(speed - _NOISE_SPEED * math.sqrt(_compute_area(track.box)), 0), _MAX_SPEED)
+
+
+@compile_inline
+def _is_overlapping(track: Record, tracks: Array) -> bool:
+    box = track.box
+    for other in tracks:
+        width = min(box[2], other.box[2]) - max(box[0], other.box[0])
+        if width > 0 and other.slot != track.slot and other.score >= MIN_COUNTED_SCORE:
+            height = min(box[3], other.box[3]) - max(box[1], other.box[1])
+            if width * height > _MIN_OVERLAP * min(_compute_area(box), _compute_area(other.box)):
+                return True
+    return False
+
+
+@compile_inline
+def observe_frame(session: Record, tracks: Array, frame: Record) -> None:
+    """Average how far the people of an output frame walk while they overlap, and how many standing tracks are weak.
+
+    The detector gives overlapping people one box, and the edge cannot see the hidden one. But where that is common,
+    the people who do have tracks overlap too.
+    """
+    decay, weak_count = 1 - frame.interval_s / _TRAVEL_TIME_CONSTANT_S, 0
+    session.travel, session.overlapping_travel = decay * session.travel, decay * session.overlapping_travel
+    for track in tracks:
+        if track.score < MIN_COUNTED_SCORE:
+            continue
+        speed = _compute_speed(track)
+        weak_count += speed == 0 and track.score < _MAX_WEAK_SCORE
+        if speed > 0 and track.box[3] - track.box[1] > MIN_UPRIGHT_ASPECT * (track.box[2] - track.box[0]):
+            travel = speed * frame.interval_s / math.sqrt(_compute_area(track.box))
+            session.travel += travel
+            session.overlapping_travel += travel * _is_overlapping(track, tracks)
+    weight = min(frame.interval_s / _WEAK_COUNT_TIME_CONSTANT_S, 1)
+    session.weak_still_count += weight * (weak_count - session.weak_still_count)
+
+
+@compile_inline
 def observe_track(session: Record, track: Record, frame: Record, settings: Record) -> None:
     """Add the distance of an output `track` in `frame` to a cumulative test of whether the tracks are reliable.
 
     The edge cannot see an object that has no track. But where many have none, the others' tracks have gaps.
     """
     if session.age_s > _WARM_UP_S and track.is_confirmed and frame.state in (CLEAR, WEAK_TRACKS):
-        extent = math.sqrt((track.box[2] - track.box[0]) * (track.box[3] - track.box[1]))
-        speed = math.sqrt(track.velocity[0] ** 2 + track.velocity[1] ** 2) - _NOISE_SPEED * extent
-        distance = min(max(speed, 0), _MAX_SPEED) * frame.interval_s
+        distance = _compute_speed(track) * frame.interval_s
         deficit = session.score_deficit + (settings.min_reliable_score - max(track.score, _MIN_SCORE)) * distance
         session.score_deficit = min(max(deficit, -_MAX_DEFICIT), _MAX_DEFICIT)
 
@@ -150,6 +214,12 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
         return LOW_LEVEL
     if session.excess_count > 0 and session.age_s > _WARM_UP_S:
         return CROWDED
+    max_weak_count = _CLEARED_WEAK_COUNT if session.state == CROWDED else _FLAGGED_WEAK_COUNT
+    if session.weak_still_count > (_NEW_SESSION_WEAK_COUNT if session.age_s < _WARM_UP_S else max_weak_count):
+        return CROWDED
     if session.score_deficit > (_FLAGGED_DEFICIT if session.state == CLEAR else _CLEARED_DEFICIT):
+        return WEAK_TRACKS
+    max_overlap_share = _FLAGGED_OVERLAP_SHARE if session.state == CLEAR else _CLEARED_OVERLAP_SHARE
+    if session.overlapping_travel > max_overlap_share * (session.travel + _PRIOR_TRAVEL):
         return WEAK_TRACKS
     return CLEAR
