@@ -1,5 +1,6 @@
 """Measure a failover: the edge of district 0 stops answering, gets SIGTERM, or runs for only half of every 200 ms.
 
+With `slow_link` its link stalls for that half instead, which the edge cannot see, and no device has a hedge left.
 The servers are the product's. Each device has the product's link, sessions and retries, and sends recorded releases.
 The defaults need 32 idle cores.
 """
@@ -24,6 +25,7 @@ from dpsplit.device.budget import Budget
 from dpsplit.device.edge_link import STANDBY_DELAY_S, EdgeLink
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, OffloadQueue, Tick
 from dpsplit.device.overload_backoff import OverloadBackoff
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.protocol.datagrams import ENVELOPE_STRUCT, REPLY_STRUCT, TAG_BYTES, ReplyHeader, Status
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
 from dpsplit.protocol.identity import Role
@@ -52,10 +54,11 @@ class ReplayingDevice:
         self._loop, self._timer_s, self._timer = asyncio.get_running_loop(), math.inf, None
         self.runtime, self.on_time_indexes, self.move_times_s = connector.build_runtime(index), [], []
         self.sizes_bytes = {"primary": 0, "standby": 0}
+        self._first_edge, self._is_link_slow = connector.configuration.edges[0], False
         budget = Budget(LIMITS, fps=MEAN_FPS, is_recorded=False)
         budget.grant = connector.sign_grant(self.runtime.name)
-        self._sessions, self._backoff = session_pair.SessionPair(budget, self._actions), OverloadBackoff()
-        self._queue = OffloadQueue(self._sessions, self._actions)
+        self._sessions, self._backoff = session_pair.SessionPair(budget, self._actions, LIVE_LEAD_S), OverloadBackoff()
+        self._queue = OffloadQueue(self._sessions, self._actions, LIVE_LEAD_S)
         self.link = EdgeLink(
             self.runtime,
             home_edge=connector.configuration.edges[district],
@@ -64,6 +67,13 @@ class ReplayingDevice:
             handle_input=self._handle_input,
             on_session=lambda: self.move_times_s.append(time.monotonic()),
         )
+
+    def throttle_first_link(self) -> None:
+        self._is_link_slow, self._sessions._hedge_credit = True, 0
+
+    def _get_delay_s(self, edge_name: str) -> float:
+        stall_s = max(0, THROTTLE_PERIOD_S / 2 - time.monotonic() * 0.95 % THROTTLE_PERIOD_S)  # out of step with frames
+        return self._round_trip_s + stall_s * (self._is_link_slow and edge_name == self._first_edge.name)
 
     def send_release(self, frame_index: int, due_time_s: float) -> None:
         if self._sessions.primary and self._backoff.admit_frame(time.monotonic()):
@@ -104,7 +114,9 @@ class ReplayingDevice:
                 self._count_bytes(action)
                 for session in filter(None, (self.link._primary, self.link._standby)):
                     if session.number == action.session_number:  # a later takeover does not recall a datagram
-                        self._loop.call_later(self._round_trip_s, session.channel.send_message, action.plaintext)
+                        self._loop.call_later(
+                            self._get_delay_s(session.edge.name), session.channel.send_message, action.plaintext
+                        )
             case transitions.DeliverResult(reason=None):
                 self.on_time_indexes.append(action.tick_number)
             case transitions.LeaveEdge():
@@ -141,7 +153,10 @@ async def run_devices(connector, workload, arguments, barrier, device_indexes):
     for frame_index in range(frame_count):
         if frame_index == FAULT_TIME_S * MEAN_FPS:
             sizes_bytes = [dict(device.sizes_bytes) for device in devices]
-            if is_first_process:
+            if arguments.fault == "slow_link":
+                for device in devices:
+                    device.throttle_first_link()
+            elif is_first_process:
                 os.kill(arguments.process_id, signal.SIGUSR1)
         for position, device in enumerate(devices):
             due_time_s = start_s + (frame_index + position / len(devices)) / MEAN_FPS
@@ -239,7 +254,7 @@ async def measure_failover(arguments: argparse.Namespace, workload: Workload, di
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--json", action="store_true", help="print one JSON object on stdout")
-    parser.add_argument("--fault", choices=["stop", "terminate", "limit_cpu"], default="stop")
+    parser.add_argument("--fault", choices=["stop", "terminate", "limit_cpu", "slow_link"], default="stop")
     parser.add_argument("--duration-s", type=int, default=24, help=f"the fault starts after {FAULT_TIME_S} s")
     parser.add_argument("--round-trip-ms", type=float, nargs=2, default=[20, 80], help="the range over the devices")
     parser.add_argument("--device-counts", type=int, nargs="+", default=[1700, *[200] * 5], help="by district")

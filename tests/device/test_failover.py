@@ -8,7 +8,7 @@ import random
 import pytest
 
 from dpsplit.device import transitions
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader
 from tests.device.test_state_machine import FPS, World
 
 PRIMARY, STANDBY = 1, 2
@@ -133,3 +133,22 @@ def test_overload_that_has_passed_moves_no_device():
     edges.run_frames(20 * FPS, lambda _, time_s: get_throttled_delay_s(time_s))
     edges.run_frames(50 * FPS, lambda *_: 0.06)
     assert edges.count_lost_frames() > 3 * FPS and not edges.move_times_s
+
+
+def test_device_without_hedges_leaves_a_late_edge_within_ten_seconds():
+    edges = TwoEdges(0.06)
+    edges.run_frames(35 * FPS, lambda _, time_s: get_throttled_delay_s(time_s))
+    assert not edges.takeover_times_s
+    edges.run_frames(10 * FPS, lambda number, time_s: get_throttled_delay_s(time_s) if number == PRIMARY else 0.06)
+    assert edges.takeover_times_s
+
+
+def test_heartbeats_move_no_device_from_an_edge_that_reports_its_own_delay(monkeypatch):
+    """A saturated standby can answer heartbeats on time too, and such an edge moves its devices itself."""
+    edges = TwoEdges(0.06)
+    edges.run_frames(35 * FPS, lambda _, time_s: get_throttled_delay_s(time_s))
+    monkeypatch.setattr(
+        "tests.device.test_state_machine.ReplyHeader", lambda *fields: ReplyHeader(*fields)._replace(edge_latency_ms=60)
+    )
+    edges.run_frames(10 * FPS, lambda number, time_s: get_throttled_delay_s(time_s) if number == PRIMARY else 0.06)
+    assert not edges.takeover_times_s

@@ -21,7 +21,6 @@ from dpsplit.privacy.profiles import get_profile
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
 from tests.audit.test_attacks import attack_candidates
-from tests.device.test_failover import FPS, PRIMARY, TwoEdges, get_throttled_delay_s
 from tests.device.test_ticks import start_ticker, take_ticks
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
@@ -60,16 +59,6 @@ def test_head_cannot_be_identified_from_five_minutes_of_releases():
         success_rate = attack_candidates(candidates, repeat_count=300 * 15 / 60)
     with expect_open_bug():
         assert success_rate < 0.25 + 0.1
-
-
-@pytest.mark.xfail(reason="bug 319: a device without hedges stays on a late edge", raises=OpenBugError)
-def test_device_without_hedges_leaves_a_late_edge_within_ten_seconds():
-    edges = TwoEdges(0.06)
-    edges.run_frames(35 * FPS, lambda _, time_s: get_throttled_delay_s(time_s))
-    edges.move_times_s.clear()
-    edges.run_frames(10 * FPS, lambda number, time_s: get_throttled_delay_s(time_s) if number == PRIMARY else 0.06)
-    with expect_open_bug():
-        assert edges.takeover_times_s or edges.move_times_s
 
 
 @pytest.mark.xfail(reason="bug 321: the camera runs the heavy layers", raises=OpenBugError)

@@ -33,7 +33,12 @@ _MIN_MISSED_FRACTION, _MISS_SMOOTHING_FACTOR = 0.05, 1 / 32
 # The standby gains a point for each deadline that only it meets, and takes over at `_TAKEOVER_SCORE`. Its own misses
 # weigh more, or chance would move the devices of equally loaded edges, whose handshakes then sustain the overload.
 _TAKEOVER_SCORE, _MISS_SCORE, _MIN_SCORE = 6, -3, -12
-# An edge cannot see a queue in its host's network. A device without hedges for a comparison asks to move once it has
+# An edge cannot see a queue in its host's network. If it reports a shorter latency than this, a device without hedges
+# compares with heartbeats: the standby takes over once it has answered this many in a row on time, while the primary
+# has missed this many of the releases that they were sent with.
+_MAX_EDGE_LATENCY_MS, _MIN_TIMELY_HEARTBEAT_COUNT, _MIN_COMPARED_MISS_COUNT = 30, 20, 4
+_FAST_COMPARISON_INTERVAL_S, _SLOW_COMPARISON_INTERVAL_S = 0.15, 1.0  # after a timely heartbeat, and a late one
+# If that finds no better edge, a device without hedges asks to move once it has
 # missed this fraction of a window's releases, and still does. The window is long, so that a passing overload moves
 # no device. It doubles after each request, since the device's own link may be the cause.
 _MAX_WINDOW_MISSED_FRACTION, _MIN_WINDOW_COUNT, _MAX_WINDOW_COUNT = 0.1, 450, 7200
@@ -51,6 +56,8 @@ class _SentRelease(Struct):
     sessions: list[EdgeSession] = []  # one per transmission; the first one counts the release
     is_on_time: dict[EdgeSession, bool] = {}  # by the sessions that have answered
     is_scored: bool = False
+    heartbeat: tuple[int, int] | None = None  # the session's number and the sequence of one sent for comparison
+    is_heartbeat_on_time: bool = False
 
 
 class SessionPair:
@@ -66,6 +73,8 @@ class SessionPair:
         self._hedge_credit: float = MAX_HEDGE_COUNT
         self._missed_fraction, self._standby_score = 0.0, 0
         self._window_size, self._window_count, self._window_missed_count = _MIN_WINDOW_COUNT, 0, 0
+        self._edge_latency_ms = self._compared_at_s = 0.0
+        self._timely_heartbeat_count = self._compared_miss_count = 0
         # Since the first release that the primary has not answered.
         self._silent_since_s = self._probe_at_s = self._standby_reply_s = math.inf
         self._probe_count = 0
@@ -84,6 +93,7 @@ class SessionPair:
         session = EdgeSession(number, self._budget, self._actions)
         if is_standby:
             self._standby, self._standby_score = session, 0
+            self._timely_heartbeat_count = self._compared_miss_count = 0
             session.check_heartbeat(now_s, has_standby=True)
         else:
             self._replace_primary(session, now_s)
@@ -117,6 +127,16 @@ class SessionPair:
                 silence_s > 0 and silence_s > min(self.retry_timeout_s + self._response_time_s, _MAX_OVERDUE_S)
             ):
                 self._hedge_release(sent, now_s)
+            if self._missed_fraction <= _MIN_MISSED_FRACTION or self._edge_latency_ms > _MAX_EDGE_LATENCY_MS:
+                self._timely_heartbeat_count = self._compared_miss_count = 0
+            elif not is_missing:
+                self._compare_by_heartbeat(sent, now_s)
+
+    def _compare_by_heartbeat(self, sent: _SentRelease, now_s: float) -> None:
+        interval_s = _FAST_COMPARISON_INTERVAL_S if self._timely_heartbeat_count else _SLOW_COMPARISON_INTERVAL_S
+        if self._standby and now_s >= self._compared_at_s + interval_s:
+            self._standby.send_heartbeat(now_s)
+            self._compared_at_s, sent.heartbeat = now_s, (self._standby.number, self._standby.heartbeat_sequence)
 
     def retry_release(self, sequence: int, now_s: float) -> None:
         """One unanswered release is probably lost. After an earlier one, the primary has probably failed."""
@@ -152,10 +172,17 @@ class SessionPair:
             primary.receive_header(header)
             self._end_silence()
             self.is_stopped = header.status == Status.STOPPED
+            if header.kind == Kind.RELEASE:
+                latency_ms = header.edge_latency_ms if header.status == Status.OK else DEADLINE_MS
+                self._edge_latency_ms += _MISS_SMOOTHING_FACTOR * (latency_ms - self._edge_latency_ms)
             if header.kind != Kind.RELEASE and header.sequence == primary.heartbeat_sequence:
                 self._record_response_time(now_s - primary.heartbeat_sent_at_s, header)
         elif self._standby and number == self._standby.number:
             self._standby.receive_header(header)
+            for each in self._sent.values():
+                if header.kind == Kind.HEARTBEAT and each.heartbeat == (number, header.sequence):
+                    is_timely = now_s <= each.timeout_at_s - self._capture_lead_s
+                    each.is_heartbeat_on_time |= is_timely and not header.should_move
             if self._silent_since_s < math.inf:
                 self._standby_reply_s = min(self._standby_reply_s, now_s)
             if primary and primary.is_edge_stopping and not self._standby.is_edge_stopping:
@@ -190,7 +217,8 @@ class SessionPair:
     def _replace_primary(self, session: EdgeSession, now_s: float) -> None:
         self.primary, self._epoch = session, self._epoch + 1
         self._window_count = self._window_missed_count = 0
-        self._missed_fraction, self._standby_score = 0.0, 0
+        self._missed_fraction, self._standby_score, self._edge_latency_ms = 0.0, 0, 0.0
+        self._timely_heartbeat_count = self._compared_miss_count = 0
         self._end_silence()
         session.start_epoch(self._epoch, now_s)
         for sent in self._sent.values():
@@ -229,6 +257,11 @@ class SessionPair:
                 sent.is_scored, is_on_time = True, sent.is_on_time.get(sent.sessions[0], False)
                 self._missed_fraction += _MISS_SMOOTHING_FACTOR * ((not is_on_time) - self._missed_fraction)
                 self._add_to_window(is_on_time=is_on_time)
+                if sent.is_heartbeat_on_time:
+                    self._timely_heartbeat_count += 1
+                    self._compared_miss_count += not is_on_time
+                elif sent.heartbeat:
+                    self._timely_heartbeat_count = self._compared_miss_count = 0
                 if self._standby and self._standby in sent.sessions:
                     score = int(not is_on_time) if sent.is_on_time.get(self._standby) else _MISS_SCORE
                     self._standby_score = max(self._standby_score + score, _MIN_SCORE)
@@ -236,7 +269,11 @@ class SessionPair:
                     self._standby_score = 0
             if sent.is_on_time or len(self._sent) > _MAX_SENT_COUNT:
                 del self._sent[sequence]
-        if self._standby_score >= _TAKEOVER_SCORE:
+        is_faster = (
+            self._timely_heartbeat_count >= _MIN_TIMELY_HEARTBEAT_COUNT
+            and self._compared_miss_count >= _MIN_COMPARED_MISS_COUNT
+        )
+        if self._standby_score >= _TAKEOVER_SCORE or is_faster:
             self._promote_standby("it misses deadlines that the standby meets", now_s)
 
     def _add_to_window(self, *, is_on_time: bool) -> None:
