@@ -146,3 +146,11 @@ def test_plan_has_a_tick_for_each_frame_of_a_file_that_repeats_a_short_segment(t
     )
     plan = plan_frames(properties.frame_times_s, nominal_fps=properties.nominal_fps, max_fps=max_fps)
     assert [frame.frame_index for frame in frames] == plan.frame_indexes.tolist()
+
+
+@pytest.mark.parametrize(("pattern", "is_repeated"), [("testsrc2", True), ("smptebars", False)])
+def test_segment_under_new_timestamps_is_repeated_unless_it_is_still(tmp_path, pattern, is_repeated):
+    run_ffmpeg("-f", "lavfi", "-i", pattern, "-frames:v", 30, "-g", 10, path := tmp_path / "segment.mp4")
+    run_ffmpeg("-stream_loop", 1, "-i", path, "-c", "copy", joined_path := tmp_path / "joined.mkv")
+    frames = read_frames(dataclasses.replace(parse_source(str(joined_path)), may_loop=False), None, threading.Event())
+    assert [frame.is_repeated for frame in frames] == [False] * 30 + [is_repeated] * 30

@@ -14,12 +14,14 @@ from pathlib import Path
 from queue import SimpleQueue
 
 import numpy as np
+from numpy.typing import NDArray
 
 MAX_FRAME_COUNT = 2**19  # 5.8 hours at 25 frames/s
 _ENTRY_SIZE_BYTES = 8
 _MAX_UNMATCHED_FRAME_COUNT = 1500  # after which a connection counts as live, and is searched no further
 _MAX_LOST_FRAME_COUNT = 8  # that an earlier connection has skipped between those that it has recorded
 _CLOSE_TIMEOUT_S = 1
+_MIN_MOTION_LEVEL = 32  # the least change of a pixel that counts as motion
 
 _logger = logging.getLogger(__name__)
 
@@ -107,3 +109,28 @@ class FrameHistory:
                 if not has_failed:
                     _logger.warning("the frames' digests are not saved, and offloading continues: %s", error)
                 has_failed = True
+
+
+class SegmentHistory:
+    """Recognises a segment that a file holds again under new timestamps, by the picture of each of its keyframes.
+
+    A still picture repeats its keyframes too, so only a keyframe that is followed by motion counts.
+    """
+
+    def __init__(self) -> None:
+        self._frame_counts: dict[bytes, int] = {}  # from each such keyframe to the next one
+        self._keyframe_digest, self._keyframe_rows = b"", np.zeros(0, np.int16)
+        self._position = self._repeated_count = 0
+
+    def record_frame(self, rows: NDArray[np.uint8], picture_digest: bytes, *, is_keyframe: bool) -> bool:
+        """Return whether an earlier segment has this frame."""
+        self._position = 0 if is_keyframe else self._position + 1
+        if is_keyframe:
+            self._keyframe_digest, self._keyframe_rows = picture_digest, rows.astype(np.int16)
+            self._repeated_count = self._frame_counts.get(picture_digest, 0)
+        elif self._keyframe_digest in self._frame_counts or (self._position == 1 and self._has_motion(rows)):
+            self._frame_counts[self._keyframe_digest] = max(self._repeated_count, self._position + 1)
+        return self._position < self._repeated_count
+
+    def _has_motion(self, rows: NDArray[np.uint8]) -> bool:
+        return rows.shape == self._keyframe_rows.shape and np.abs(rows - self._keyframe_rows).max() >= _MIN_MOTION_LEVEL

@@ -20,8 +20,9 @@ from typing import Any, BinaryIO, Literal, NamedTuple
 import av
 import numpy as np
 from av.video.reformatter import VideoReformatter
+from numpy.typing import NDArray
 
-from dpsplit.camera.frame_history import FrameHistory
+from dpsplit.camera.frame_history import FrameHistory, SegmentHistory
 from dpsplit.camera.video_schedule import (
     STALL_TIMEOUT_S,
     LiveSchedule,
@@ -80,6 +81,7 @@ class VideoSource:
     orientation: int | None = None  # of every frame, so that masks stay on their pixels; by default the first frame's
     max_fps: float = 0  # up to which the rate follows a live source that becomes faster
     has_min_interval: bool = False  # see `LiveSchedule`
+    may_loop: bool = True  # if False, a file's segment is repeated also under new timestamps
 
     @property
     def is_live(self) -> bool:
@@ -225,19 +227,27 @@ def _combine_first_digests(image_digests: Iterable[bytes]) -> bytes:
 
 
 def _compute_sparse_digest(frame: av.VideoFrame) -> bytes:
-    return _compute_picture_digest(frame, math.ceil(frame.height / _SPARSE_DIGEST_ROW_COUNT))
+    return hashlib.sha256(_read_sparse_rows(frame).tobytes()).digest()
 
 
-def _compute_picture_digest(frame: av.VideoFrame, row_step: int = 1) -> bytes:
+def _compute_picture_digest(frame: av.VideoFrame) -> bytes:
+    return hashlib.sha256(_read_rows(frame, 1).tobytes()).digest()
+
+
+def _read_sparse_rows(frame: av.VideoFrame) -> NDArray[np.uint8]:
+    return _read_rows(frame, math.ceil(frame.height / _SPARSE_DIGEST_ROW_COUNT))
+
+
+def _read_rows(frame: av.VideoFrame, row_step: int) -> NDArray[np.uint8]:
     """Read the first plane, without the padding of its rows."""
     plane, pixel_format = frame.planes[0], frame.format
     bit_count = pixel_format.padded_bits_per_pixel
     if pixel_format.is_planar:
         bit_count = 8 * math.ceil(pixel_format.components[0].bits / 8)
     if plane.line_size < 0:  # a bottom-up bitmap
-        return hashlib.sha256(frame.to_ndarray(format="gray16le").tobytes()).digest()
+        return np.frombuffer(frame.to_ndarray(format="gray16le").tobytes(), np.uint8)
     rows = np.frombuffer(plane, np.uint8).reshape(-1, plane.line_size)  # type: ignore[call-overload]
-    return hashlib.sha256(rows[::row_step, : frame.width * bit_count // 8].tobytes()).digest()
+    return rows[::row_step, : frame.width * bit_count // 8]
 
 
 def _read_recorded_frames(
@@ -246,6 +256,7 @@ def _read_recorded_frames(
     with _open_file(source) as file, _open_stream(source, file) as stream:
         period_s, reformatter, checked_prefix = 1 / _get_fps(stream), VideoReformatter(), None
         orientation, history, previous_time_s = source.orientation, FrameHistory(None), -math.inf
+        segments = SegmentHistory()
         for frame_index, frame in enumerate(_decode_frames(source, stream)):
             if stop.is_set():
                 return
@@ -254,12 +265,15 @@ def _read_recorded_frames(
             if source.identity and (prefix := os.pread(file.fileno(), _FILE_PREFIX_BYTES, 0)) != checked_prefix:
                 _check_identity(source, file)
                 checked_prefix = prefix
-            time_s, is_repeated = _get_recorded_time_s(frame), False
+            time_s, digest = _get_recorded_time_s(frame), _compute_sparse_digest(frame)
+            is_repeated = not source.may_loop and segments.record_frame(
+                _read_sparse_rows(frame), digest, is_keyframe=frame.key_frame
+            )
             if time_s is not None:  # joined segments may overlap
                 if time_s < previous_time_s:
                     history.start_connection(is_recording=True)
-                digest, previous_time_s = _compute_sparse_digest(frame) + b"%f" % time_s, time_s
-                is_repeated = history.record_frame(digest, is_keyframe=frame.key_frame)
+                previous_time_s = time_s
+                is_repeated |= history.record_frame(digest + b"%f" % time_s, is_keyframe=frame.key_frame)
             if (timestamp_s := schedule.admit_frame(time_s, period_s)) is not None:
                 image, letterbox = _convert_frame(stream, frame, reformatter, orientation)
                 yield SourceFrame(frame_index, timestamp_s, timestamp_s, image, letterbox, is_repeated)

@@ -129,6 +129,7 @@ class VideoPipeline:
             history_path=history_path,
             orientation=job.properties.orientation,
             max_fps=max_fps,
+            may_loop=job.is_service,  # it plays a file as a camera
             # A token bucket of one cap cannot pay for a frame that follows its predecessor within a period.
             has_min_interval=runtime.configuration.privacy.build_profile().burst_frame_count <= 1,
         )
