@@ -84,6 +84,18 @@ def test_date_overlay_does_not_hide_a_cover_at_the_start_or_after_a_slow_fade():
     assert not faded[:200, 0].any() and (faded[-50:, 0] == 1).all()
 
 
+@pytest.mark.parametrize("font_size", [20, 40])
+def test_message_in_the_middle_does_not_hide_a_cover_and_a_moving_light_is_no_message(font_size):
+    def draw_message(frame, index, speed=0):
+        image = Image.fromarray(add_noise(20, index).copy())
+        ImageDraw.Draw(image).text((100 + speed * index, 170), "VIDEO LOSS", "white", font_size=font_size)
+        return np.asarray(image)
+
+    assert (observe_stages((10, draw_message))[0][20:, 0] == 1).all()
+    assert (observe_stages((20, keep_frame), (10, draw_message))[1][20:] == (1, 0)).all()
+    assert not observe_stages((10, functools.partial(draw_message, speed=2)))[0][:, 0].any()
+
+
 @pytest.mark.parametrize("mask", [(0, 0, 256, 150), (0, 0, 226, 192)])
 def test_cover_is_found_in_a_visible_strip_without_a_whole_tile(mask):
     def show_detail(frame, index):

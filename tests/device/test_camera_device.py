@@ -15,7 +15,14 @@ import psutil
 import pytest
 
 from dpsplit.camera.calibration import Calibration
-from dpsplit.camera.video import RecordingIdentity, parse_source, probe_source
+from dpsplit.camera.video import (
+    RecordingIdentity,
+    SourceFrame,
+    VideoProperties,
+    VideoSource,
+    parse_source,
+    probe_source,
+)
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.model import load_packaged_model
@@ -228,3 +235,33 @@ async def test_live_camera_that_becomes_faster_gets_a_run_at_its_new_rate(cluste
             task.cancel()
             await asyncio.wait([task])
     assert min(np.diff([result.frame_index for result in results])) > 0
+
+
+async def test_camera_that_becomes_faster_keeps_its_run_until_an_accountant_answers(cluster, tmp_path):
+    class FasterJob(VideoJob):
+        def read_frames(self, fps, stop):
+            image, start_s, index = np.zeros((180, 320, 3), np.uint8), time.monotonic(), 0
+            while not stop.wait(start_s + index / 10 - time.monotonic()):
+                yield SourceFrame(index, 0, (index + 0.25) / 10, image, self.properties.letterbox, fps=rates[-1])
+                index += 10 // rates[-1]
+
+    def count_releases(incarnation):
+        return sum(result.incarnation == incarnation for result in results if result.sequence)
+
+    properties, results, rates = VideoProperties(CALIBRATION.letterbox, 5, None, 5), [], [5]
+    job = FasterJob(VideoSource("v4l2", ""), properties, CALIBRATION, is_service=True, min_score=0.25)
+    task = asyncio.create_task(
+        VideoPipeline(await cluster.enroll_device(), job, results.append, warp_secret=b"a").run()
+    )
+    try:
+        await wait_until(lambda: results and results[-1].sequence)
+        incarnation = results[-1].incarnation
+        await cluster.stop_server("accountant-0")
+        rates.append(10)
+        release_count = count_releases(incarnation)
+        await wait_until(lambda: count_releases(incarnation) > release_count + 10)
+        await cluster.start_server(Role.ACCOUNTANT, "accountant-0")
+        await wait_until(lambda: results[-1].sequence and results[-1].incarnation > incarnation, timeout_s=90)
+    finally:
+        task.cancel()
+        await asyncio.wait([task])

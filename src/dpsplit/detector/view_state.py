@@ -31,6 +31,9 @@ _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this 
 _TRIP_END_RANGE_S, _DRIVE_RANGE_S, _SETTLING_RANGE_S = (5.0, 15.0), (35.0, 45.0), (80.0, 90.0)
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
 _STEADY_RANGE_S = (5.0, 10.0)  # a camera is fixed once it has kept one view for this long
+# A message such as "VIDEO LOSS" marks two adjacent rows of tiles on a uniform background, and does not change.
+_MARK_CONTRAST_RANGE, _STRAY_MARK_RANGE, _MESSAGE_CHANGE_RANGE = (3.0, 6.0), (0.5, 1.5), (3.0, 6.0)
+_MIN_MESSAGE_SCREEN_ROW_COUNT = 3
 _MIN_USUAL_DETAIL = 0.08
 _MIN_TILE_COUNT = 10
 _RECENT_TIME_CONSTANT_S, _REFERENCE_TIME_CONSTANT_S, _MOTION_TIME_CONSTANT_S = 1.0, 20.0, 4 * 3600.0
@@ -51,6 +54,8 @@ class ViewMonitor:
         tile_rows = self._tile_indexes[:, 0] // max(1, is_visible.shape[1] * _TILE_SIZE)
         is_inner = (tile_rows > 0) & (tile_rows < len(is_visible) // _TILE_SIZE - 1)
         self._shows_cover = is_inner | (is_inner.sum() < _MIN_TILE_COUNT)
+        self._inner_indexes, self._inner_rows = self._tile_indexes[is_inner], tile_rows[is_inner]
+        self._inner_levels = np.zeros(self._inner_indexes.shape, np.float32)
         self._checked_at_s = -math.inf
         self._reference = self._recent = np.zeros(self._tile_indexes.shape, np.float32)
         self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
@@ -64,9 +69,11 @@ class ViewMonitor:
             return
         self._checked_at_s, step_s = timestamp_s, min(elapsed_s, _MAX_STEP_S if self._age_s else _CHECK_INTERVAL_S)
         self._age_s += step_s
-        tiles = _measure_edges(pixels[self._content][..., 1], self._tile_indexes)
+        thumbnail = _sum_blocks(pixels[self._content][..., 1]) / np.float32(_BLOCK_SIZE**2)
+        tiles = _measure_edges(thumbnail, self._tile_indexes)
         detail = float(_measure_detail(tiles[self._shows_cover]).mean())
         is_open = _step(detail / max(self._usual_detail, _MIN_USUAL_DETAIL), _DETAIL_RATIO_RANGE)
+        is_open *= 1 - self._observe_message(thumbnail)
         is_displaced = is_open * (1 - _step(_measure_match(tiles, self._reference), _MATCH_RANGE))
         recent_match = _measure_match(tiles, self._recent)
         is_changing = is_open * (1 - _step(recent_match, _MATCH_RANGE))
@@ -87,6 +94,17 @@ class ViewMonitor:
         self._reference = self._reference + weight * (tiles - self._reference)
         self._usual_detail += weight * (detail - self._usual_detail)
         self._recent = self._recent + is_open * min(1, step_s / _RECENT_TIME_CONSTANT_S) * (tiles - self._recent)
+
+    def _observe_message(self, thumbnail: NDArray[np.float32]) -> float:
+        """Return to what degree the picture is a message on an empty screen."""
+        if len(np.unique(self._inner_rows)) < _MIN_MESSAGE_SCREEN_ROW_COUNT:
+            return 0.0
+        levels = thumbnail[1:-1, 1:-1].take(self._inner_indexes)
+        change, self._inner_levels = float(np.abs(levels - self._inner_levels).max()), levels
+        marks = compute_ramp(np.abs(levels - np.median(levels)).max(1), _MARK_CONTRAST_RANGE)
+        row_marks = np.bincount(self._inner_rows, marks)
+        stray_count = float(row_marks.sum() - (row_marks[1:] + row_marks[:-1]).max())
+        return (1 - _step(stray_count, _STRAY_MARK_RANGE)) * (1 - _step(change, _MESSAGE_CHANGE_RANGE))
 
     def _observe_motion(self, is_unsteady: float, step_s: float) -> None:
         decay = math.exp(-step_s / _MOTION_TIME_CONSTANT_S)
@@ -128,9 +146,9 @@ def _split_into_tiles(image: NDArray[np.intp]) -> NDArray[np.intp]:
     return tiles.swapaxes(1, 2).reshape(height * width, _TILE_SIZE**2)
 
 
-def _measure_edges(plane: Pixels, tile_indexes: NDArray[np.intp]) -> Tiles:
+def _measure_edges(thumbnail: NDArray[np.float32], tile_indexes: NDArray[np.intp]) -> Tiles:
     """Return edge strengths between 0 and 1, less each tile's mean. A smooth gradient of light has none."""
-    center, above, below, left, right = _list_neighbors(_sum_blocks(plane) / np.float32(_BLOCK_SIZE**2))
+    center, above, below, left, right = _list_neighbors(thumbnail)
     contrasts = np.abs(above + below - 2 * center) + np.abs(left + right - 2 * center)
     tiles = (contrasts**2 / (contrasts**2 + _HALF_EDGE_CONTRAST**2)).take(tile_indexes)
     return tiles - tiles.mean(1, keepdims=True)

@@ -77,6 +77,7 @@ class CameraDevice:
         self._results: collections.deque[asyncio.Future[DetectionResult]] = collections.deque()
         self._has_no_frames = asyncio.Event()
         self._is_online = asyncio.Event()
+        self._has_asked_accountant = self._has_accountant = False
         self._refusal: DpsplitError | None = None
         self._message_at_s = self._submitted_at_s = self._expired_at_s = 0.0
         self._timer: asyncio.TimerHandle | None = None
@@ -117,6 +118,13 @@ class CameraDevice:
             _logger.warning("offloading has not started in %d s; results are local until it does", _ONLINE_TIMEOUT_S)
         if self._refusal is not None:
             raise self._refusal
+
+    def poll_accountant(self) -> bool:
+        """Return whether an accountant has answered since the first call, so that a new run would get a grant."""
+        if not self._has_asked_accountant:
+            self._has_asked_accountant = True
+            self._link.send_message(link_messages.RenewGrant())
+        return self._has_accountant
 
     async def submit_frame(self, frame: Frame) -> asyncio.Future[DetectionResult]:
         """Queue a frame, whose `captured_at_s` is the present time. A recording's frame first waits for the last."""
@@ -211,6 +219,8 @@ class CameraDevice:
             case link_messages.LinkOnline():
                 self._refusal = message.error
                 self._is_online.set()
+            case link_messages.GrantRenewed():
+                self._has_accountant = True
             case TrackedFrame() if self._on_feed_frame:
                 self._on_feed_frame(message)
             case logging.LogRecord():

@@ -84,6 +84,7 @@ class Driver:
         self._timer: Cancellable | None = None
         self._timer_s = math.inf
         self._offloaded_at_s = time.monotonic()
+        self._is_renewal_awaited = False
         self._logged_reasons: set[Reason] = set()
         self.failure: DpsplitError | None = None
         self.machine = DeviceStateMachine(
@@ -107,7 +108,7 @@ class Driver:
             runtime,
             camera,
             self.machine.budget,
-            handle_input=self.handle_input,
+            handle_input=self._handle_account_input,
             on_stricter_settings=self._apply_settings,
         )
         self._models = ModelUpdater(
@@ -210,6 +211,15 @@ class Driver:
                 self._model_check = message
             case link_messages.UpdateComputed():
                 self._update = message
+            case link_messages.RenewGrant():
+                self._is_renewal_awaited = True
+                self._account.request_reservation()
+
+    def _handle_account_input(self, event: transitions.Input) -> None:
+        self.handle_input(event)
+        if self._is_renewal_awaited and isinstance(event, transitions.GrantReceived):
+            self._is_renewal_awaited = False
+            self._send_message(link_messages.GrantRenewed())
 
     def _apply_settings(self, privacy: PrivacySettings) -> None:
         self.machine.lower_limits(compute_limits(privacy.build_profile(), fps=self._camera.view.fps))

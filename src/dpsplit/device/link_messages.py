@@ -24,6 +24,14 @@ class StopTicks(Struct, frozen=True):
     """End the run."""
 
 
+class RenewGrant(Struct, frozen=True):
+    """Answer with `GrantRenewed` once an accountant has replied."""
+
+
+class GrantRenewed(Struct, frozen=True):
+    pass
+
+
 class ModelChecked(Struct, frozen=True):
     digest: bytes
     error: DpsplitError | None

@@ -7,6 +7,7 @@ import ctypes
 import dataclasses
 import functools
 import logging
+import math
 import threading
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator
@@ -209,13 +210,17 @@ class VideoPipeline:
 
     async def _submit_frames(self, frames: AsyncIterator[tuple[video.SourceFrame, Pixels]]) -> None:
         """Return at the last frame, or with `_next_frame` set if the source's rate has risen."""
-        job, writes, last_result = self._job, self._writes, None
+        job, writes, last_result, period_index = self._job, self._writes, None, -1
         try:
             while prepared := self._next_frame or await anext(frames, None):
                 frame, pixels = prepared
-                self._next_frame = prepared if frame.fps > self._fps else None
+                is_faster = frame.fps > self._fps
+                self._next_frame = prepared if is_faster and self._device.poll_accountant() else None
                 if self._next_frame:
                     break
+                previous_index, period_index = period_index, math.floor(frame.source_time_s * self._fps)
+                if is_faster and period_index == previous_index:  # this run keeps its rate and its grant meanwhile
+                    continue
                 if last_result is None:
                     _logger.info("reading %s at %g frames/s", job.source, self._fps)
                 while writes and writes[0].done():

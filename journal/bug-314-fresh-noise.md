@@ -1,0 +1,28 @@
+# Bug 314: the same frames get fresh noise (open)
+
+## How it showed
+
+A reading of the journal, history and manual found it: after a restore, a board's replacement or a re-encoding, and from a frozen picture. A tester added a segment that a file holds twice under new timestamps, of which 30 of 30 frames were released again. Each such release is charged.
+
+## Cause
+
+A frame is recognised by exact digests, which the device's key protects, and which only its disk and its account hold.
+
+## Fix
+
+`detect` now recognises a repeated segment by its keyframes, if motion follows them. `serve device FILE` plays a file as a camera, so it still releases a loop. The other cases stay open.
+
+| Case | Attempt | Result |
+| --- | --- | --- |
+| A re-encoded file | Compare thumbnails of 64 x 48 within a tolerance | On a busy view of `vtest.avi`, a copy differs by 0.6 to 1.2 levels (RMS), and the frames 10 s later by over 16. On a quiet part, the copy differs by 1.25 to 1.56, and the later frames by 1.12 to 1.77. No tolerance separates them, so a quiet camera's new files would be refused. |
+| A frozen picture | Treat an identical picture as repeated | The fix of bug 303 did this by accident, and a black picture lost its `covered` alert (bug 752). An encoder also repeats a still street exactly. |
+| A replaced board | A digest without the device's key | Rejected on paper: an accountant could then test which video a camera has read. |
+| A restore | None | The device's own disk still holds the limit. If that is lost too, no record remains. |
+
+A damaged keyframe, and a file that is extended after a start of only one picture, also get new digests.
+
+## Test
+
+`test_segment_under_new_timestamps_is_repeated_unless_it_is_still`. The expected failure is `test_reencoded_file_is_recognised`.
+
+Left to try: a tolerance that applies only to the frames with motion, with thumbnails on the device's disk.
