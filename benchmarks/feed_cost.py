@@ -103,11 +103,12 @@ class District:
                 builder.add_summary(summary, NAMES_BY_VERSION)
             reports.append(builder.take_report())
         self.totals *= minute_count
+        run_id = secrets.randbits(52)
         with contextlib.closing(ReportLog(directory)) as log:
             log.write_changes([], b"", layout_buckets)
             for index in range(minute_count):
                 contents = enumerate(map(count_messages.compress_report, reports), 1 + 60 * index)
-                log.write_changes([count_messages.NumberedReport(1, *item) for item in contents], b"", {})
+                log.write_changes([count_messages.NumberedReport(run_id, *item) for item in contents], b"", {})
                 for report in reports:
                     report.streams["minute"] += 1
                     for array, last_name in ((report.streams, "last_sequence"), (report.crossings, "sequence")):
