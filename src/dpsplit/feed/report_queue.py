@@ -12,7 +12,7 @@ from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport
 QueueName = Literal["relayed_reports", "unpublished_reports"]
 
 _MAX_QUEUE_BYTES: dict[QueueName, int] = {"relayed_reports": 2**28, "unpublished_reports": 2**30}
-_TARGET_PAGE_BYTES = 2**18
+_TARGET_PAGE_BYTES = 2**20
 
 
 class QueuedReport(NamedTuple):
