@@ -10,8 +10,8 @@ A run reserved 20 times its rate in frame indexes, but each tick advanced the in
 
 ## Fix
 
-The reservation covers the indexes that 20 s of ticks span in the file's plan.
+The reservation covers the indexes that 20 s of ticks span in the file's plan. That left 2 of 26 frames without budget: a lead of 12 ticks held so many unsent releases that the grant could not be renewed. The lead is now 3 s, unless the board needs more.
 
 ## Test
 
-`test_file_reserves_twenty_seconds_ahead_at_a_low_rate`
+`test_file_reserves_twenty_seconds_ahead_at_a_low_rate` and `test_service_at_a_low_rate_can_renew_while_its_releases_wait_for_their_ticks`

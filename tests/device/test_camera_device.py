@@ -23,13 +23,17 @@ from dpsplit.camera.video import (
     parse_source,
     probe_source,
 )
+from dpsplit.camera.video_schedule import FramePlan
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.model import load_packaged_model
+from dpsplit.device.budget import Budget
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, Frame, Reason
 from dpsplit.device.link_process import _LinkProcess
 from dpsplit.device.video_pipeline import StaleJobError, VideoJob, VideoPipeline
+from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.identity import Role
 from tests.support.approval import serve_model
 from tests.support.deployment import wait_until
@@ -164,6 +168,14 @@ async def test_file_reserves_twenty_seconds_ahead_at_a_low_rate(cluster, tmp_pat
             await detect_file(cluster, path, max_fps=1)
     (limit_path,) = cluster.configuration.get_data_directory(Role.DEVICE, "camera").glob("frame-limit-*")
     assert int(limit_path.read_text()) == pytest.approx(20 * 30, abs=20)
+
+
+async def test_service_at_a_low_rate_can_renew_while_its_releases_wait_for_their_ticks(cluster):
+    view, plan = CALIBRATION.build_view(fps=1, warp_secret=b"a"), FramePlan(np.arange(60), np.arange(60.0))
+    pacing = CameraDevice(await cluster.enroll_device(), Camera(view=view, plan=plan))._pacing
+    budget = Budget(limits := compute_limits(get_profile("balanced"), fps=1), fps=1, is_recorded=True)
+    budget.get_unsent_cost = lambda: pacing.lead_s / pacing.period_s * limits.cap
+    assert budget.can_renew
 
 
 async def test_live_camera_follows_a_new_version_and_outlasts_a_pause_of_its_link(cluster):

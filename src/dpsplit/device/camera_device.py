@@ -35,6 +35,7 @@ _STOP_TIMEOUT_S = 15
 _LINK_TIMEOUT_S = 60
 _BENCHMARK_FRAME_COUNT = 12
 _DECODING_ALLOWANCE_PER_PIXEL_S = 1e-8
+_MAX_LEAD_PERIOD_S = 0.25  # a longer lead would hold so many unsent releases that a slow file could not renew its grant
 
 _logger = logging.getLogger(__name__)
 
@@ -168,8 +169,9 @@ class CameraDevice:
             request_lead_s = lead_s if self._camera.awaits_results else LIVE_REQUEST_LEAD_S
             return Pacing(period_s=1 / fps, lead_s=lead_s, min_request_lead_s=request_lead_s)
         min_period_s = MIN_PERIOD_S if self._camera.is_recording else max(MIN_PERIOD_S, 1 / fps)
-        period_s = max(min_period_s, allowance_s + _DECODING_ALLOWANCE_PER_PIXEL_S * image[..., 0].size)
-        return Pacing(period_s=period_s, lead_s=RECORDED_LEAD_TICK_COUNT * period_s)
+        work_s = allowance_s + _DECODING_ALLOWANCE_PER_PIXEL_S * image[..., 0].size
+        lead_s = RECORDED_LEAD_TICK_COUNT * max(min(min_period_s, _MAX_LEAD_PERIOD_S), work_s)
+        return Pacing(period_s=max(min_period_s, work_s), lead_s=lead_s)
 
     def _set_result(self, result: DetectionResult) -> None:
         def resolve_future() -> None:
