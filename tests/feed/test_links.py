@@ -5,7 +5,7 @@ import pytest
 from dpsplit.feed.server import run_feed_service
 from dpsplit.monitoring.status import StatusPoller
 from dpsplit.protocol.identity import Role
-from tests.feed.test_peers import CutNetwork, fetch_first_problem
+from tests.feed.test_peers import CutNetwork, fetch_first_problem, run_first_service
 from tests.support.control_room import poll_until, run_in_background
 
 
@@ -44,3 +44,12 @@ async def test_an_accountant_whose_udp_port_does_not_answer_has_an_error(room, m
     await poll_until(lambda: fetch_errors(room), lambda items: not items[name])
     monkeypatch.setattr("dpsplit.protocol.datagram_calls.build_certificate_request", lambda _: b"dropped")
     assert "UDP port" in str((await fetch_errors(room))[name])
+
+
+async def test_a_service_is_unhealthy_while_only_its_own_link_to_the_store_is_cut(room, monkeypatch):
+    monkeypatch.setattr("dpsplit.feed.server._MAX_LINK_OUTAGE_S", 2)
+    async with run_first_service(room, network := CutNetwork()):
+        network.cut_names.add("store-0")
+        await poll_until(lambda: fetch_first_problem(room), lambda problem: "cannot read the store" in str(problem), 30)
+        network.cut_names.clear()
+        await poll_until(lambda: fetch_first_problem(room), lambda problem: problem is None)

@@ -96,6 +96,8 @@ class _FeedService:
         )
         self._camera_copies = CameraCopies(runtime, thread, self._catch_up.list_edge_names)
         self._damage_problem = ""
+        # For how long accountants have read the store since this service's read number `_setup_read_count`.
+        self._store_outage_s, self._setup_read_count = 0.0, 0
         self._tokens = operators.OperatorTokens(runtime, store, clock)
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
@@ -161,6 +163,11 @@ class _FeedService:
         if problem := self._damage_problem or self._setups.problem:
             raise UnavailableError(problem)
         self._check_links()
+        if self._store_outage_s > _MAX_LINK_OUTAGE_S and self._setups.read_count == self._setup_read_count:
+            raise UnavailableError(
+                "the service cannot read the store, although the accountants can, so lines, acknowledgements and "
+                "sign-ins fail; check its link to the store"
+            )
         await self._catch_up.wait_for_start()
 
     def _check_links(self) -> None:
@@ -321,14 +328,19 @@ class _FeedService:
     async def _follow_accounts(self) -> NoReturn:
         """A small fleet's accounts are read every second, and a large one's less often."""
         while True:
+            interval_s = 1 + len(self._table.cameras) / _ACCOUNT_READS_PER_S
             try:
                 await self._read_accounts(None)
                 self._table.accounts_problem = None
+                is_cut_off = self._setups.read_count == self._setup_read_count
+                self._store_outage_s = self._store_outage_s + interval_s if is_cut_off else 0
+                self._setup_read_count = self._setups.read_count
             except DpsplitError:
+                self._store_outage_s = 0
                 self._table.accounts_problem = (
                     "The accounts cannot be read, so budgets and certificates may be outdated."
                 )
-            await asyncio.sleep(1 + len(self._table.cameras) / _ACCOUNT_READS_PER_S)
+            await asyncio.sleep(interval_s)
 
     async def _keep_time(self) -> NoReturn:
         while True:

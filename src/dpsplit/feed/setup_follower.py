@@ -33,6 +33,7 @@ class SetupFollower:
         self._unshared_moves: dict[str, float] = {}  # `moved_at_s` by device
         self.layouts, self.is_current = LayoutTable(), False
         self.problem = ""  # an error that no retry ends
+        self.read_count = 0
 
     async def run_forever(self) -> NoReturn:
         while True:
@@ -40,7 +41,7 @@ class SetupFollower:
                 await self.read_setups()
                 await self._share_moves()
                 self.problem = ""
-            except UnavailableError:  # the store's own health reports it
+            except UnavailableError:  # the service's health check tells a cut link from the store's outage
                 self.is_current = False
             except DpsplitError as error:
                 self.is_current, self.problem = False, f"the lines and zones reach no edge: {error}"
@@ -55,6 +56,7 @@ class SetupFollower:
             if (change_entries := await self._store.scan_prefix(CHANGE_PREFIX)) != self._change_entries:
                 await self._apply_contents(await self._read_contents())
             self._change_entries, self.is_current = change_entries, True
+            self.read_count += 1
             return self._setups
 
     async def _share_moves(self) -> None:
