@@ -13,4 +13,5 @@
 | Before | 7.1, 6.8, 6.5 ms | 17,692; 19,263; 21,680 |
 | After | 6.5, 8.3, 7.5 ms | 17,820; 18,271; 19,832 |
 
-- Tests: tests/pki/test_member_revocation.py. The peer port's test passed with etcd 3.4 and 3.5.
+- A fault of the first version: a proxy whose supervisor had ended logged a traceback for each open connection.
+- Tests: tests/pki/test_member_revocation.py, which passed with etcd 3.4 and 3.5, and tests/pki/test_revoked_roles.py.

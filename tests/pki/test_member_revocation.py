@@ -107,3 +107,21 @@ async def test_revoked_member_gets_a_new_key_while_the_store_is_down(deployment,
         await run_command_async(directory, *arguments)
         assert await revoke_member(deployment, members[0]) == [members[0].name]
         await load.wait_for_progress()
+
+
+async def test_members_replicate_through_a_rotation_which_ends_the_old_certificates(deployment, members):
+    write_configuration(deployment)
+    endpoint, names = deployment.configuration.store.members[0], [member.name for member in members]
+    old_context = build_context(deployment, Role.STORE, names[1])
+    deployment.build_runtime(Role.OPERATOR)
+    for step in "start", "switch", "finish":
+        await run_command_async(deployment.directory, "rotate", step, "--force", "--yes")
+        for member in members:  # each rejoins members that still run with the previous step's credentials
+            await member.kill()
+            await start_members([member])
+            assert "learner_started" in member.get_events()
+        old_context.load_verify_locations(deployment.build_runtime(Role.STORE).credentials.authority_path)
+        await wait_for_member_names(endpoint, old_context, None if step == "finish" else names)
+    async with open_operator(deployment) as operator:
+        actions = [item.action for item in await operator.read_actions()]
+    assert actions == ["start_rotation", "switch_rotation", "finish_rotation"]

@@ -43,7 +43,8 @@ class TlsProxy:
                 writer.transport.abort()
 
     async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError):  # the program may be starting
+        # The program may be starting. Python 3.11 logs a traceback for a handler that ends as cancelled.
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
             certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
             client = self._clients[writer] = read_identity(x509.load_der_x509_certificate(certificate))
             try:
