@@ -10,14 +10,15 @@ The schedule follows the source, so that a dead or slow camera spends no budget 
 
 ## Fix
 
-Since bug 305 the period followed the frames' arrival, and so a slow decoder, in steps of 2%. It now follows only a drift that `SourceClock` measures while the decoder waits for data. A decoder that needs 80 ms at 15 frames/s gets the same schedule as one that needs 10 ms, until its backlog reaches 2 s.
+Since bug 305 the period followed the frames' arrival, and so a slow decoder, in steps of 2%. It now follows only a drift that `SourceClock` measures while the decoder waits for data. A decoder that needs 80 ms at 15 frames/s gets the same schedule as one that needs 10 ms.
+
+A backlog of 2 s ends the connection, which paused the ticks. They now continue for 30 s after it, as missed ticks, which are noised and charged. Never pausing was rejected: a dead camera would spend its budget at the full rate.
 
 The rest stays open.
 
 | Channel | Option | Why it was not built |
 | --- | --- | --- |
-| The pause of a reconnection | Never pause | A dead camera would spend its budget at the full rate. |
-| | Pause on noised misses, and probe with rare ticks | Without a grant or an edge there is no release to read. It needs another ticker. |
+| The period behind a slow link, and any other pause | Follow noised misses, and probe with rare ticks | Without a grant or an edge there is no release to read. It needs another ticker. |
 | The phase below 12 frames/s | Keep it fixed | Results stay late for as long as the drift lasts (bug 318). |
 | A caller's times | Keep the ticks | A caller of one image a minute would pay for 900 releases per image. |
 | The digest of a file | Keep it on the device | A lost disk would release the file again (bug 314). |
@@ -26,6 +27,6 @@ The leak of 0.01 to 0.02 bit/s in [device-timing.md](device-timing.md) needs run
 
 ## Test
 
-`test_ticks_do_not_depend_on_the_decoding_time` and `test_live_period_follows_a_slow_clock_and_shows_no_arrival_time`. The expected failure is `test_ticks_continue_while_a_slow_decoder_reconnects`.
+`test_ticks_do_not_depend_on_the_decoding_time`, `test_ticks_continue_while_a_slow_decoder_reconnects` and `test_live_period_follows_a_slow_clock_and_shows_no_arrival_time`. The expected failure is `test_ticks_do_not_depend_on_the_times_of_a_slow_caller`.
 
 Left to try: a ticker that pauses and resumes on noised misses alone.

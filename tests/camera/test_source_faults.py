@@ -12,7 +12,8 @@ import numpy as np
 import pytest
 from av.video.reformatter import VideoReformatter
 
-from dpsplit.camera.video import _convert_frame, parse_source, probe_source, read_frames
+from dpsplit.camera.video import VideoSource, _convert_frame, parse_source, probe_source, read_frames
+from dpsplit.camera.video_schedule import BacklogError
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.device.video_pipeline import open_source
 from dpsplit.launcher.local_configuration import generate_free_ports
@@ -111,3 +112,12 @@ def test_address_with_a_delimiter_in_its_password_is_refused_without_showing_it(
     with pytest.raises(InvalidInputError) as error:
         parse_source(text)
     assert "top" not in str(error.value) and "secret" not in str(error.value)
+
+
+def test_only_a_backlog_is_reported_before_a_reconnection(monkeypatch):
+    errors = [UnavailableError("stalled"), BacklogError("late"), []]
+    monkeypatch.setattr("dpsplit.camera.video._read_connection", read_connection := mock.Mock(side_effect=errors))
+    monkeypatch.setattr("dpsplit.camera.video._RECONNECT_DELAY_S", 0)
+    call_counts = []
+    source = VideoSource("rtsp", "", on_backlog=lambda: call_counts.append(read_connection.call_count))
+    assert not list(read_frames(source, 15, threading.Event())) and call_counts == [2]

@@ -1,5 +1,6 @@
 """A live frame's 150 ms count from its capture. The clock is a mock."""
 
+import math
 import time
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 from dpsplit.camera.video_schedule import LiveSchedule
 from dpsplit.device.camera_state import SourceKind
 from dpsplit.device.frames import Frame, Reason
-from dpsplit.device.link_messages import StartTicks
+from dpsplit.device.link_messages import StartTicks, TicksPaused
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
 from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.ticker import Ticker
@@ -28,13 +29,16 @@ def camera(monkeypatch):
     return camera
 
 
-def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03):
+def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf):
     """Run the camera against the shipped ticker and an edge that answers every release, in steps of 2 ms."""
     ticker, machine, start_s = Ticker(None, wall_offset_s=0), camera.machine, camera.now_s
     machine._pacing.period_s = machine._pacing._min_period_s = 1 / fps
     outcomes, message_count = [], 0
     for elapsed_s in np.arange(0, arrivals_s[-1] + 0.5, 0.002):
         camera.now_s = now_s = start_s + elapsed_s
+        if elapsed_s >= backlog_at_s:
+            backlog_at_s = math.inf
+            machine.hold_ticks()
         while camera.frame_count < len(arrivals_s) and arrivals_s[camera.frame_count] <= elapsed_s:
             camera.submit_frame(fps)
         for message in camera.messages[message_count:]:
@@ -45,6 +49,8 @@ def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03):
             machine.handle_message(EncodeFrame(number, tick.captured_at_s, LIMITS.levels[0], number, False, None))
             reply_at_s = tick.captured_at_s + RELEASE_OFFSET_S + response_time_s
             outcomes.append((reply_at_s, DeliverResult(number, None, b"", 1, number, 1)))
+        if ticker.request_at_s == math.inf and elapsed_s > 1:
+            machine.handle_message(TicksPaused())
         if outcomes and outcomes[0][0] <= now_s:
             machine.handle_message(outcomes.pop(0)[1])
         machine.expire_frames(now_s)
@@ -112,6 +118,14 @@ def test_frames_of_a_link_that_keeps_stalling_are_released_although_they_are_lat
     arrivals_s[:, 10:14] = arrivals_s[:, 13:14]
     run_source(camera, arrivals_s.ravel())
     assert sum(isinstance(message, FrameEncoded) for message in camera.messages) > 0.97 * 900
+
+
+@pytest.mark.parametrize(("backlog_at_s", "start_count"), [(3, 1), (math.inf, 2)])
+def test_ticks_continue_while_a_slow_decoder_reconnects(camera, backlog_at_s, start_count):
+    """A source that stops for another reason pauses them, and they start again."""
+    indexes = np.arange(120)
+    assert run_source(camera, (indexes + 90 * (indexes >= 45)) / 15, backlog_at_s=backlog_at_s)[-30:].all()
+    assert sum(isinstance(message, StartTicks) for message in camera.messages) == start_count
 
 
 def test_backlog_of_the_decoder_counts_as_the_age_of_a_frame():

@@ -16,12 +16,12 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
+from dpsplit.device.pacing import Pacing
 from dpsplit.evaluation.pipeline import release_observations
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
 from tests.audit.test_attacks import attack_candidates
-from tests.device.test_ticks import start_ticker, take_ticks
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import run_ffmpeg, write_test_pattern
@@ -40,13 +40,15 @@ def test_reencoded_file_is_recognised(tmp_path):
         assert copy == original
 
 
-@pytest.mark.xfail(reason="bug 315: a slow decoder pauses the ticks, outside any epsilon", raises=OpenBugError)
-def test_ticks_continue_while_a_slow_decoder_reconnects():
-    """A backlog of 2 s ends the connection. The next one takes 1 s to open, and 1 s and a keyframe to start."""
-    ticks = take_ticks(start_ticker(None, 1 / 15), 3 * 15, has_frames=False)
-    assert ticks
+@pytest.mark.xfail(reason="bug 315: a slow caller's times set the ticks, outside any epsilon", raises=OpenBugError)
+def test_ticks_do_not_depend_on_the_times_of_a_slow_caller():
+    def list_schedules(interval_s):
+        pacing = Pacing(period_s=1 / 15, lead_s=0.025)
+        return [pacing.observe_call(index * interval_s, previous_capture_s=0, is_late=True) for index in range(10)]
+
+    plain_schedules, detailed_schedules = list_schedules(0.3), list_schedules(0.4)
     with expect_open_bug():
-        assert len(ticks) == 3 * 15
+        assert detailed_schedules == plain_schedules
 
 
 @pytest.mark.xfail(reason="bug 316: the video and the secret identify a head in 5 minutes", raises=OpenBugError)

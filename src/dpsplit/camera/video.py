@@ -12,7 +12,7 @@ import ssl
 import threading
 import time
 import warnings
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, NamedTuple
@@ -25,6 +25,7 @@ from numpy.typing import NDArray
 from dpsplit.camera.frame_history import FrameHistory, SegmentHistory
 from dpsplit.camera.video_schedule import (
     STALL_TIMEOUT_S,
+    BacklogError,
     LiveSchedule,
     RecordedSchedule,
     compute_peak_fps,
@@ -82,6 +83,7 @@ class VideoSource:
     max_fps: float = 0  # up to which the rate follows a live source that becomes faster
     has_min_interval: bool = False  # see `LiveSchedule`
     may_loop: bool = True  # if False, a file's segment is repeated also under new timestamps
+    on_backlog: Callable[[], object] | None = None  # called in the reading thread, before it reconnects
 
     @property
     def is_live(self) -> bool:
@@ -211,6 +213,8 @@ def read_frames(source: VideoSource, fps: float | None, stop: threading.Event) -
                     yield frame
                 return
             except DpsplitError as error:
+                if isinstance(error, BacklogError) and source.on_backlog:
+                    source.on_backlog()
                 if str(error) != last_message:
                     last_message = str(error)
                     _logger.warning("%s; reconnecting", last_message)

@@ -29,6 +29,10 @@ _PERIOD_PHASE = 0.25
 _ROUNDING_TOLERANCE = 1e-6  # in periods; a token bucket's rate has more slack than this
 
 
+class BacklogError(UnavailableError):
+    """A stream is too much for its decoder or its link, which depends on its pixels."""
+
+
 class FramePlan(NamedTuple):
     """The frames of a file that will be used, as its packets' timestamps predict them."""
 
@@ -189,7 +193,7 @@ class LiveSchedule:
         if is_first_frame or now_s < self._ready_at_s:
             return None
         if is_late:
-            raise UnavailableError(f"the source's frames arrive more than {_MAX_BACKLOG_S:g} s late")
+            raise BacklogError(f"the source's frames arrive more than {_MAX_BACKLOG_S:g} s late")
         self._follow_rate(time_s)
         if self._index_offset is None:
             first_index = max(math.floor(max(now_s, self.source_time_s) * self.fps), self._frame_index + 1)

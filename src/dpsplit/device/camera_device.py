@@ -120,6 +120,9 @@ class CameraDevice:
         if self._refusal is not None:
             raise self._refusal
 
+    def hold_ticks(self) -> None:
+        self._machine.hold_ticks()
+
     def poll_accountant(self) -> bool:
         """Return whether an accountant has answered since the first call, so that a new run would get a grant."""
         if not self._has_asked_accountant:

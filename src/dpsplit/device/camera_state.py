@@ -33,6 +33,7 @@ from dpsplit.privacy.spending import TokenBucket
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
 _MAX_QUEUE_DELAY_S = 0.15
+_MAX_HOLD_S = 30.0  # covers a reconnection and the wait for its keyframe
 # A lost tick or a late result lowers the network's frame rate, if a recent detection took this share of the period.
 _MIN_OVERLOAD_SHARE = 0.3
 _MIN_STALL_SHARE = 0.6  # a stall of this share of the period lowers it too, which anticipates a CPU quota
@@ -106,6 +107,7 @@ class CameraStateMachine:
         self._outcome_at_s = self._captured_at_s = 0.0  # of the latest frame
         self._is_ticking = self._is_single_tick = self._has_empty_tick = False
         self.is_link_silent = False
+        self._held_until_s = -math.inf
 
     @property
     def has_queued_frames(self) -> bool:
@@ -154,6 +156,8 @@ class CameraStateMachine:
         match message:
             case EncodeFrame():
                 self._requests.append(message)
+                if self._get_time_s() < self._held_until_s:
+                    self.send_message(FrameEncoded(0, None))  # it names no tick, and only prevents the pause
                 self._match_frames()
             case DeliverResult() if self._requests and message.tick_number >= self._requests[0].tick_number:
                 self._early_outcomes[message.tick_number] = message
@@ -166,6 +170,10 @@ class CameraStateMachine:
                 self._skip_reason = Reason.DEVICE_OVERLOADED
             case link_messages.DiscardTrainingFrames():
                 self.training_frames = []
+
+    def hold_ticks(self) -> None:
+        """Keep the ticks running without frames. Their pause would show a gap whose cause is in the pixels."""
+        self._held_until_s = self._get_time_s() + _MAX_HOLD_S
 
     def queue_model(self, model: Model) -> None:
         """Load `model` after the requests that wait for a frame: their headers name the previous one."""

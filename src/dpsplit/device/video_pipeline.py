@@ -253,7 +253,11 @@ class VideoPipeline:
                 await asyncio.wait([last_result], timeout=_LAST_RESULT_TIMEOUT_S)
 
     async def _prefetch_frames(self) -> AsyncGenerator[tuple[video.SourceFrame, Pixels]]:
-        job, stop = self._job, threading.Event()
+        def report_backlog() -> None:
+            loop.call_soon_threadsafe(self._device.hold_ticks)
+
+        source, stop = dataclasses.replace(self._job.source, on_backlog=report_backlog), threading.Event()
+        job = dataclasses.replace(self._job, source=source)
         frames = job.read_frames(self._fps if job.source.is_live else job.max_fps, stop)
 
         def prepare_frame() -> tuple[video.SourceFrame, Pixels] | None:
