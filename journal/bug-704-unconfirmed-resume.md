@@ -1,6 +1,6 @@
 # Bug 704: a restore charged no round after a `rounds resume` whose reply was lost
 
-**Found by** a tester. The training spend of 215 of 215 devices fell from rho 0.303 to 0. The fix of bug 127 caused it.
+**Found by** a tester. The training spend of 215 of 215 devices fell from rho 0.303 to 0. The same tester saw a camera spend a raise twice, 1,800 of 1,000. The fix of bug 127 caused both.
 
 **Cause.** A restore leaves out an unconfirmed resume or raise, and computed its charge from the remaining changes. That is safe for the switch, but not for the charge. The operator's repeat had exited 0 without confirming anything, because it found nothing to change.
 

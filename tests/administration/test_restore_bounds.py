@@ -13,6 +13,8 @@ from dpsplit.accountant.server import run_accountant
 from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
+from dpsplit.administration.restore import reconcile_store
+from dpsplit.administration.restore_plan import RestoreOptions
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.configuration.deployment import load_configuration
@@ -300,3 +302,16 @@ async def test_unconfirmed_resume_and_raise_count_for_the_training_charge(deploy
     configure_helper(deployment)
     monkeypatch.setattr("dpsplit.administration.restore_plan.CLOCK_MARGIN_S", 0)  # omits the statement before the pause
     assert (await replace_store(deployment, path)).max_training_charge == 2 * 125_000
+
+
+async def test_pause_before_a_reconcile_does_not_lower_its_charge(deployment, backup_path, monkeypatch):
+    async with serve_account_roles(deployment):
+        await enroll_round_fleet(deployment)
+    configure_helper(deployment)
+    monkeypatch.setattr("dpsplit.administration.restore_plan.read_lost_changes", lambda *_: [])  # none is recent
+    async with serve_store(deployment):
+        async with open_operator(deployment) as operator:
+            await operator.set_training_paused(True)
+        runtime, path = deployment.build_runtime(Role.OPERATOR), backup_path.with_name("saved")
+        result = await reconcile_store(runtime, path, RestoreOptions(), is_forced=True)
+    assert result.max_training_charge >= 2 * 62_500

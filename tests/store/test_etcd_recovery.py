@@ -31,6 +31,7 @@ from tests.support.faulty_members import (
     run_member_with_full_disk,
     run_member_with_full_host,
     run_member_with_little_space,
+    run_member_with_switchable_latency,
 )
 from tests.support.store import open_store
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
@@ -176,6 +177,16 @@ async def test_leader_with_a_slow_disk_hands_over(deployment, members):
             assert await poll_until(find_leader, lambda name: name not in (None, leader_name))
         finally:
             tracer.kill()
+
+
+async def test_leader_with_a_slow_link_hands_over(deployment, members):
+    for member in members:
+        member.run_member = run_member_with_switchable_latency
+    await start_members(members)
+    find_leader = functools.partial(find_leader_name, deployment.build_runtime(Role.OPERATOR))
+    leader_name = await poll_until(find_leader, bool)
+    next(member.directory / "slow" for member in members if member.name == leader_name).touch()
+    assert await poll_until(find_leader, lambda name: name not in (None, leader_name))
 
 
 async def test_members_that_disagree_close_the_store(deployment, members, store):

@@ -1,11 +1,12 @@
 """Replacements for `MemberProcess.run_member` that inject a fault into the member's process."""
 
+import asyncio
 import errno
 import os
 import shutil
 from unittest import mock
 
-from dpsplit.store.etcd import inspection
+from dpsplit.store.etcd import inspection, supervisor
 from dpsplit.store.etcd.directory import MemberDirectory
 from tests.support.store_cluster import MemberProcess
 
@@ -41,3 +42,19 @@ def run_member_with_full_host(*arguments):
 
     with mock.patch.object(inspection, "_copy_data", copy_to_memory_only), mock.patch("shutil.disk_usage", get_usage):
         run_member_with_full_disk(*arguments)
+
+
+def run_member_with_switchable_latency(*arguments):
+    """Once its data directory has a file named `slow`, each call of the supervisor takes 0.3 s longer."""
+    watch_link_latency = supervisor.watch_link_latency
+
+    async def watch_delayed_link(runtime, member):
+        async def call_after_delay(*arguments, **options):
+            await asyncio.sleep(0.3 * (runtime.data_directory / "slow").exists())
+            return await call_method(*arguments, **options)
+
+        call_method, runtime.client.call_method = runtime.client.call_method, call_after_delay
+        await watch_link_latency(runtime, member)
+
+    with mock.patch.object(supervisor, "watch_link_latency", watch_delayed_link):
+        MemberProcess.run_member(*arguments)

@@ -240,6 +240,8 @@ def _could_open_rounds(configuration: Configuration, plan: RestorePlan, account_
         return False
     if plan.options.is_change_log_lost:
         return True
+    if plan.earlier_intervals:  # the stored statement is of their end, and may have paused the rounds only then
+        return account_count >= MIN_CONTRIBUTOR_COUNT
     stored = decode_statement(plan.values)
     # An earlier release's revocation counts as an unsigned statement without a pause, which errs on the safe side.
     statements = [stored, *list_statements(change.puts for change in plan.possible_changes)]

@@ -53,6 +53,7 @@ class LocalMember:
         self.peer_url = self._peer_urls[runtime.name]
         self._peers: dict[str, Identity] = {}  # by name: the key with which each member last replicated
         self.sync_duration_s: float | None = None
+        self.round_trip_s = 0.0
         self._transition_lock = asyncio.Lock()
         self._membership_lock = asyncio.Lock()
         self._process: EtcdProcess | None = None
@@ -105,6 +106,7 @@ class LocalMember:
             quota_bytes=quota_bytes,
             peer_url=self.peer_url,
             sync_duration_s=self.sync_duration_s,
+            round_trip_s=self.round_trip_s,
         )
 
     async def reap_exited_process(self) -> bool:

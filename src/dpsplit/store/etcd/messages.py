@@ -52,6 +52,7 @@ class MemberStatus(Struct, frozen=True):
     quota_bytes: int = 0
     peer_url: str = ""  # from the member's own file, which is newer than the others' after a move
     sync_duration_s: float | None = None  # the median of its disk's recent `fsync` calls
+    round_trip_s: float = 0  # the least of its recent calls to the other members
 
 
 class StopResponse(Struct, frozen=True):
@@ -157,6 +158,7 @@ INSPECT_MEMBER = Method("inspect_member", InspectRequest, DiskReport, [Role.STOR
 START_MEMBER = Method("start_member", StartRequest, Empty, [Role.STORE], version=1)
 ADMIT_LEARNER = Method("admit_learner", AdmitRequest, AdmitResponse, [Role.STORE], version=1)
 PROMOTE_LEARNER = Method("promote_learner", PromoteRequest, Empty, [Role.STORE], version=1)
+PING_MEMBER = Method("ping_member", Empty, Empty, [Role.STORE])
 SET_DISK_ASIDE = Method("set_disk_aside", int, Empty, [Role.STORE])  # takes the run identifier
 COMPUTE_DIGEST = Method("compute_digest", DigestRequest, bytes, [Role.STORE])
 COMPUTE_DISK_DIGEST = Method("compute_disk_digest", DiskDigestRequest, bytes, [Role.STORE])

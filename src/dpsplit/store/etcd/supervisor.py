@@ -24,7 +24,7 @@ from dpsplit.store.etcd.member import LocalMember
 from dpsplit.store.etcd.messages import MemberStatus, collect_statuses, list_voter_urls
 from dpsplit.store.etcd.peer_guard import PeerGuard
 from dpsplit.store.etcd.restart_plan import find_damaged_name, plan_restart
-from dpsplit.store.etcd.slow_leader import watch_disk_latency
+from dpsplit.store.etcd.slow_leader import answer_ping, watch_disk_latency, watch_link_latency
 from dpsplit.store.etcd.space import clear_space_alarms
 from dpsplit.store.etcd.versions import check_upgrade
 from dpsplit.store.interface import Transaction
@@ -58,6 +58,7 @@ async def run_supervisor(runtime: Runtime) -> None:
         handlers: Handlers = {
             **service.handlers,
             messages.GET_MEMBER_STATUS: member.get_status,
+            messages.PING_MEMBER: answer_ping,
             messages.STOP_MEMBER: member.stop_member,
             messages.INSPECT_MEMBER: member.inspect_member,
             messages.SET_DISK_ASIDE: member.set_disk_aside,
@@ -82,6 +83,7 @@ async def run_supervisor(runtime: Runtime) -> None:
                     service.write_heartbeats(),
                     agreement.compare_members(),
                     watch_disk_latency(runtime, member),
+                    watch_link_latency(runtime, member),
                     guard.remove_revoked_members(),
                 )
 
