@@ -7,7 +7,7 @@ import threading
 
 import pytest
 
-from dpsplit.camera.frame_history import FrameHistory
+from dpsplit.camera.frame_history import MAX_FRAME_COUNT, FrameHistory
 from dpsplit.camera.video import FileReplacedError, identify_recording, parse_source, probe_source, read_frames
 from dpsplit.camera.video_schedule import plan_frames
 from dpsplit.device.video_pipeline import open_source
@@ -154,3 +154,15 @@ def test_segment_under_new_timestamps_is_repeated_unless_it_is_still(tmp_path, p
     run_ffmpeg("-stream_loop", 1, "-i", path, "-c", "copy", joined_path := tmp_path / "joined.mkv")
     frames = read_frames(dataclasses.replace(parse_source(str(joined_path)), may_loop=False), None, threading.Event())
     assert [frame.is_repeated for frame in frames] == [False] * 30 + [is_repeated] * 30
+
+
+def test_history_reserves_its_space_at_the_start(tmp_path):
+    FrameHistory(path := tmp_path / "history").close()
+    assert path.stat().st_blocks * 512 >= 8 * MAX_FRAME_COUNT
+
+
+def test_recording_behind_an_rtsp_url_is_not_released_without_a_writable_disk(tmp_path):
+    (tmp_path / "file").touch()
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=4)) as server:
+        source = dataclasses.replace(parse_source(server.url), history_path=tmp_path / "file/history")
+        assert {frame.is_repeated for frame in read_frames(source, 15, threading.Event())} == {True}

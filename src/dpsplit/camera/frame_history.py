@@ -32,6 +32,7 @@ class FrameHistory:
     def __init__(self, path: Path | None) -> None:
         self._entries = np.zeros(MAX_FRAME_COUNT, "<u8")
         self._writes = SimpleQueue[tuple[int, int] | None]()
+        self.has_write_failed = False
         self._writer = path and threading.Thread(target=self._write_entries, args=[path], daemon=True)
         if path and self._writer:
             with contextlib.suppress(OSError):
@@ -95,9 +96,10 @@ class FrameHistory:
 
     def _write_entries(self, path: Path) -> None:
         """Run in a thread, so that a stalled disk delays no frame."""
-        has_failed = False
         with contextlib.suppress(OSError):  # the first write reports it
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                os.posix_fallocate(file.fileno(), 0, self._entries.nbytes)  # the disk may be full later
         while write := self._writes.get():
             index, entry = write
             try:
@@ -106,9 +108,9 @@ class FrameHistory:
                         content = value.to_bytes(_ENTRY_SIZE_BYTES, "little")
                         os.pwrite(file.fileno(), content, file_index * _ENTRY_SIZE_BYTES)
             except OSError as error:
-                if not has_failed:
-                    _logger.warning("the frames' digests are not saved, and offloading continues: %s", error)
-                has_failed = True
+                if not self.has_write_failed:
+                    _logger.warning("the frames' digests are not saved, so only a live stream is offloaded: %s", error)
+                self.has_write_failed = True
 
 
 class SegmentHistory:

@@ -318,6 +318,8 @@ def _read_connection(
                 was_repeated, is_repeated = is_repeated, history.record_frame(digest, is_keyframe=frame.key_frame)
                 if is_repeated and not was_repeated:
                     _logger.warning("%s repeats frames of an earlier connection, which are not released again", source)
+            # The next run could not recognise this recording.
+            is_withheld = is_repeated or (bool(duration_s) and history.has_write_failed)
             if (frame_index := schedule.admit_frame(time_s := frame.time, time.monotonic())) is not None:
                 image, letterbox = _convert_frame(stream, frame, reformatter, orientation)
                 yield SourceFrame(
@@ -326,7 +328,7 @@ def _read_connection(
                     schedule.source_time_s,
                     image,
                     letterbox,
-                    is_repeated,
+                    is_withheld,
                     schedule.fps,
                     min(read_at_s, schedule.arrived_at_s),
                     schedule.clock.ratio,
