@@ -8,6 +8,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.pki.helper_keys import HelperKeys, enroll_helper, initialize_helper
 from dpsplit.protocol.identity import Role
 from tests.support.accountant import open_operator
+from tests.support.round_cluster import INTERVAL_S
 from tests.support.rounds import UploadFactory
 from tests.support.store import serve_store
 
@@ -30,6 +31,7 @@ async def test_rounds_resume_with_a_new_helper_and_without_uploads_for_the_old_o
 
     assert (await cluster.close_round(1)).state == "aborted"
     assert not cluster.events["answer_stored"]
+    cluster.wall_time_s += INTERVAL_S
     cluster.factory = UploadFactory(deployment)
     await cluster.send_uploads([old_factory.build_upload(await cluster.wait_for_round(2), old_device_id)])
     await cluster.fill_round(2, device_ids)
