@@ -1,5 +1,6 @@
 """The SQLite store under kills, a full disk and a wrong file."""
 
+import asyncio
 import contextlib
 import os
 import resource
@@ -8,11 +9,12 @@ import threading
 
 import pytest
 
-from dpsplit.common.errors import InvalidInputError, UnavailableError
+from dpsplit.common.errors import ConflictError, InvalidInputError, UnavailableError
 from dpsplit.monitoring.status import StatusPoller
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import Transaction
-from dpsplit.store.server import initialize_store, run_store
+from dpsplit.store.server import initialize_store, reset_store, run_store
+from dpsplit.store.service import StoreService
 from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, SqliteBackend
 from tests.support.store import open_store, serve_account_roles
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
@@ -88,3 +90,21 @@ async def test_file_of_another_format_is_refused(deployment):
         path.write_bytes(content)
         with pytest.raises(InvalidInputError, match=message):
             await run_store(runtime)
+
+
+async def test_starting_store_is_not_reset(deployment, monkeypatch):
+    async def wait_before_listening(service):
+        is_starting.set()
+        await asyncio.Event().wait()
+
+    is_starting, runtime = asyncio.Event(), deployment.build_runtime(Role.STORE)
+    monkeypatch.setattr(StoreService, "check_witness", wait_before_listening)
+    monkeypatch.setattr("dpsplit.store.server._EXIT_TIMEOUT_S", 0, raising=False)
+    initialize_store(deployment.configuration, runtime.name)
+    async with asyncio.TaskGroup() as task_group:
+        task = task_group.create_task(run_store(runtime))
+        await is_starting.wait()
+        with pytest.raises(ConflictError, match="stop it first"):
+            reset_store(deployment.configuration, runtime.name)
+        task.cancel()
+    assert reset_store(deployment.configuration, runtime.name)

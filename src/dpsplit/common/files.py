@@ -6,6 +6,7 @@ import errno
 import fcntl
 import itertools
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -204,14 +205,19 @@ def inherit_directory_owner(path: Path) -> None:
 
 
 @contextlib.contextmanager
-def lock_directory(path: Path, user: str) -> Iterator[int]:
+def lock_directory(path: Path, user: str, *, timeout_s: float = 0) -> Iterator[int]:
     """Yield a locked descriptor of the directory. A child that inherits it holds the lock until it exits."""
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConflictError(f"{path} is in use by {user}") from None
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() >= deadline_s:
+                    raise ConflictError(f"{path} is in use by {user}") from None
+                time.sleep(0.05)
         yield descriptor
     finally:
         os.close(descriptor)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.events import Ready
-from dpsplit.common.files import create_private_directory, inherit_directory_owner
+from dpsplit.common.files import create_private_directory, inherit_directory_owner, lock_directory
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.identity import Role
@@ -18,6 +18,8 @@ from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.listener import open_listener
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
+
+_EXIT_TIMEOUT_S = 5.0  # the etcd of a killed supervisor holds the lock until it has exited
 
 
 def initialize_store(configuration: Configuration, name: str, *, awaits_restore: bool = False) -> None:
@@ -49,10 +51,12 @@ def set_store_aside(configuration: Configuration, name: str) -> Path | None:
         raise ConflictError(f"the store member {name} is running; stop it first")
     directory, kept_path = configuration.get_data_directory(Role.STORE, name), None
     if paths := _list_state_paths(directory):
-        # The directory may be a mount point, so its content moves, and stays on the same disk.
-        kept_path = create_replaced_directory(directory)
-        for path in paths:
-            path.rename(kept_path / path.name)
+        # A starting member has opened its files before its port.
+        with lock_directory(directory, f"the store member {name}; stop it first", timeout_s=_EXIT_TIMEOUT_S):
+            # The directory may be a mount point, so its content moves, and stays on the same disk.
+            kept_path = create_replaced_directory(directory)
+            for path in paths:
+                path.rename(kept_path / path.name)
     return kept_path
 
 
@@ -75,7 +79,10 @@ async def run_store(runtime: Runtime) -> None:
 
         await run_supervisor(runtime)
     else:
-        await _run_sqlite_server(runtime)
+        with contextlib.ExitStack() as stack:
+            if runtime.data_directory.is_dir():  # otherwise the backend names the missing database
+                stack.enter_context(lock_directory(runtime.data_directory, "another store process or a reset"))
+            await _run_sqlite_server(runtime)
 
 
 def _list_state_paths(directory: Path) -> list[Path]:
