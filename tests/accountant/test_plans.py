@@ -105,3 +105,11 @@ def test_reported_settings_of_format_2_stay_in_the_frozen_ledger(configuration):
 def test_grant_in_the_earlier_unit_is_not_a_grant():
     with pytest.raises(InvalidInputError, match="total_milliepsilon"):
         decode_message(msgpack.encode({"device_id": "bus", "incarnation": 1, "cumulative_total": 5}), Grant)
+
+
+@pytest.mark.parametrize("options", [{}, {"lifetime_years": 5}, {"lifetime_years": 1}])
+def test_named_device_gets_a_stricter_profile_although_no_total_grows(configuration, options):
+    account = build_account(configuration, lifetime_years=5)
+    [changed] = raise_budgets(configuration, [account], is_named=True, profile="strict", **options).values()
+    assert changed == replace(account, usage=replace(account.usage, profile="strict"))
+    assert not raise_budgets(configuration, [changed], is_named=True, profile="strict", **options)

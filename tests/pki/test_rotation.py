@@ -8,8 +8,10 @@ import pytest
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
+from dpsplit.device import budget
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.certificate_requests import install_bundle
+from dpsplit.protocol import budget_messages
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.health_messages import GET_HEALTH
@@ -20,6 +22,7 @@ from dpsplit.store.interface import Transaction
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from tests.support.command import run_command_async
+from tests.support.detection import RecordingNetwork
 from tests.support.fleet import wait_until_refused
 from tests.support.store import open_store
 
@@ -140,3 +143,30 @@ async def test_forged_log_entry_cannot_redirect_a_revocation(fleet):
     assert state.revoked_credential_keys == {
         fleet.deployment.build_runtime(Role.COORDINATOR).credentials.identity.key_digest
     }
+
+
+async def test_device_replaces_a_grant_whose_key_a_rotation_has_retired(fleet, monkeypatch):
+    monkeypatch.setattr(budget, "FIRST_GRANT_S", 1000)  # so that no regular renewal follows the first grant
+    monkeypatch.setattr(budget_messages, "MIN_LEASE_S", budget_messages.MAX_GRANT_S)
+
+    async def restart_servers(*roles):
+        for endpoint in fleet.endpoints:
+            if endpoint.role in roles:
+                await fleet.stop_server(endpoint.name)
+                await fleet.start_server(endpoint.role, endpoint.name)
+
+    await fleet.enroll_device()
+    await fleet.run_command("rotate", "start")
+    await restart_servers(*Role)
+    await fleet.run_command("rotate", "switch", "--force", "--yes")
+    await restart_servers(*set(Role) - {Role.ACCOUNTANT})
+    async with fleet.run_device(
+        fleet.deployment.build_runtime(Role.DEVICE, "camera", network=RecordingNetwork())
+    ) as device:
+        await device.detect_until_offloaded()
+        await restart_servers(Role.ACCOUNTANT)
+        await fleet.run_command("rotate", "finish", "--force", "--yes")
+        for edge in fleet.configuration.edges:
+            await fleet.stop_server(edge.name)
+        await fleet.start_server(Role.EDGE, "edge-0")
+        await device.detect_until_offloaded()

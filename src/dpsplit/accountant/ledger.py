@@ -307,8 +307,11 @@ def raise_budget(account: Account, plan: BudgetPlan) -> Account:
     """Raise each total that is below the plan's. The others stay, and a closed feature budget stays closed."""
     account = replace(account, training_budget=max(account.training_budget, plan.training_budget))
     is_raised = plan.feature_budget > account.feature_budget or plan.planned_frame_count > account.planned_frame_count
-    if account.is_closed or not is_raised:
+    if account.is_closed:
         return account
+    if not is_raised:  # the profile also limits each release, so it applies without a higher total
+        usage = replace(account.usage, profile=plan.usage.profile) if account.usage and plan.usage else account.usage
+        return replace(account, usage=usage)
     frame_count = account.planned_frame_count
     if plan.usage and account.usage and plan.usage.frames_per_day < account.usage.frames_per_day:
         frame_count = round(frame_count * plan.usage.frames_per_day / account.usage.frames_per_day)  # the same lifetime

@@ -73,10 +73,10 @@ def plan_raises(
     changes = PlanChanges({}, {})
     for device_id, options in selection.items():
         account = accounts[device_id]
-        if options.lifetime_years is None and options.changes_usage:
-            raise InvalidInputError("profile, fps and hours_per_day raise a budget only together with lifetime_years")
+        if options.lifetime_years is None and (options.fps or options.hours_per_day):
+            raise InvalidInputError("fps and hours_per_day raise a budget only together with lifetime_years")
         raises_features = options.lifetime_years is not None or options.feature_epsilon is not None
-        if raises_features and account.is_closed and is_named:
+        if (raises_features or options.profile) and account.is_closed and is_named:
             raise InvalidInputError(
                 f"the budget of device {device_id} is closed; run `dpsplit budget open {device_id}`"
             )
@@ -84,10 +84,10 @@ def plan_raises(
             changes.skipped_ids.setdefault(reason, []).append(device_id)
             continue
         usage, frame_count, budget = account.usage, account.planned_frame_count, account.feature_budget
-        if raises_features:
+        if raises_features or options.profile:
             usage, frame_count = _apply_options(configuration, account, infer_usage(configuration, account), options)
             budget_frame_count = max(0, frame_count - account.closed_frame_count)
-            if options.changes_usage:
+            if options.changes_usage and options.lifetime_years is not None:
                 budget = compute_planned_budget(configuration.privacy, usage, budget_frame_count)
             elif (own_frame_count := account.planned_frame_count - account.closed_frame_count) > 0:
                 budget = budget * budget_frame_count // own_frame_count

@@ -375,6 +375,8 @@ def _build_transaction(
             for name in _LOGGED_FIELDS
             if (value := getattr(new_account, name)) != getattr(account, name, None)
         }
+        if account and account.usage and new_account.usage and new_account.usage.profile != account.usage.profile:
+            changes[device_id]["profile"] = new_account.usage.profile
         if not account or new_account.feature_budget != account.feature_budget:  # `feature_budget` in a log is in rho
             changes[device_id]["feature_epsilon"] = f"{new_account.feature_budget / COST_PER_EPSILON:,.15g}"
     return Transaction(expected_revisions, puts | build_log_put(replace(action, changes=changes))) if puts else None

@@ -1,5 +1,6 @@
 """The command table, and the mapping from errors to exit statuses."""
 
+import io
 import sys
 from typing import Annotated
 
@@ -90,7 +91,17 @@ app.command("train")(train.train_model)
 app.command("export-graphs")(train.export_model_graphs)
 
 
+def _buffer_output_streams() -> None:
+    """With PYTHONUNBUFFERED, a stream drops the rest of a short write. A line buffer repeats the write."""
+    for name in "stdout", "stderr":
+        stream = getattr(sys, name)
+        if isinstance(getattr(stream, "buffer", None), io.FileIO):
+            buffer = io.BufferedWriter(io.FileIO(stream.fileno(), "w", closefd=False))
+            setattr(sys, name, io.TextIOWrapper(buffer, stream.encoding, stream.errors, line_buffering=True))
+
+
 def main() -> None:
+    _buffer_output_streams()
     try:
         app()
     except (DpsplitError, OSError) as error:

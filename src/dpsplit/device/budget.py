@@ -132,7 +132,9 @@ class Budget:
         self._lease_ends_at_boot_s = max(self._lease_ends_at_boot_s, received.lease_ends_at_s)
         self.unreserved_budget, self.is_closed = response.unreserved_budget, response.is_closed
         self._planned_frame_count = request.frame_count + response.remaining_frame_count
-        if self.grant is not None and received.granted_total <= self.granted_total:
+        # After a rotation, the same total comes with the signature of the new key.
+        is_newer = received.granted_total > self.granted_total or response.grant != self.grant
+        if received.granted_total < self.granted_total or not is_newer:
             return False
         self.grant, self.granted_total = response.grant, received.granted_total
         return True

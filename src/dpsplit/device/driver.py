@@ -103,6 +103,7 @@ class Driver:
             budget=self.machine.budget,
             handle_input=self.handle_input,
             on_session=lambda: self.trainer.observe_edge_change(),
+            request_grant=lambda: self._account.request_reservation(),
         )
         self._account = AccountLink(
             runtime,

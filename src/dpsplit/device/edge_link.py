@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 
 from dpsplit.clients.edge_list import merge_edges
-from dpsplit.common.errors import DpsplitError, NoSpareCapacityError, UnavailableError
+from dpsplit.common.errors import DpsplitError, NoSpareCapacityError, PermissionDeniedError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.device import transitions
@@ -28,6 +28,7 @@ from dpsplit.transport.rpc_client import ReplicaClient, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 _FAILOVER_JITTER_S = 0.4
+_GRANT_REQUEST_INTERVAL_S = 20.0
 _CONNECT_TIMEOUT_S = 2.5
 _PROBE_COUNT = 6
 _PROBE_MESSAGE = datagrams.REQUEST_STRUCT.pack(*datagrams.RequestHeader(datagrams.Kind.HEARTBEAT, 0))
@@ -75,6 +76,7 @@ class EdgeLink:
         budget: Budget,
         handle_input: Callable[[transitions.Input], None],
         on_session: Callable[[], None],
+        request_grant: Callable[[], None] = lambda: None,
     ) -> None:
         self._runtime = runtime
         self._accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
@@ -83,6 +85,7 @@ class EdgeLink:
         self._budget = budget
         self._handle_input = handle_input
         self._on_session = on_session
+        self._request_grant, self._next_grant_request_s = request_grant, -math.inf
         self._problems = ProblemLog(_logger)
         self._listings: list[EdgeListing] = []
         self._failure_times_s: dict[str, float] = {}
@@ -339,9 +342,15 @@ class EdgeLink:
             is_standby=is_standby,
             joins_rounds=not self._runtime.configuration.rounds_disabled_reason,
         )
-        identity, ticket = await self._runtime.client.call_identified_method(
-            edge, messages.OPEN_SESSION, request, timeout_s=_CONNECT_TIMEOUT_S
-        )
+        try:
+            identity, ticket = await self._runtime.client.call_identified_method(
+                edge, messages.OPEN_SESSION, request, timeout_s=_CONNECT_TIMEOUT_S
+            )
+        except PermissionDeniedError:  # a rotation may have retired the key that signed the grant
+            if time.monotonic() >= self._next_grant_request_s:
+                self._next_grant_request_s = time.monotonic() + _GRANT_REQUEST_INTERVAL_S
+                self._request_grant()
+            raise
         loop, session_number, has_answered = asyncio.get_running_loop(), next(self._session_numbers), asyncio.Event()
 
         def receive_message(plaintext: bytes) -> None:

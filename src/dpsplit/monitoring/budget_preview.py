@@ -59,7 +59,8 @@ def describe_raises(
             f"{account.planned_frame_count / usage.frames_per_day / DAYS_PER_YEAR:.3g}"
             for account, usage in zip(pair, usages, strict=True)
         )
-        text = f"profile {usages[1].profile}, {usages[1].frames_per_day:,.0f} frames a day"
+        profiles = " -> ".join(dict.fromkeys(usage.profile for usage in usages))
+        text = f"profile {profiles}, {usages[1].frames_per_day:,.0f} frames a day"
         text += f", {old_years} -> {new_years} years"
         if new.training_budget > old.training_budget:
             old_rho, new_rho = (convert_cost_to_rho(account.training_budget) for account in pair)

@@ -1,0 +1,31 @@
+"""A command's output is complete, even if the kernel takes only a part of a write."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+OUTPUT_BYTES = 2**22
+# A signal ends a blocked write early, as the teardown of libuv's io_uring does.
+PROGRAM = """
+import signal, sys, typer
+from dpsplit.cli.main import app, main
+
+@app.command("write")
+def write_output() -> None:
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+    text = "x" * {size_bytes}
+    {statement}
+    signal.setitimer(signal.ITIMER_REAL, 0)
+
+main()
+"""
+
+
+@pytest.mark.parametrize("statement", ["print(text)", "typer.echo(text.encode())", "print(text, file=sys.stderr)"])
+def test_unbuffered_output_survives_a_short_write(statement):
+    command = [sys.executable, "-c", PROGRAM.format(size_bytes=OUTPUT_BYTES, statement=statement), "write"]
+    result = subprocess.run(command, capture_output=True, check=True, env=os.environ | {"PYTHONUNBUFFERED": "1"})
+    assert len(result.stdout + result.stderr) == OUTPUT_BYTES + 1
