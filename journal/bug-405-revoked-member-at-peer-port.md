@@ -13,5 +13,6 @@
 | Before | 7.1, 6.8, 6.5 ms | 17,692; 19,263; 21,680 |
 | After | 6.5, 8.3, 7.5 ms | 17,820; 18,271; 19,832 |
 
-- A fault of the first version: a proxy whose supervisor had ended logged a traceback for each open connection.
+- A tester then revoked one member while another was down, which left no quorum. `revoke` now refuses that. If the third member's rejoining begins just after that check, the revoked voter cannot be removed, so the valid one stops after 15 s.
+- Another fault of the first version: a proxy whose supervisor had ended logged a traceback for each open connection.
 - Tests: tests/pki/test_member_revocation.py, which passed with etcd 3.4 and 3.5, and tests/pki/test_revoked_roles.py.

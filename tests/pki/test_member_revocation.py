@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import shutil
+import signal
 import ssl
 
 import aiohttp
 import psutil
 import pytest
 
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.pki.revocation import revoke_credentials
 from dpsplit.protocol.identity import Role
 from tests.store.test_etcd_maintenance import write_configuration
@@ -125,3 +127,24 @@ async def test_members_replicate_through_a_rotation_which_ends_the_old_certifica
     async with open_operator(deployment) as operator:
         actions = [item.action for item in await operator.read_actions()]
     assert actions == ["start_rotation", "switch_rotation", "finish_rotation"]
+
+
+async def test_revocation_that_would_stop_the_store_is_refused(deployment, members):
+    await members[2].kill()
+    with pytest.raises(InvalidInputError, match=f"{members[2].name} does not serve"):
+        await revoke_member(deployment, members[1])
+    assert await revoke_member(deployment, members[2]) == [members[2].name]
+
+
+async def test_member_stops_if_it_cannot_remove_a_revoked_voter(deployment, members):
+    """The third member was admitted just after the command's check, and cannot become a voter."""
+    await members[2].kill()
+    members[2].start({"member_wiped": signal.SIGKILL})
+    await wait_until(lambda: not members[2].process.is_alive())
+    key_digest = deployment.build_runtime(Role.STORE, members[1].name).credentials.identity.key_digest
+    async with open_operator(deployment) as operator:
+        action = operator.build_action("revoke_certificate", "")
+        await operator.change_statement(action, revoked_credential_keys=[key_digest])
+    supervisor = psutil.Process(members[0].process.pid)
+    await wait_until(lambda: len(supervisor.children()) == 1)
+    assert supervisor.children()[0].name() != "etcd"

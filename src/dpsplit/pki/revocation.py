@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Collection
 
 from cryptography import x509
@@ -17,6 +18,8 @@ from dpsplit.pki.authority import Authority
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.fleet_statement import GET_STATEMENT, StatementRequest
 from dpsplit.protocol.identity import Identity, Role, compute_key_digest, compute_name_digest, read_identity
+from dpsplit.protocol.messages import Empty
+from dpsplit.store.etcd.messages import GET_MEMBER_STATUS
 from dpsplit.transport.credentials import CERTIFICATE_FILE_NAME
 from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, retry_unavailable
@@ -58,6 +61,11 @@ async def revoke_credentials(
                 f"without {', '.join(lost_names)}, no store could record a new certificate; enrol a new key for "
                 "each revoked member and start it first"
             )
+        if any(item.name in names for item in running_members) and 2 * len(valid_names) <= len(members):
+            raise InvalidInputError(
+                f"the store would stop, because {', '.join(sorted(members - valid_names - set(names)))} does not "
+                "serve; start or replace that member first"
+            )
 
     await client.read_statement()
     running_members = await _identify_members(runtime) if role is Role.STORE else set()
@@ -74,14 +82,15 @@ async def revoke_credentials(
 
 
 async def _identify_members(runtime: Runtime) -> set[Identity]:
+    """Return the keys with which the store's members serve."""
     members = set()
+    call_method = functools.partial(runtime.client.call_identified_method, timeout_s=DEFAULT_TIMEOUT_S)
 
     async def identify_member(endpoint: Endpoint) -> None:
         with contextlib.suppress(DpsplitError):
-            member, _ = await runtime.client.call_identified_method(
-                endpoint, GET_STATEMENT, StatementRequest(2**63 - 1), timeout_s=DEFAULT_TIMEOUT_S
-            )
-            if member:
+            member, _ = await call_method(endpoint, GET_STATEMENT, StatementRequest(2**63 - 1))
+            is_replicated = runtime.configuration.store.kind == "etcd"
+            if member and (not is_replicated or (await call_method(endpoint, GET_MEMBER_STATUS, Empty()))[1].is_voter):
                 members.add(member)
 
     await asyncio.gather(*map(identify_member, runtime.fleet.get_endpoints(Role.STORE)))

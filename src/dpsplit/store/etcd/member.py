@@ -37,6 +37,7 @@ _PROBE_TIMEOUT_S = 1.0
 _DISK_PART_TIMEOUT_S = 60.0
 # After this time, the status of an admitted member shows that it is joining.
 _ADMISSION_PERIOD_S = 2.0
+_REVOKED_VOTER_TIMEOUT_S = 15.0  # for a learner to become the second valid voter
 _MIN_SNAPSHOT_COUNT = 3  # etcd ignores a snapshot file until its log names it, so the latest ones may not count
 
 _logger = logging.getLogger(__name__)
@@ -52,6 +53,7 @@ class LocalMember:
         self._peer_urls = {member.name: messages.get_peer_url(member) for member in runtime.configuration.store.members}
         self.peer_url = self._peer_urls[runtime.name]
         self._peers: dict[str, Identity] = {}  # by name: the key with which each member last replicated
+        self._revoked_voter_deadlines_s: dict[int, float] = {}  # by member identifier
         self.sync_duration_s: float | None = None
         self.round_trip_s = 0.0
         self._transition_lock = asyncio.Lock()
@@ -268,19 +270,24 @@ class LocalMember:
             self._peers[peer.name] = peer
 
     async def remove_revoked_member(self) -> None:
-        """Remove another member whose key is revoked, if two voters remain."""
+        """Remove another member whose key is revoked. If two voters would not remain, stop replicating to it."""
         async with self._membership_lock:
             names = {name for name, peer in self._peers.items() if self._runtime.fleet.is_revoked(peer)}
             if not (names := names - {self._runtime.name}):
                 return
-            await read_through_log(process := self.get_serving_process(), [])
+            run_id, process = self.run_id, self.get_serving_process()
+            await read_through_log(process, [])
             members = (await process.send_request(rpc.MemberListRequest())).members
-            for member in members:
-                if member.name in names and sum(not item.isLearner for item in members if item.ID != member.ID) >= 2:
+            for member in (item for item in members if item.name in names):
+                if sum(not item.isLearner for item in members if item.ID != member.ID) >= 2:
                     await process.send_request(rpc.MemberRemoveRequest(ID=member.ID))
                     self._runtime.emit_event(events.MemberRemoved())
                     _logger.warning("the member %s is removed, because its key is revoked", member.name)
                     return
+                now_s = time.monotonic()
+                if now_s > self._revoked_voter_deadlines_s.setdefault(member.ID, now_s + _REVOKED_VOTER_TIMEOUT_S):
+                    _logger.error("this member stops until %s, its only other voter, has a new key", member.name)
+                    await self.stop_run(run_id)
 
     async def promote_learner(self, caller: Identity, request: messages.PromoteRequest) -> Empty:
         async with self._membership_lock:
