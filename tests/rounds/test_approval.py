@@ -1,9 +1,11 @@
 """Condition P7: what a device accepts, what the approver signs, and what the coordinator serves."""
 
 import asyncio
+import contextlib
 import dataclasses
 import hashlib
 import sys
+import threading
 import types
 from unittest.mock import AsyncMock
 
@@ -28,6 +30,7 @@ from dpsplit.audit.galleries import render_faces
 from dpsplit.clients.approval_policy import compute_graph_digest
 from dpsplit.clients.model_file import StoredModel, write_model_file
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
+from dpsplit.common.files import write_file_atomically
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.detector.graphs import load_graphs
@@ -38,6 +41,7 @@ from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.protocol.approval import Approval, sign_approval
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
+from dpsplit.protocol.fleet_statement import FleetStatement, sign_fleet_statement
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, GetModelResponse, ModelVersion, RoundParameters, ServingVersion
@@ -150,6 +154,54 @@ async def test_withdrawn_approval_stops_the_releases_until_a_later_one_arrives(d
     assert not edge.updater.is_current
     edge.offer_model(TRAINED, 2, sign_model(deployment, TRAINED.digest, 2))
     await wait_until(lambda: edge.updater.is_current)
+
+
+@pytest.fixture
+def disk_recovery(monkeypatch):
+    """Every write of a model or a statement blocks until this event is set."""
+    event = threading.Event()
+    for module in ("clients.model_file", "transport.fleet_state"):
+        monkeypatch.setattr(
+            f"dpsplit.{module}.write_file_atomically",
+            lambda *arguments: event.wait(60) and write_file_atomically(*arguments),
+        )
+    monkeypatch.setattr("dpsplit.clients.model_file._WRITE_TIMEOUT_S", 0.01, raising=False)
+    monkeypatch.setattr("dpsplit.transport.fleet_state._SAVE_TIMEOUT_S", 0.01, raising=False)
+    yield event
+    event.set()
+
+
+async def test_device_follows_versions_and_statements_while_its_disk_hangs(deployment, edge, disk_recovery):
+    credentials, fleet = deployment.build_runtime(Role.OPERATOR).credentials, edge.runtime.fleet
+    async with asyncio.timeout(30):
+        for version in (2, 3, 4):
+            statement = FleetStatement(
+                deployment_id=credentials.trust.deployment_id, number=version, min_approval_serial=version
+            )
+            await fleet.adopt_statement(
+                sign_fleet_statement(statement, b"", credentials.private_key, credentials.certificate_der)
+            )
+            model = build_trained_model(version)
+            edge.offer_model(model, version, sign_model(deployment, model.digest, version))
+            await wait_until(lambda: edge.updater.held.version == version and edge.updater.is_current)  # noqa: B023
+    disk_recovery.set()
+    await wait_until(lambda: load_first_model(edge.runtime, lambda model: None)[0].version == 4)
+
+
+async def test_watch_waits_for_a_store_that_is_down_at_its_start(deployment, tmp_path):
+    deployment.build_runtime(Role.OPERATOR)  # This writes its credentials.
+    write_configuration(types.SimpleNamespace(deployment=deployment), tmp_path)
+    data_path = write_synthetic_yolo_dataset(tmp_path / "set", clip_count=2, frame_count=4)
+    options = "--watch", "--data", data_path, "--config", tmp_path
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-um", "dpsplit", "models", "approve", *options, stderr=asyncio.subprocess.PIPE
+    )
+    try:
+        await process.stderr.readuntil(b"waiting: ")
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
 
 
 async def test_parent_of_a_round_is_fetched_and_never_loaded(edge):

@@ -1,12 +1,16 @@
 import dataclasses
 import hashlib
 import math
+import types
+from unittest.mock import AsyncMock
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.common.errors import DpsplitError, NotFoundError
 from dpsplit.coordinator.registry import VERSION_PREFIX, Candidate, Registry
+from dpsplit.coordinator.server import run_coordinator
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
@@ -17,6 +21,7 @@ from dpsplit.store.blobs import delete_keys
 from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker, build_key
 from tests.support.approval import build_trained_model
+from tests.support.deployment import run_role, wait_until
 from tests.support.store import open_store, serve_store
 
 
@@ -123,3 +128,30 @@ async def test_unknown_format_is_an_error(registry, store):
     )
     with pytest.raises(DpsplitError, match=r"unknown format.*format_version"):
         await registry.read_version(1)
+
+
+async def test_version_that_is_committed_with_the_previous_key_is_signed_again(deployment, store):
+    credentials = deployment.build_runtime(Role.COORDINATOR).credentials
+    next_key, trust = Ed25519PrivateKey.generate(), credentials.trust
+    next_keys = trust.public_keys | {Role.COORDINATOR: next_key.public_key().public_bytes_raw()}
+
+    def open_registry(role_key, **fields):
+        return Registry(store, types.SimpleNamespace(role_key=role_key, trust=replace(trust, **fields)))
+
+    started = open_registry(credentials.role_key, rotation_keys=next_keys, number=2)
+    switched = open_registry(
+        next_key.private_bytes_raw(), public_keys=next_keys, rotation_keys=trust.public_keys, number=3
+    )
+    finished = open_registry(next_key.private_bytes_raw(), public_keys=next_keys, number=4)
+    for version in (1, 2, 3):
+        await started.commit_version(build_candidate(version), 0)
+        await switched.renew_signatures()
+        await started.renew_signatures()
+    assert [summary.is_verified for summary in await finished.list_versions(1)] == [True] * 3
+
+
+async def test_running_coordinator_keeps_renewing_signatures(deployment, store, monkeypatch):
+    monkeypatch.setattr("dpsplit.coordinator.server._RESTORE_POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(Registry, "renew_signatures", renew_signatures := AsyncMock())
+    async with run_role(run_coordinator, deployment.build_runtime(Role.COORDINATOR)):
+        await wait_until(lambda: renew_signatures.await_count > 1)

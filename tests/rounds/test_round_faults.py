@@ -12,6 +12,7 @@ from dpsplit.coordinator import collector, election, leader
 from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import GET_MASK_SUM, GET_ROUND, GET_VERIFIER_SHARES, SUM_UPLOADS, HeaderList
@@ -319,7 +320,7 @@ async def test_round_whose_version_cannot_be_built_is_aborted(cluster, monkeypat
     assert "cannot be built: a.jpg" in (await cluster.close_round(1)).reason
 
 
-@pytest.mark.parametrize("role", [Role.EDGE, Role.AGGREGATION_HELPER])
+@pytest.mark.parametrize("role", [Role.EDGE, Role.AGGREGATION_HELPER, Role.ACCOUNTANT])
 async def test_standby_takes_over_from_a_leader_that_is_cut_off(cluster, role):
     async def cut_links(endpoint, method_name, request, send):
         if endpoint.role is role:
@@ -331,3 +332,24 @@ async def test_standby_takes_over_from_a_leader_that_is_cut_off(cluster, role):
     await cluster.start_role(Role.COORDINATOR, 1)
     await cluster.connect_devices(200)
     assert (await cluster.wait_for_event("round_opened", 1))["server_name"] == "coordinator-1"
+
+
+@pytest.mark.parametrize("role", [Role.AGGREGATION_HELPER, Role.ACCOUNTANT])
+async def test_only_coordinator_is_unhealthy_while_it_is_cut_off_between_rounds(cluster, monkeypatch, role):
+    async def cut_links(endpoint, method_name, request, send):
+        if endpoint.role is role:
+            raise UnavailableError("the link is cut")
+        return await send()
+
+    monkeypatch.setattr(leader, "_MAX_WAIT_S", 0.5)
+    cluster.wall_time_s = 0.9 * INTERVAL_S
+    await replace_coordinator(cluster, cut_links)
+    await cluster.connect_devices(200)
+    client, coordinator = (
+        cluster.deployment.build_runtime(Role.MONITOR).client,
+        cluster.deployment.configuration.coordinators[0],
+    )
+    await poll_until(
+        lambda: client.call_method(coordinator, GET_HEALTH, Empty(), timeout_s=60),
+        lambda health: "the link is cut" in (health.problem or ""),
+    )

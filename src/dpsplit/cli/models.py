@@ -16,6 +16,7 @@ from dpsplit.cli.operator import (
     ConfigurationOption,
     OperatorRuntime,
     ReasonOption,
+    run_calls,
     run_with_client,
 )
 from dpsplit.cli.output import (
@@ -276,6 +277,7 @@ def approve_version(
     from dpsplit.administration.operator_client import open_operator_client
     from dpsplit.approval.approver import Approver
     from dpsplit.detector.model import load_model
+    from dpsplit.protocol.account_messages import check_reason
     from dpsplit.transport.rpc_client import generate_backoff_delays
 
     if watch and (version or model_path or withdraws_earlier):
@@ -316,7 +318,8 @@ def approve_version(
 
     if watch:
         print_note(f"signing changes in the trainable basis, up to a norm of {max_norm:g}")
-        _run_with_registry(runtime, lambda _: watch_versions(), reason)
+        check_reason(reason)
+        run_calls(runtime, watch_versions())  # It waits for a store that is down.
     verdict = _run_with_registry(
         runtime,
         lambda _: approver.approve_version(

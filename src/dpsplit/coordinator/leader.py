@@ -62,6 +62,7 @@ from dpsplit.transport.runtime import Runtime
 OPERATOR_ABORT_PREFIX = "an operator"
 _RETRY_DELAY_S = 0.2
 _MAX_STEP_DURATION_S = 300
+_MAX_WAIT_S = 60  # of steps that keep failing, before the leader is unhealthy
 _ANSWER_TIMEOUT_S = 5
 _ANSWER_TIMEOUT_PER_UPLOAD_S = 0.001
 
@@ -88,7 +89,7 @@ class Leader:
         self._opened_rounds: asyncio.Queue[StoredRound] = asyncio.Queue()
         self._models = models
         self._step_started_at_s = time.monotonic()
-        self._step_error = ""
+        self._step_error, self._step_failed_at_s = "", 0.0
         self._helper_failed_at_s: float | None = None
         self._refused_close_s: float | None = None
         self._backoff, self._backoff_reason = RoundBackoff(self._settings.interval_s), ""
@@ -100,6 +101,8 @@ class Leader:
     def check_progress(self) -> None:
         if (duration_s := time.monotonic() - self._step_started_at_s) > _MAX_STEP_DURATION_S:
             raise UnavailableError(f"the leader has been in one step of a round for {duration_s:.0f} s")
+        if self._step_error and time.monotonic() - self._step_failed_at_s > _MAX_WAIT_S:
+            raise UnavailableError(f"rounds are waiting: {self._step_error}")
         if self._space.problem:
             raise UnavailableError(self._space.problem)
         if self._backoff_reason and self._backoff_reason == self.idle_reason:
@@ -132,6 +135,8 @@ class Leader:
                 await self._advance_round()
                 self._step_error = ""
             except DpsplitError as error:
+                if not self._step_error:
+                    self._step_failed_at_s = time.monotonic()
                 if str(error) != self._step_error:
                     _logger.warning("rounds are waiting: %s", error)
                 self.idle_reason = self._step_error = str(error)
@@ -186,15 +191,15 @@ class Leader:
                 f"rounds, and a round needs {MIN_CONTRIBUTOR_COUNT}"
             )
         parent = await self._prepare_model(latest_version)
-        wall_time_s = self._runtime.get_wall_time_s()
-        closes_at_s = compute_closing_time(wall_time_s, interval_s)
-        if closes_at_s is None or closes_at_s == self._refused_close_s or (previous is None and wall_time_s < 0):
-            return self._backoff_reason or "the next round opens at the next multiple of rounds.interval_s"
         if error_text := self._runtime.fleet.source_error:  # without an accountant, no device could be charged
             raise UnavailableError(error_text)
         if self._runtime.fleet.statement.is_training_paused:
             return "an operator has paused the rounds"
         answered_round = await self._runtime.client.call_method(self._helpers[0], GET_ANSWERED_ROUND, Empty())
+        wall_time_s = self._runtime.get_wall_time_s()
+        closes_at_s = compute_closing_time(wall_time_s, interval_s)
+        if closes_at_s is None or closes_at_s == self._refused_close_s or (previous is None and wall_time_s < 0):
+            return self._backoff_reason or "the next round opens at the next multiple of rounds.interval_s"
         helper_epoch = await self._runtime.client.call_method(self._helpers[0], GET_HELPER_EPOCH, Empty())
         finished_round_count = previous.record.ordinal if previous else 0
         round_number = max(min_round_number, answered_round + 1, previous.record.round_number + 1 if previous else 1)

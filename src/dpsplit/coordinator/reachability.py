@@ -19,7 +19,7 @@ _PROBE_COUNT = 3
 
 
 class Reachability:
-    """A probe's penalty is the number of silent edges. A silent helper counts as all edges."""
+    """A probe's penalty is the number of silent edges. A silent helper, or no accountant, counts as all edges."""
 
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
@@ -41,7 +41,7 @@ class Reachability:
                     *(self._probe_server(edge, GET_STATEMENT, StatementRequest(2**63 - 1), 1) for edge in edges),
                     *(self._probe_server(helper, GET_ANSWERED_ROUND, Empty(), len(edges)) for helper in helpers),
                 )
-                self._penalties.append(sum(penalties))
+                self._penalties.append(sum(penalties) + len(edges) * bool(fleet.source_error))
 
     async def _probe_server(self, endpoint: Endpoint, method: Method[Any, Any], request: object, penalty: int) -> int:
         try:

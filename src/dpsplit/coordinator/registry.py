@@ -90,6 +90,7 @@ class Registry:
         self._store = store
         self._signer, self._trust = Signer(credentials), credentials.trust
         self._deleted_versions: dict[int, set[int]] = {}  # by the last restore, which can bring weights back
+        self._renewed_keys: dict[int, str] = {}  # the last record that `renew_signatures` saw, by the last restore
 
     async def read_latest_version(self) -> int:
         return (await read_latest_entry(self._store))[0]
@@ -119,16 +120,23 @@ class Registry:
             raise ConflictError(f"the registry changed while version {serving.version} was approved")
 
     async def renew_signatures(self) -> None:
-        """During a rotation, sign the stored versions with the current key, before the previous one is retired."""
-        if Role.COORDINATOR not in self._trust.rotation_keys:
+        """During a rotation, sign the stored versions with the current key, before the previous one is retired.
+
+        Call it repeatedly, since another coordinator may still commit with the previous key. Each call continues.
+        """
+        if Role.COORDINATOR not in self._trust.rotation_keys or self._trust.is_before_switch:
             return
-        for key, entry in (await self._store.scan_prefix(VERSION_PREFIX)).items():
-            record = decode_record(key, entry.value, VersionRecord)
-            with contextlib.suppress(PermissionDeniedError):
-                if (renewed := self._verify_record(record, record.statement.version)) != record:
-                    await self._store.commit_transaction(
-                        Transaction({key: entry.revision}, {key: encode_message(renewed)})
-                    )
+        restore_version, is_last = (await read_restore_marker(self._store)).min_version, False
+        while not is_last:
+            entries, is_last = await self._store.read_page(VERSION_PREFIX, self._renewed_keys.get(restore_version, ""))
+            for key, entry in entries.items():
+                record = decode_record(key, entry.value, VersionRecord)
+                with contextlib.suppress(PermissionDeniedError):
+                    if (renewed := self._verify_record(record, record.statement.version)) != record:
+                        await self._store.commit_transaction(
+                            Transaction({key: entry.revision}, {key: encode_message(renewed)})
+                        )
+                self._renewed_keys[restore_version] = key
 
     async def list_versions(self, first_version: int) -> list[VersionSummary]:
         """Return one page. One scan crosses the numbers that a restore has skipped."""

@@ -111,7 +111,6 @@ class _Coordinator:
         delays_s = generate_backoff_delays()
         while True:
             try:
-                await self._registry.renew_signatures()
                 await self._serving.commit_initial_model()
                 await self._repair_registry()
                 break
@@ -126,6 +125,7 @@ class _Coordinator:
     async def _repair_registry(self) -> None:
         """A version that cannot be verified needs an operator, so the coordinator serves and its health names it."""
         try:
+            await self._registry.renew_signatures()
             await self._serving.skip_lost_versions()
             await self._serving.serve_installed_model()
         except UnavailableError:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from dpsplit.clients.approval_policy import check_approval
-from dpsplit.clients.model_file import MODEL_FILE_NAME, StoredModel, read_model_file, write_model_file
+from dpsplit.clients.model_file import MODEL_FILE_NAME, ModelFileWriter, StoredModel, read_model_file
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
@@ -125,6 +125,7 @@ class ModelUpdater:
         self._link = link
         self._load_model = load_model
         self._on_change = on_change
+        self._writer = ModelFileWriter(runtime, lambda: runtime.emit_event(ModelFileWritten()))
         self._problems = ProblemLog(_logger)
         self._newest_model = held.model  # the latest download of either kind, which is the base of the next delta
         self._minimum_version = self._announced_version = self._highest_version = 0
@@ -289,5 +290,4 @@ class ModelUpdater:
         self._newest_model = held.model
         self._activate_model(held)
         if is_changed or needs_signature:
-            stored = StoredModel(response.version, held.model.content, response.approval)
-            await write_model_file(self._runtime, stored, lambda: self._runtime.emit_event(ModelFileWritten()))
+            await self._writer.save_model(StoredModel(response.version, held.model.content, response.approval))

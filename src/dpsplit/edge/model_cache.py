@@ -8,7 +8,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from dpsplit.clients.approval_policy import check_approval
-from dpsplit.clients.model_file import StoredModel, read_model_file, write_model_file
+from dpsplit.clients.model_file import ModelFileWriter, StoredModel, read_model_file
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
@@ -44,6 +44,7 @@ class ModelCache:
         self._transfers = ModelTransfers()
         self.dependency = Dependency(Role.COORDINATOR, "the serving model")
         self._is_outdated = asyncio.Event()
+        self._writer = ModelFileWriter(runtime)
         self._serving_lock = asyncio.Lock()
         self._requested_prefixes: set[int] = set()
         self._next_request_at_s = 0.0
@@ -175,7 +176,7 @@ class ModelCache:
             self._transfers.add_model(offer.model)
             self._serving, self._held_serial = offer, 0  # A camera that still refuses it asks again.
             if is_new:
-                await write_model_file(self._runtime, StoredModel(offer.version, offer.model.content, offer.approval))
+                await self._writer.save_model(StoredModel(offer.version, offer.model.content, offer.approval))
 
     async def _load_requested_model(self, digest_prefix: int) -> None:
         """Load an earlier version that some device still runs. A later one would be announced without an approval."""

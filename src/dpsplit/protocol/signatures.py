@@ -27,6 +27,11 @@ class Trust(msgspec.Struct, frozen=True, omit_defaults=True):
     def deployment_id(self) -> bytes:
         return self.first_accountant_key or self.public_keys[Role.ACCOUNTANT]
 
+    @property
+    def is_before_switch(self) -> bool:
+        """Whether these credentials are from `rotate start`, so that their holder still signs with the previous key."""
+        return self.number % 3 == 2
+
 
 class RoleKeyHolder(Protocol):
     @property

@@ -31,6 +31,7 @@ from dpsplit.transport.credentials import Credentials
 STATEMENT_FILE_NAME = "fleet-statement.msgpack"
 _OMISSIONS_SUFFIX = ".omitted-1"  # the number is the format's version
 _CURRENT_TIMEOUT_S = 1.0
+_SAVE_TIMEOUT_S = 5.0  # so that a disk that hangs does not hide later statements
 
 _logger = logging.getLogger(__name__)
 
@@ -117,8 +118,8 @@ class FleetState:
         if statement.number or not admits_unsigned or statement.servers or statement.retired_servers:
             self.verify_signature(signed)
         self._apply_statement(signed, statement)
-        if statement.number:
-            await asyncio.to_thread(self._save_statement)
+        if statement.number and not await wait_with_timeout(asyncio.to_thread(self._save_statement), _SAVE_TIMEOUT_S):
+            _logger.warning("the fleet statement applies, but is not saved after %g s", _SAVE_TIMEOUT_S)
 
     def verify_signature(self, signed: SignedFleetStatement) -> None:
         """Raise PermissionDeniedError unless an operator who may sign this statement has done so."""
