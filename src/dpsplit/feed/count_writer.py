@@ -40,7 +40,6 @@ _logger = logging.getLogger(__name__)
 class StoredReport(NamedTuple):
     report: CountReport  # without the crossings that another session had supplied
     source: NumberedReport
-    has_duplicates: bool  # `source` has further crossings
 
 
 class CountWriter:
@@ -83,14 +82,14 @@ class CountWriter:
     def _add_report(self, source: NumberedReport, has_observed_time: bool = True) -> StoredReport | None:
         """Return None for a malformed report. A refusal would block all that follow it."""
         try:
-            report, records = self._build_records(original := decompress_report(source.content))
+            report, records = self._build_records(decompress_report(source.content))
         except InvalidInputError as error:
             _logger.error("dropped a report: %s", error)
             return None
         if not has_observed_time:
             records["peak"][records["series"] == OBSERVATION_SERIES] = 0
         self._records.append(records.tobytes())
-        return StoredReport(report, source, len(report.crossings) < len(original.crossings))
+        return StoredReport(report, source)
 
     def write_changes(self, min_claim_minute: int) -> None:
         records, self._records = count_records.join_records(self._records), []

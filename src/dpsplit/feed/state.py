@@ -19,7 +19,13 @@ from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import AlertKind
-from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, compress_report, list_moves
+from dpsplit.protocol.count_messages import (
+    REPORT_RETENTION_S,
+    NumberedReport,
+    compress_report,
+    list_moves,
+    select_crossings,
+)
 from dpsplit.protocol.identity import Role
 
 _MAX_ARCHIVE_DURATION_S = 0.1  # per maintenance pass
@@ -140,8 +146,7 @@ class FeedState:
         if self.has_peers:
             self.relayed_reports.add_report(edge_name, source, crossing_count, now_s)
         if source.should_publish and crossing_count:
-            if stored.has_duplicates:
-                source = structs.replace(source, content=compress_report(stored.report))
+            source = structs.replace(source, content=compress_report(select_crossings(stored.report)))
             self.unpublished_reports.add_report(edge_name, source, crossing_count, now_s)
 
     def _sum_next_shard(self) -> None:

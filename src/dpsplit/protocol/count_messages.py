@@ -128,6 +128,14 @@ def list_moves(report: CountReport) -> list[tuple[str, float]]:
     ]
 
 
+def select_crossings(report: CountReport) -> CountReport:
+    """Return the crossings and their streams, without any record."""
+    crossings = report.crossings.copy()
+    indexes, crossings["stream_index"] = np.unique(crossings["stream_index"], return_inverse=True)
+    cameras = [report.cameras[index] for index in indexes.tolist()]
+    return CountReport(cameras, report.class_sets, report.streams.take(indexes), report.records[:0], crossings)
+
+
 class _EncodedReport(NamedTuple):
     cameras: list[bytes]
     class_sets: list[Annotated[tuple[str, ...], Meta(max_length=256)]]
