@@ -114,3 +114,18 @@ async def test_repeat_confirms_a_raise_whose_reply_was_lost(deployment, backup_p
     assert (await replace_store(deployment, backup_path)).unconfirmed_actions == []
     async with serve_store(deployment), open_operator(deployment) as operator:
         assert (await operator.read_accounts())["a"].feature_budget == LARGE_PLAN.feature_budget
+
+
+async def test_repeat_confirms_a_batch_that_precedes_another_batchs_confirmation(deployment, backup_path, monkeypatch):
+    async with serve_store(deployment):
+        async with open_operator(deployment) as operator:
+            with monkeypatch.context() as patch:
+                patch.setattr(operator, "confirm_change", lambda _: None)
+                await operator.raise_budgets({"a": LARGE_PLAN})
+            append_change(operator.runtime, {f"models/blobs/{index}": bytes(2**18) for index in range(8)})
+            await operator.raise_budgets({"b": LARGE_PLAN})
+        async with open_operator(deployment) as operator:
+            assert await operator.raise_budgets(dict.fromkeys("ab", LARGE_PLAN)) == []
+    assert (await replace_store(deployment, backup_path)).unconfirmed_actions == []
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_accounts())["a"].feature_budget == LARGE_PLAN.feature_budget

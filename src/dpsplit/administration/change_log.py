@@ -75,14 +75,14 @@ def read_last_confirmation(path: Path) -> Confirmation | None:
 
 
 def list_trailing_changes(runtime: Runtime) -> list[Change]:
-    """Return this operator's latest changes that no confirmation follows, because a command was interrupted."""
-    path, changes = runtime.data_directory / CHANGE_LOG_FILE_NAME, list[Change]()
-    for change in read_changes(path, offset=max(0, path.stat().st_size - _TAIL_BYTES)) if path.exists() else ():
+    """Return this operator's latest changes that lack their confirmation. A command's batches end in any order."""
+    path, changes, confirmed_keys = runtime.data_directory / CHANGE_LOG_FILE_NAME, list[Change](), set[str]()
+    for change in read_changes(path, offset=max(0, path.stat().st_size - _MAX_LINE_BYTES)) if path.exists() else ():
         if change.confirmation:
-            changes.clear()
+            confirmed_keys.add(change.confirmation.key)
         elif change.awaits_confirmation:
             changes.append(change)
-    return changes
+    return [change for change in changes if confirmed_keys.isdisjoint(change.puts)]
 
 
 def read_changes(path: Path, *, offset: int = 0) -> Iterator[Change]:
