@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -42,8 +43,10 @@ class EdgeConnector:
         return Runtime(self.configuration, Role.DEVICE, name)
 
     def sign_grant(self, device_id: str) -> Signed:
+        """Return the grant of a new run, since an edge remembers what the device's previous run has spent."""
         accountant = Runtime(self.configuration, Role.ACCOUNTANT, self.configuration.accountants[0].name)
-        return Signer(accountant.credentials).sign_statement(budget_messages.Grant(device_id, 1, 2**60))
+        grant = budget_messages.Grant(device_id, time.time_ns() // 10**6, 2**60)
+        return Signer(accountant.credentials).sign_statement(grant)
 
     async def __call__(self, device_index: int, on_reply: Callable[[bytes], None]) -> Send:
         runtime, edge = self.build_runtime(device_index), self.configuration.edges[0]
