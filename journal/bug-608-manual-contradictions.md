@@ -15,7 +15,7 @@
 | Backups after a rotation | They restore, and their older signatures are invalid |
 | The model after a restore | The latest approved weights of the backup and the logs |
 | Counts of a `moved` camera | Missing first, then flagged |
-| L4's 3 GiB | A limit on a simulated run; the quota is a deployment's |
+| L4's 3 GiB | It keeps its limit, and says that months of rounds exceed it (bug 123) |
 | The noise check's sensitivity | 2,520 releases, as in its test |
 
 Permanent revocation, and counts that are current and stored once, contradicted the product and not only the text. They are bugs 405, 418, 225 and 226.

@@ -315,3 +315,16 @@ async def test_pause_before_a_reconcile_does_not_lower_its_charge(deployment, ba
         runtime, path = deployment.build_runtime(Role.OPERATOR), backup_path.with_name("saved")
         result = await reconcile_store(runtime, path, RestoreOptions(), is_forced=True)
     assert result.max_training_charge >= 2 * 62_500
+
+
+async def test_device_does_not_carry_the_estimate_of_one_restore_into_the_next(deployment, backup_path):
+    spends = []
+    for delay_s in 30 * 86_400, 0:
+        result = await replace_store(deployment, backup_path, delay_s=delay_s)
+        async with serve_account_roles(deployment):
+            await LinkedRun(deployment.build_runtime(Role.DEVICE, "a")).request_grant(700)
+            account = await read_account(deployment)
+        assert account.feature_spend == result.max_feature_charge + 700
+        spends.append(account.feature_spend)
+    assert spends[1] < spends[0] / 100
+    assert account.confirmed_spends == (1400, 0)

@@ -94,10 +94,17 @@ class Account(Struct, frozen=True, kw_only=True):
     settings: CameraSettings | None = None
     weakest_settings: CameraSettings | None = None
     has_unreported_runs: bool = False
+    estimated_spends: tuple[int, int] = (0, 0)  # the parts of both spends that only a restore has charged
 
     @property
     def unreserved_budget(self) -> int:
         return self.feature_budget - self.feature_spend
+
+    @property
+    def confirmed_spends(self) -> tuple[int, int]:
+        """The feature spend and the training spend of which a grant or a receipt is known."""
+        feature_estimate, training_estimate = self.estimated_spends
+        return max(0, self.feature_spend - feature_estimate), max(0, self.training_spend - training_estimate)
 
     @property
     def unspent_grant(self) -> int:
@@ -222,13 +229,17 @@ def is_grant_recorded(account: Account | None, grant: Grant) -> bool:
 
 
 def raise_spend(account: Account, *, feature_spend: int = 0, training_spend: int = 0) -> Account:
-    """Charge what the device knows to be spent. That exceeds the account's only if the store has lost charges."""
-    if feature_spend <= account.feature_spend and training_spend <= account.training_spend:
+    """Confirm what the device knows to be spent, and charge whatever exceeds the estimate of a restore."""
+    earlier_feature, earlier_training = account.confirmed_spends
+    if feature_spend <= earlier_feature and training_spend <= earlier_training:
         return account
+    feature = max(earlier_feature, min(feature_spend, account.feature_budget))
+    training = max(earlier_training, min(training_spend, account.training_budget))
     return replace(
         account,
-        feature_spend=max(account.feature_spend, min(feature_spend, account.feature_budget)),
-        training_spend=max(account.training_spend, min(training_spend, account.training_budget)),
+        feature_spend=max(account.feature_spend, feature),
+        training_spend=max(account.training_spend, training),
+        estimated_spends=(max(0, account.feature_spend - feature), max(0, account.training_spend - training)),
     )
 
 

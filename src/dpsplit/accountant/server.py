@@ -165,7 +165,7 @@ class _Accountant:
             remaining_frame_count=max(0, account.planned_frame_count - frame_count),
             is_closed=account.is_closed,
             min_approval_serial=self._runtime.fleet.statement.min_approval_serial,
-            feature_spend=account.feature_spend,
+            feature_spend=account.confirmed_spends[0],
         )
 
     async def charge_update(
@@ -197,7 +197,7 @@ class _Accountant:
             await self._update_account(caller, raise_spend)  # or the coordinator would keep inviting the device
             raise
         signed = self._signer.sign_statement(receipt)
-        return budget_messages.ChargeUpdateResponse(signed.body, signed.signature, account.training_spend)
+        return budget_messages.ChargeUpdateResponse(signed.body, signed.signature, account.confirmed_spends[1])
 
     async def accept_certificate(self, caller: Identity, certificate_der: bytes) -> messages.Empty:
         try:

@@ -155,10 +155,16 @@ def _restore_account(
         min_number=_INCARNATIONS_PER_VERSION * period.first_version,
         max_lost_count=_INCARNATIONS_PER_VERSION * period.elapsed_s,
     )
+    spends = min(account.feature_budget, feature_spend), min(account.training_budget, training_spend)
+    feature_estimate, training_estimate = (
+        max(0, spend - max((snapshot.account.confirmed_spends[index] for snapshot in snapshots), default=0))
+        for index, spend in enumerate(spends)
+    )
     return replace(
         ledger.fence_incarnation(account, increment=incarnation - account.incarnation),
-        feature_spend=min(account.feature_budget, feature_spend),
-        training_spend=min(account.training_budget, training_spend),
+        feature_spend=spends[0],
+        training_spend=spends[1],
+        estimated_spends=(feature_estimate, training_estimate),
         frame_limits=dict.fromkeys(account.frame_limits, ledger.MAX_COUNT),
         last_round_number=max(account.last_round_number, period.last_round_number),
         lease_s=MAX_GRANT_S,

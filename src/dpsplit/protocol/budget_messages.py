@@ -111,7 +111,7 @@ class ReserveBudgetResponse(Struct, frozen=True):
     remaining_frame_count: Count  # the rest of the planned lifetime, as of the request's `frame_count`
     is_closed: bool = False  # the budget waits for `dpsplit budget open`
     min_approval_serial: Count = 0  # of the fleet statement, which an edge and the network could withhold
-    feature_spend: Count = 0  # of the account
+    feature_spend: Count = 0  # of the account, without a restore's estimate
 
 
 class ChargeUpdateRequest(Struct, frozen=True):
@@ -123,7 +123,7 @@ class ChargeUpdateRequest(Struct, frozen=True):
 class ChargeUpdateResponse(Signed, frozen=True):
     """The signed receipt. The signature does not cover the further field."""
 
-    training_spend: Count = 0  # of the account
+    training_spend: Count = 0  # of the account, without a restore's estimate
 
 
 OPEN_INCARNATION = Method(
