@@ -4,6 +4,10 @@
 
 **Cause.** The right to publish a report was offered once, to a service that was connected at that moment, whether or not it then stored the report. Events waited only in memory.
 
-**Fix.** A service stores the events with the counts, and deletes them once the broker has acknowledged them at QoS 1. The edge repeats its offer until the service has stored the report, and prefers a service whose broker and disk work. Delivery changes from at most once to at least once: a crash or a lost connection just after a message can repeat it. Events are still lost with their service's disk, or if both the edge and that service restart between a read and its commit.
+**Fix.** A service stores the events with the counts, and deletes them once the broker has acknowledged them at QoS 1. The edge repeats its offer until the service has stored the report, and prefers a service whose broker and disk work. Delivery changes from at most once to at least once: a crash or a lost connection just after a message can repeat it. The queue first held whole reports, mostly occupancy, and then fell a million events behind a drain; it now holds only crossings.
+
+A tester found three further losses in that version. A service that got a report from its peer's relay dropped the edge's later offer (3 of 278 events). Reports that an unready service had left to a ready one were never offered again if that one restarted (13 of 158). An edge forgot the offers of a read that ended after its timeout (50 of 305). A late offer is now queued, such reports are granted to the ready service at once, and every read's offers are recorded.
+
+Events are still lost if their service loses its disk or never returns. Those of a report that is granted but not yet queued are lost if the edge restarts, or if the service restarts after it has stored that report from the relay.
 
 **Test.** `tests/feed/test_crossing_events.py`.

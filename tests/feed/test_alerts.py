@@ -180,3 +180,23 @@ async def test_an_acknowledgement_outlasts_a_restart_of_the_service_while_the_st
         await room.kill_server()
         await room.start_server()
         assert "moved" not in [alert.kind for alert in (await room.fetch_camera()).alerts]
+
+
+@pytest.mark.parametrize("wrong_duration_s", [1, 40])
+def test_a_start_with_a_slow_clock_hides_no_alert_behind_an_older_acknowledgement(wrong_duration_s):
+    with open_service() as service:
+        service.report_liveness()
+        service.pass_seconds(30)
+        acknowledged_at_s = service.time_s
+        service.advance_time(60)
+        service.report_liveness()
+        service.pass_seconds(30)
+        service.time_s -= 600
+        service.restart()
+        service.state.table.set_acknowledgements({"camera": {"silent": acknowledged_at_s}})
+        service.pass_seconds(wrong_duration_s)
+        service.advance_time(600, 1)
+        service.pass_seconds(30)
+        assert service.get_status() == ("silent", "silent")
+        release_time_s = service.state.table.cameras["camera"].record.last_release_time_s
+        assert release_time_s == service.release_time_s or wrong_duration_s > 20

@@ -2,9 +2,11 @@
 
 import asyncio
 import resource
+import threading
 
 import pytest
 
+from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.count_messages import REPORT_RETENTION_S, ReadReportsRequest
@@ -82,6 +84,47 @@ async def test_a_ready_publisher_is_preferred_and_keeps_its_reports_until_it_has
     assert await list_granted_numbers(1, is_ready=False) == [1]
     assert await list_granted_numbers(2, is_ready=True) == [3]
     outbox.close()
+
+
+async def read_granted_numbers(outbox, publisher_id, *, is_ready=True):
+    request = ReadReportsRequest(0, 0, True, 2**16, {}, publisher_id, is_ready)
+    return [item.number for item in (await outbox.read_reports(request)).reports if item.should_publish]
+
+
+async def test_a_ready_publisher_that_restarts_gets_the_reports_that_an_unready_one_has_left(tmp_path, monkeypatch):
+    outbox = ReportOutbox(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr("dpsplit.edge.reporting.publication_rights._READY_DURATION_S", 1000)
+        await read_granted_numbers(outbox, 2)
+        await add_reports(outbox, 1)
+        assert await read_granted_numbers(outbox, 1, is_ready=False) == []
+    monkeypatch.setattr("dpsplit.edge.reporting.publication_rights._READY_DURATION_S", 0)
+    await add_reports(outbox, 1)
+    assert await read_granted_numbers(outbox, 1, is_ready=False) == [2]
+    assert await read_granted_numbers(outbox, 2) == [1]
+    outbox.close()
+
+
+async def test_the_offers_of_a_read_that_has_timed_out_are_repeated(tmp_path, monkeypatch):
+    outbox, is_released, read_reports = ReportOutbox(tmp_path), threading.Event(), ReportLog.read_reports
+    await add_reports(outbox, 15)
+    monkeypatch.setattr(
+        ReportLog, "read_reports", lambda log, request: is_released.wait(60) and read_reports(log, request)
+    )
+    assert await read_granted_numbers(outbox, 1) == []
+    is_released.set()
+    assert await poll_until(lambda: read_granted_numbers(outbox, 1), timeout_s=10) == list(range(1, 16))
+    outbox.close()
+
+
+def test_a_report_that_a_peer_has_relayed_is_published_when_its_edge_offers_it():
+    with open_service() as service:
+        service.edge.add_second(service.time_s, [100, 200])
+        service.store_reports(service.edge.reports)
+        service.edge.reports[0].should_publish = True
+        service.store_reports(service.edge.reports)
+        assert [item.crossing_count for item in service.state.unpublished_reports.read_oldest_reports()] == [2]
+        assert service.query_gate().values == [2]
 
 
 def test_unpublished_crossings_expire_after_a_day_and_are_counted():

@@ -191,3 +191,11 @@ async def test_queries_and_backups_leave_a_service_with_a_damaged_row(room):
     pages = [page async for page in read_count_pages(room.operator)]
     records = count_records.decompress_records([(0, camera.records) for page in pages for camera in page.cameras])
     assert records["total"][records["series"] == 1].tolist() == [1]
+
+
+async def test_a_query_ends_the_pause_that_follows_a_slow_copy(room, monkeypatch):
+    monkeypatch.setattr("dpsplit.feed.catch_up._COPY_PAUSE_FACTOR", 1e9)
+    async with run_first_service(room, CutNetwork()), room.run_scripted_edge() as worker:
+        await count_walk(room, worker)
+        await room.kill_server(name="second")
+        assert await retry_unavailable(lambda: count_crossings_at(room, room.configuration.feed_services[0])) == 1

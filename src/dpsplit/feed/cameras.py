@@ -201,6 +201,9 @@ class CameraTable:
         is_resuming, max_expiry_s = self.is_resuming(now_s), now_s + EXPIRY_WARNING_DAYS * _DAY_S
         for device_id, camera in self.cameras.items():
             record, account, state = camera.record, camera.account, self._update_state(camera, now_s)
+            times_s = record.alert_times_s.values()
+            if is_resuming and _is_future(max(record.summary_time_s, *times_s, 0), now_s):
+                continue  # the edges may still correct this service's clock
             is_expiring = bool(account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s)
             acknowledged_move_s = camera.acknowledged_at_s.get("moved", 0)
             if is_move_pending := acknowledged_move_s < record.moved_at_s <= now_s:
@@ -230,6 +233,9 @@ class CameraTable:
             if alert_times_s != record.alert_times_s:
                 for kind in kinds - record.alert_times_s.keys():
                     if _is_future(camera.acknowledged_at_s.get(kind, 0), now_s):
+                        record.obsolete_acknowledgements[kind] = camera.acknowledged_at_s[kind]
+                for kind in kinds.intersection(list_alert_kinds(camera)):
+                    if alert_times_s[kind] <= camera.acknowledged_at_s.get(kind, -math.inf):  # its start has moved back
                         record.obsolete_acknowledgements[kind] = camera.acknowledged_at_s[kind]
                 self._set_alerts(device_id, alert_times_s, previous_times_s=record.alert_times_s)
 
@@ -289,9 +295,16 @@ class CameraTable:
 
     def _update_state(self, camera: Camera, now_s: float) -> CameraState:
         record = camera.record
-        if _is_future(record.summary_time_s, now_s):
-            record.summary_time_s, record.last_release_time_s = now_s, min(record.last_release_time_s, now_s)
-            camera.first_summary_time_s = min(camera.first_summary_time_s, now_s)
+        if _is_future(record.summary_time_s, now_s) and not self.is_resuming(now_s):
+            step_time_s = max(self.resumed_at_s, now_s - SILENCE_TIMEOUT_S)
+            for kind in _STOPPED_KINDS:
+                if step_time_s <= camera.acknowledged_at_s.get(kind, -math.inf) < record.last_release_time_s:
+                    record.obsolete_acknowledgements[kind] = camera.acknowledged_at_s[kind]
+            record.summary_time_s, record.last_release_time_s = (
+                step_time_s,
+                min(record.last_release_time_s, step_time_s),
+            )
+            camera.first_summary_time_s = min(camera.first_summary_time_s, step_time_s)
         if (state := _find_state(camera, now_s)) != camera.state:
             self._state_counts.update({state: 1, camera.state: -1})
             camera.state = state

@@ -244,8 +244,8 @@ class CatchUp:
                 progress.is_reachable = False
             progress.settled_at_s = poll_start_s
             self._signal_progress()
-            await asyncio.sleep(pause_s)
-            await wait_with_timeout(progress.is_queried.wait(), _PEER_INTERVAL_S)
+            await asyncio.sleep(min(pause_s, _POLL_INTERVAL_S))
+            await wait_with_timeout(progress.is_queried.wait(), pause_s + _PEER_INTERVAL_S)
 
     async def _read_coverage(self, peer: Endpoint, request: CoverageRequest) -> CoverageResponse:
         """A failure long after the timeout shows a pause of this process, and says nothing of the peer."""

@@ -1,12 +1,13 @@
 """Adds the edges' reports to the stored counts, each once."""
 
 import collections
+import contextlib
 import hashlib
 import itertools
 import logging
 import sqlite3
 import struct
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -52,8 +53,13 @@ class CountWriter:
         self._class_set_ids: dict[tuple[str, ...], int] = {}
         self._records: list[bytes] = []
 
-    def add_reports(self, edge_name: str, reports: Iterable[NumberedReport]) -> list[StoredReport]:
-        """Return the reports that were new. After a gap, observed time counts only once its crossings are known."""
+    def add_reports(
+        self, edge_name: str, reports: Iterable[NumberedReport], on_late_offer: Callable[[StoredReport], None]
+    ) -> list[StoredReport]:
+        """Return the reports that were new. After a gap, observed time counts only once its crossings are known.
+
+        `on_late_offer` gets each report with `should_publish` that was stored before, as one from a peer's relay is.
+        """
         stored = []
         for run_id, run_reports in itertools.groupby(reports, lambda report: report.run_id):
             # A run keeps its first edge's name, since a data directory can pass to another edge.
@@ -61,6 +67,9 @@ class CountWriter:
             origin, number, min_trusted_number = self._execute(query, [run_id]).fetchone() or (edge_name, 0, 0)
             report_counts: collections.Counter[int] = collections.Counter()
             for item in run_reports:
+                if item.number <= number and item.should_publish:
+                    with contextlib.suppress(InvalidInputError):
+                        on_late_offer(StoredReport(self._build_records(decompress_report(item.content))[0], item))
                 if item.number > number + 1:
                     min_trusted_number = item.number + MAX_DEFERRED_REPORT_COUNT + 1
                 if item.number > number and (result := self._add_report(item, item.number >= min_trusted_number)):

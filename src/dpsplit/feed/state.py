@@ -97,9 +97,15 @@ class FeedState:
         for edge_name, reports in items:
             if isinstance(reports, bytes):
                 self.counts.add_tail(edge_name, reports)
-            results.append([] if isinstance(reports, bytes) else self.counts.add_reports(edge_name, reports))
+            queue_events = functools.partial(self._queue_events, edge_name)
+            results.append(
+                [] if isinstance(reports, bytes) else self.counts.add_reports(edge_name, reports, queue_events)
+            )
             for stored in results[-1]:
-                self._queue_report(edge_name, stored)
+                queue_events(stored)
+                if self.has_peers:
+                    crossing_count = len(stored.report.crossings)
+                    self.relayed_reports.add_report(edge_name, stored.source, crossing_count, self.get_time_s())
                 for device_id, moved_at_s in list_moves(stored.report):
                     self.table.record_move(device_id, moved_at_s, self.get_time_s())
         self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)
@@ -141,10 +147,8 @@ class FeedState:
         self.relayed_reports.delete_expired_reports(self.get_trusted_time_s())
         return self.unpublished_reports.delete_expired_reports(self.get_trusted_time_s())
 
-    def _queue_report(self, edge_name: str, stored: StoredReport) -> None:
+    def _queue_events(self, edge_name: str, stored: StoredReport) -> None:
         source, crossing_count, now_s = stored.source, len(stored.report.crossings), self.get_time_s()
-        if self.has_peers:
-            self.relayed_reports.add_report(edge_name, source, crossing_count, now_s)
         if source.should_publish and crossing_count:
             source = structs.replace(source, content=compress_report(select_crossings(stored.report)))
             self.unpublished_reports.add_report(edge_name, source, crossing_count, now_s)

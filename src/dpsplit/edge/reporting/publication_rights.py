@@ -16,23 +16,27 @@ class PublicationRights:
         self._unstored_reports: dict[int, set[tuple[int, int]]] = {}  # the runs and numbers, by publisher
         self._ready_at_s: dict[int, float] = {}  # by publisher
 
-    def admit_publisher(self, request: ReadReportsRequest) -> bool:
-        """Return whether the request may get new rights. A publisher that would delay its events is the last choice."""
-        if request.can_publish and request.is_publisher_ready:
+    def record_poll(self, request: ReadReportsRequest) -> None:
+        if request.can_publish and request.is_publisher_ready and request.publisher_id:
             self._ready_at_s[request.publisher_id] = time.monotonic()
-            return True
-        self._ready_at_s.pop(request.publisher_id, None)
-        min_time_s = time.monotonic() - _READY_DURATION_S
-        return request.can_publish and all(time_s < min_time_s for time_s in self._ready_at_s.values())
+        else:
+            self._ready_at_s.pop(request.publisher_id, None)
 
-    def grant_rights(self, request: ReadReportsRequest, reports: Iterable[NumberedReport]) -> None:
-        """Set `should_publish` of `reports`, which arrives true for those that are offered."""
-        numbers, earlier_keys = request.stored_numbers or {}, self._unstored_reports.get(request.publisher_id, ())
-        keys = {(run_id, number) for run_id, number in earlier_keys if number > numbers.get(run_id, 0)}
+    def record_offers(self, request: ReadReportsRequest, reports: Iterable[NumberedReport]) -> None:
+        """Grant the reports that have `should_publish`. A ready publisher goes before the reader."""
+        min_time_s, publisher_id = time.monotonic() - _READY_DURATION_S, request.publisher_id
+        if not request.is_publisher_ready:
+            publisher_id = next((key for key, time_s in self._ready_at_s.items() if time_s > min_time_s), publisher_id)
         for report in reports:
             if report.should_publish and report.number > self._granted_numbers.get(report.run_id, 0):
                 self._granted_numbers[report.run_id] = report.number
-                keys.add((report.run_id, report.number))
+                self._unstored_reports.setdefault(publisher_id, set()).add((report.run_id, report.number))
+
+    def mark_rights(self, request: ReadReportsRequest, reports: Iterable[NumberedReport]) -> None:
+        """Set `should_publish` of the reports that the request's publisher has been granted, and has not stored."""
+        numbers, earlier_keys = request.stored_numbers or {}, self._unstored_reports.pop(request.publisher_id, ())
+        keys = {(run_id, number) for run_id, number in earlier_keys if number > numbers.get(run_id, 0)}
+        for report in reports:
             report.should_publish = (report.run_id, report.number) in keys
         if request.publisher_id:
             self._unstored_reports[request.publisher_id] = keys

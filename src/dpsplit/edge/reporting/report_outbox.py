@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import functools
 import itertools
 import logging
 import secrets
@@ -52,6 +51,8 @@ class ReportOutbox:
         self._unwritten_buckets: dict[int, bytes] = {}
         self._written_numbers: dict[int, int] = {}  # by run of this process
         self._rights = PublicationRights()
+        # The log offers each report once, also in a read that ends after its timeout.
+        self._log_offers = collections.deque[tuple[ReadReportsRequest, list[NumberedReport]]]()
         self._is_closed = False
 
     @property
@@ -81,12 +82,20 @@ class ReportOutbox:
     async def read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         if self._is_closed:
             raise UnavailableError("the edge is stopping")
-        request, response = structs.replace(request, can_publish=self._rights.admit_publisher(request)), None
-        if not self._is_hung():
-            response = await self._use_log(functools.partial(ReportLog.read_reports, request=request), _DISK_TIMEOUT_S)
+
+        def read_log(log: ReportLog) -> ReadReportsResponse:
+            response = log.read_reports(request)
+            self._log_offers.append((request, list(response.reports)))
+            return response
+
+        self._rights.record_poll(request)
+        response = None if self._is_hung() else await self._use_log(read_log, _DISK_TIMEOUT_S)
+        while self._log_offers:
+            self._rights.record_offers(*self._log_offers.popleft())
         if response is None or (self.problem and not response.reports):
             response = self._read_memory(request)
-        self._rights.grant_rights(request, response.reports)
+            self._rights.record_offers(request, response.reports)
+        self._rights.mark_rights(request, response.reports)
         return response
 
     def close(self) -> None:
