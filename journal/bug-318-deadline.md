@@ -10,9 +10,9 @@ A frame took its tick's time as its capture time, and only the link process had 
 
 ## Fix
 
-- A live frame carries its age since its packet arrived, with any backlog of the decoder. The camera's process gives a local result 135 ms after that, whatever the link does. The frame keeps its tick.
-- The link ends its own wait, and scores the edges, by the planned capture 40 ms before the tick. `remaining_ms` and the retry still count from the tick. The frame's real age would show its decoding time, and a busy edge would refuse a slow board's releases.
-- A frame is skipped once three in a row were ready for the preceding tick. Skips that an empty tick follows are limited to 1% with a reserve of 10, so a link that keeps stalling gets late results and keeps its counts.
+- A live frame carries its age since its packet arrived, with any backlog of the decoder. The camera's process gives a local result 145 ms after that, whatever the link does. The frame keeps its tick.
+- The link ends its own wait, and scores the edges, by the planned capture. `remaining_ms` and the retry still count from the tick. The frame's real age would show its decoding time, and a busy edge would refuse a slow board's releases.
+- A frame is skipped if it was ready for the preceding tick. Skips that an empty tick follows are limited to 7% with a reserve of 10, so a link that keeps stalling gets late results and keeps its counts.
 - The checker counts D2 and the latencies from the capture.
 - A renewal waits 3 s for a write, and starts no other while one is pending.
 
@@ -20,9 +20,9 @@ A recording has no capture time. It counts from the tick, and still waits for a 
 
 ## Cost
 
-An edge and its network have 80 ms instead of 120 ms, and reported latencies rise by 40 ms or more. With `benchmarks.device_cost --core-fraction 0.2`, one run of 30 s each on a busy host, 434 of 450 frames were offloaded, against 444 of 448 by the former measure.
+An edge and its network have about 85 ms instead of 120 ms ([bug 862](bug-862-round-trip.md)), and reported latencies rise by 25 ms or more. In the first version, with `benchmarks.device_cost --core-fraction 0.2`, one run of 30 s each on a busy host, 434 of 450 frames were offloaded, against 444 of 448 by the former measure.
 
-At 3 to 12 frames/s, a source that drifts from its ticks would stay late for as long as the drift lasts. The ticks now follow it if every frame of 3 s was out of phase. That is one more change of the schedule outside epsilon (bug 315). Steering the phase by noised misses was rejected on paper: a stall gives the same signal.
+A source that drifts from its ticks would stay late for as long as the drift lasts, so the ticks now follow it. That is one more change of the schedule outside epsilon (bug 315). Steering the phase by noised misses was rejected on paper: a stall gives the same signal.
 
 A first version measured a frame's wait from the tick's request. At 5 frames/s that hid a queued frame, and every result stayed late. It also charged every skip, so a server's cache at twice the rate used up the reserve, and the script of bug 303 got 174 timeouts in 250 frames.
 

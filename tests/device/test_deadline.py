@@ -9,15 +9,16 @@ import pytest
 from dpsplit.camera.video_schedule import LiveSchedule
 from dpsplit.device.camera_state import SourceKind
 from dpsplit.device.frames import Frame, Reason
-from dpsplit.device.link_messages import StartTicks, TicksPaused
+from dpsplit.device.link_messages import ShiftTicks, StartTicks, TicksPaused
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
-from dpsplit.device.pacing import LIVE_LEAD_S
+from dpsplit.device.pacing import LIVE_LEAD_S, MIN_LIVE_LEAD_S, Pacing
 from dpsplit.device.ticker import Ticker
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.protocol.datagrams import Kind
 from tests.device.test_camera_state import LIMITS, Camera
 from tests.device.test_failover import FPS, PRIMARY, TwoEdges
 from tests.device.test_state_machine import World
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 PIXELS = np.zeros((192, 256, 3), np.uint8)
 
@@ -29,20 +30,29 @@ def camera(monkeypatch):
     return camera
 
 
-def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf):
+def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf, timestamps_s=None):
     """Run the camera against the shipped ticker and an edge that answers every release, in steps of 2 ms."""
     ticker, machine, start_s = Ticker(None, wall_offset_s=0), camera.machine, camera.now_s
     machine._pacing.period_s = machine._pacing._min_period_s = 1 / fps
-    outcomes, message_count = [], 0
+    machine._pacing.lead_s, outcomes, message_count = MIN_LIVE_LEAD_S, [], 0
     for elapsed_s in np.arange(0, arrivals_s[-1] + 0.5, 0.002):
         camera.now_s = now_s = start_s + elapsed_s
         if elapsed_s >= backlog_at_s:
             backlog_at_s = math.inf
             machine.hold_ticks()
         while camera.frame_count < len(arrivals_s) and arrivals_s[camera.frame_count] <= elapsed_s:
-            camera.submit_frame(fps)
+            index, camera.frame_count = camera.frame_count, camera.frame_count + 1
+            machine.submit_frame(
+                Frame(index, index / fps if timestamps_s is None else timestamps_s[index], now_s, PIXELS)
+            )
         for message in camera.messages[message_count:]:
-            ticker.start_ticks(message) if isinstance(message, StartTicks) else ticker.record_encoded_frame(now_s)
+            match message:
+                case StartTicks():
+                    ticker.start_ticks(message)
+                case ShiftTicks():
+                    ticker.shift_ticks(message.shift_s)
+                case _:
+                    ticker.record_encoded_frame(now_s)
         message_count = len(camera.messages)
         if ticker.request_at_s <= now_s and (tick := ticker.take_tick(now_s)):
             number = tick.frame_index + 1
@@ -69,13 +79,14 @@ def test_reply_later_than_the_deadline_after_the_capture_is_not_offloaded(camera
 
 
 def test_slow_board_gives_a_local_result_in_time_and_still_releases_the_frame(camera):
+    camera.machine._pacing.lead_s = 0.1
     camera.machine.handle_message(EncodeFrame(1, camera.now_s + 0.1, 8000, 7, False, None, None, 3, 1))
     camera.machine.submit_frame(Frame(0, 0, camera.now_s, PIXELS, age_s=0.06))
     camera.now_s = camera.machine.timer_s
     camera.machine.expire_frames(camera.now_s)
     camera.machine.handle_message(DeliverResult(1, None, b"", 3, 7, 1))
     (result,), (answer,) = camera.results, camera.list_answers()
-    assert (result.reason, result.latency_ms) == (Reason.TIMEOUT, pytest.approx(135))
+    assert (result.reason, result.latency_ms) == (Reason.TIMEOUT, pytest.approx(145))
     assert (result.incarnation, result.sequence, result.cost, result.model_version) == (3, 7, 8000, 1)
     assert answer.clean_cells is not None
 
@@ -89,7 +100,7 @@ def test_stalled_link_delays_no_result(source_kind, has_request):
     camera.submit_frame()
     camera.machine.expire_frames(camera.now_s + 0.13)
     assert not camera.results
-    camera.machine.expire_frames(camera.now_s + 0.14)
+    camera.machine.expire_frames(camera.now_s + 0.146)
     assert [result.source for result in camera.results] == ["local"]
 
 
@@ -113,11 +124,47 @@ def test_frames_meet_the_deadline_after_a_server_has_sent_its_cache_at_twice_the
     assert run_source(camera, np.maximum(indexes / 2, indexes - 3 * fps) / fps, fps=fps)[13 * fps :].all()
 
 
+@pytest.mark.parametrize("clock_ratio", [0.999, 1, 1.001])
+@pytest.mark.parametrize("keyframe_delay_s", [0, 0.08])
+def test_camera_behind_80_ms_offloads_despite_drift_and_late_keyframes(camera, clock_ratio, keyframe_delay_s):
+    indexes = np.arange(1200)
+    arrivals_s = np.maximum.accumulate(indexes / 15 * clock_ratio + keyframe_delay_s * (indexes % 30 == 0))
+    is_offloaded = run_source(camera, arrivals_s, response_time_s=0.083)[60:]
+    assert is_offloaded.mean() > (0.93 if keyframe_delay_s else 0.99)
+
+
+def test_jitter_of_40_ms_costs_almost_no_release(camera):
+    arrivals_s = np.arange(900) / 15 + np.random.default_rng(0).uniform(0, 0.04, 900)
+    assert run_source(camera, arrivals_s)[60:].mean() > 0.98
+
+
+@pytest.mark.xfail(reason="bug 862: a camera of 25 frames/s is late behind 80 ms", raises=OpenBugError)
+def test_camera_of_25_frames_per_second_offloads_behind_80_ms(camera):
+    """Its frames pass at intervals of 80, 80 and 40 ms. The response takes 90 ms with the decoding and the edge."""
+    arrivals_s = np.ceil(np.arange(300) * 25 / 15 - 1e-9) / 25
+    is_offloaded = run_source(camera, arrivals_s, response_time_s=0.09, timestamps_s=arrivals_s)[60:]
+    assert is_offloaded.mean() > 0.3
+    with expect_open_bug():
+        assert is_offloaded.mean() > 0.99
+
+
+def test_phase_follows_the_usual_arrivals_and_not_those_of_large_frames():
+    def list_shifts(extra_delays_s):
+        pacing = Pacing(period_s=1 / 15, lead_s=MIN_LIVE_LEAD_S)
+        return [
+            pacing.observe_arrival(index / 15, index / 14.99 + delay_s, tick_s=0.035)
+            for index, delay_s in enumerate(extra_delays_s)
+        ]
+
+    shifts = list_shifts(np.zeros(600))
+    assert any(shifts) and list_shifts(0.05 * (np.arange(600) % 30 == 7)) == shifts
+
+
 def test_frames_of_a_link_that_keeps_stalling_are_released_although_they_are_late(camera):
     arrivals_s = np.arange(900).reshape(-1, 15) / 15
     arrivals_s[:, 10:14] = arrivals_s[:, 13:14]
     run_source(camera, arrivals_s.ravel())
-    assert sum(isinstance(message, FrameEncoded) for message in camera.messages) > 0.97 * 900
+    assert sum(isinstance(message, FrameEncoded) for message in camera.messages) > 0.9 * 900
 
 
 @pytest.mark.parametrize(("backlog_at_s", "start_count"), [(3, 1), (math.inf, 2)])
@@ -139,7 +186,7 @@ def test_link_ends_the_wait_after_the_capture_and_leaves_the_edge_its_time():
     worlds = [World(capture_lead_s=lead_s).go_online() for lead_s in (0, LIVE_LEAD_S)]
     for world in worlds:
         world.capture_frame()
-        world.advance_clock(0.1)
+        world.advance_clock(0.11)
     assert [[outcome.reason for outcome in world.outcomes] for world in worlds] == [[], [Reason.TIMEOUT]]
     for world in worlds:
         world.advance_clock(0.1)

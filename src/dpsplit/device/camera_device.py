@@ -24,7 +24,7 @@ from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.link_process import LinkOptions, run_link
 from dpsplit.device.model_work import ModelWork
 from dpsplit.device.models import load_first_model
-from dpsplit.device.pacing import CALL_LEAD_S, LIVE_LEAD_S, LIVE_REQUEST_LEAD_S, RECORDED_LEAD_TICK_COUNT, Pacing
+from dpsplit.device.pacing import CALL_LEAD_S, LIVE_REQUEST_LEAD_S, MIN_LIVE_LEAD_S, RECORDED_LEAD_TICK_COUNT, Pacing
 from dpsplit.device.ticker import MIN_PERIOD_S
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.protocol.identity import Role
@@ -167,7 +167,7 @@ class CameraDevice:
             durations_s.append(time.monotonic() - start_s)
         allowance_s = 2 * float(np.mean(durations_s[2:]))
         if self._camera.plan is None:
-            min_lead_s = CALL_LEAD_S if self._camera.awaits_results else LIVE_LEAD_S
+            min_lead_s = CALL_LEAD_S if self._camera.awaits_results else MIN_LIVE_LEAD_S
             lead_s = min(max(min_lead_s, allowance_s), LIVE_REQUEST_LEAD_S / 2)
             request_lead_s = lead_s if self._camera.awaits_results else LIVE_REQUEST_LEAD_S
             return Pacing(period_s=1 / fps, lead_s=lead_s, min_request_lead_s=request_lead_s)

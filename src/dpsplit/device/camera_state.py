@@ -18,7 +18,7 @@ from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages
 from dpsplit.device.frames import DetectionResult, Frame, Reason
-from dpsplit.device.offload_queue import NOISE_ALLOWANCE_S, RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.device.offload_queue import LIVE_TIMEOUT_S, NOISE_ALLOWANCE_S, RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.pacing import Pacing
 from dpsplit.device.problem_log import ProblemLog
@@ -39,12 +39,12 @@ _MIN_OVERLOAD_SHARE = 0.3
 _MIN_STALL_SHARE = 0.6  # a stall of this share of the period lowers it too, which anticipates a CPU quota
 _NETWORK_FRACTION_INCREASE_PER_S = 0.01
 _ALLOWANCE_DECAY_FACTOR = 0.95  # per detection
-# A stall moves all later frames to later ticks. One frame is skipped once this many in a row were ready for the
-# preceding tick, with this margin.
-_MIN_EARLY_FRAME_COUNT, _EARLY_MARGIN_S = 3, 0.01
+# A stall moves all later frames to later ticks. A frame is skipped if it was ready for the preceding tick, with a
+# lead that is at most this much below the planned one.
+_LEAD_TOLERANCE_S = 0.02
 # A skip that an empty tick follows has cost a release. Each frame earns this fraction of one, so the frames of a link
 # that keeps stalling stay late, and are counted.
-_SKIP_FRACTION, _MAX_SKIP_COUNT, _MAX_RECENT_SKIP_COUNT = 0.01, 10, 5
+_SKIP_FRACTION, _MAX_SKIP_COUNT, _MAX_RECENT_SKIP_COUNT = 0.07, 10, 5
 
 _logger = logging.getLogger(__name__)
 
@@ -82,7 +82,7 @@ class CameraStateMachine:
     ) -> None:
         # A recording's frame has no capture time on this clock, so its deadline counts from its tick.
         self._has_capture_times = source_kind is not SourceKind.FILE and not is_recording
-        self._early_frame_count, self._recent_skip_count, self._skip_credit = 0, 0, float(_MAX_SKIP_COUNT)
+        self._recent_skip_count, self._skip_credit = 0, float(_MAX_SKIP_COUNT)
         self.detector = detector
         self._bucket = TokenBucket(compute_limits(profile, fps=detector.view.fps))
         self._pacing = pacing
@@ -107,7 +107,7 @@ class CameraStateMachine:
         self._outcome_at_s = self._captured_at_s = 0.0  # of the latest frame
         self._is_ticking = self._is_single_tick = self._has_empty_tick = False
         self.is_link_silent = False
-        self._held_until_s = -math.inf
+        self._held_until_s, self._tick_s = -math.inf, 0.0
 
     @property
     def has_queued_frames(self) -> bool:
@@ -118,7 +118,8 @@ class CameraStateMachine:
         """The time of the next `expire_frames`."""
         if not (self._has_capture_times and (self._pending or self._frames)):
             return math.inf
-        return (self._pending[0].frame if self._pending else self._frames[0]).deadline_start_s + REPLY_TIMEOUT_S
+        timeout_s = LIVE_TIMEOUT_S if self._source_kind is SourceKind.LIVE else REPLY_TIMEOUT_S
+        return (self._pending[0].frame if self._pending else self._frames[0]).deadline_start_s + timeout_s
 
     def expire_frames(self, until_s: float) -> None:
         """Give a local result to each frame whose time ends by `until_s`. One that has a tick is still released."""
@@ -129,7 +130,6 @@ class CameraStateMachine:
                 self._deliver_results()
                 continue
             self._skip_frame(frame := self._frames.popleft())
-            pacing.observe_wait(pacing.request_lead_s)
             if self._source_kind is SourceKind.LIVE and pacing.period_s > pacing.request_lead_s + _MAX_QUEUE_DELAY_S:
                 self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
 
@@ -149,6 +149,8 @@ class CameraStateMachine:
                 frame.timestamp_s, now_s, follows_empty_tick=follows_empty_tick, clock_ratio=frame.clock_ratio
             )
             self._send_schedule(start)
+            if shift := pacing.observe_arrival(frame.timestamp_s, frame.deadline_start_s, tick_s=self._tick_s):
+                self.send_message(shift)
 
     def handle_message(self, message: object) -> None:
         """Take any message of the link. Those that concern neither ticks nor frames only show that it runs."""
@@ -156,6 +158,7 @@ class CameraStateMachine:
         match message:
             case EncodeFrame():
                 self._requests.append(message)
+                self._tick_s = message.captured_at_s
                 if self._get_time_s() < self._held_until_s:
                     self.send_message(FrameEncoded(0, None))  # it names no tick, and only prevents the pause
                 self._match_frames()
@@ -237,10 +240,10 @@ class CameraStateMachine:
     def _decide_skip(self, request: EncodeFrame, frame: Frame) -> bool:
         """Return whether `frame` leaves the request's tick to the next frame."""
         wait_s = request.captured_at_s - frame.captured_at_s
-        is_early = wait_s > self._pacing.period_s + self._allowance_s + _EARLY_MARGIN_S
-        self._early_frame_count = self._early_frame_count + 1 if is_early else 0
+        min_lead_s = max(self._allowance_s - RELEASE_OFFSET_S / 3, self._pacing.lead_s - _LEAD_TOLERANCE_S)
         self._skip_credit = min(self._skip_credit + _SKIP_FRACTION, _MAX_SKIP_COUNT)
-        is_due = self._source_kind is SourceKind.LIVE and self._early_frame_count >= _MIN_EARLY_FRAME_COUNT
+        is_due = self._source_kind is SourceKind.LIVE and wait_s > self._pacing.period_s + min_lead_s
+        is_due &= self._allowance_s < _MIN_STALL_SHARE * self._pacing.period_s  # a slow board needs its queue
         if is_skipped := is_due and self._skip_credit >= 1:
             self._recent_skip_count = min(self._recent_skip_count + 1, _MAX_RECENT_SKIP_COUNT)
         return is_skipped
@@ -255,7 +258,6 @@ class CameraStateMachine:
         self._captured_at_s = start_s = tick_s = request.captured_at_s
         if self._has_capture_times:
             start_s = min(frame.deadline_start_s, max(frame.captured_at_s, tick_s - self._pacing.lead_s))
-        self._pacing.observe_wait(tick_s - frame.captured_at_s)
         timestamp_s = frame.timestamp_s if frame.has_source_time else tick_s
         frame = frame._replace(timestamp_s=timestamp_s, captured_at_s=tick_s, age_s=tick_s - start_s)
         clean_cells = self._compute_cells(request, frame)

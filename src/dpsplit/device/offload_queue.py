@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from dpsplit.device.events import ReleaseCreated
 from dpsplit.device.frames import Reason
-from dpsplit.device.session_pair import SessionPair
+from dpsplit.device.session_pair import LIVE_EXTENSION_S, SessionPair, compute_wait_reduction_s
 from dpsplit.device.transitions import Action, DeliverResult, FrameEncoded, ModelLoaded
 from dpsplit.privacy.release import CleanCells, Release, create_release
 from dpsplit.protocol.datagrams import DEADLINE_MS, ReplyHeader, RequestHeader, Status
@@ -19,6 +19,8 @@ NOISE_ALLOWANCE_S = 0.003
 # The wait for a reply ends this long after capture, which leaves time to decode the local result. An edge has
 # this long after the tick, so that a release whose reply would be late still enters the feed.
 REPLY_TIMEOUT_S = DEADLINE_MS / 1000 - 0.015
+# A live frame has spent part of its time waiting for its tick, so it keeps a smaller margin.
+LIVE_TIMEOUT_S = REPLY_TIMEOUT_S + LIVE_EXTENSION_S
 _REFUSAL_REASONS = {status.value: Reason[f"REFUSED_{status.name}"] for status in Status if status is not Status.OK}
 
 
@@ -71,7 +73,7 @@ class OffloadQueue:
                 continue
             assert tick.header is not None
             timeout_at_s = tick.captured_at_s + REPLY_TIMEOUT_S
-            tick.timer_s = timeout_at_s - self._capture_lead_s
+            tick.timer_s = timeout_at_s - compute_wait_reduction_s(self._capture_lead_s)
             if not tick.is_sent:
                 tick.is_sent, release = True, tick.release or self._create_release(tick, None)
                 self._sessions.send_release(tick.header, release, timeout_at_s, now_s)

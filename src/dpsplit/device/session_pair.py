@@ -46,6 +46,12 @@ _MAX_OVERDUE_S = 0.12
 _MAX_SENT_COUNT = 16
 _MIN_RETRY_MARGIN_S = 0.02
 _SMOOTHING_FACTOR = 1 / 8
+LIVE_EXTENSION_S = 0.01
+
+
+def compute_wait_reduction_s(capture_lead_s: float) -> float:
+    """Return by how much the device's wait for a reply is shorter than the edge's time."""
+    return max(0, capture_lead_s - LIVE_EXTENSION_S)
 
 
 class _SentRelease(Struct):
@@ -62,7 +68,7 @@ class _SentRelease(Struct):
 
 class SessionPair:
     def __init__(self, budget: Budget, actions: list[Action], capture_lead_s: float) -> None:
-        self._capture_lead_s = capture_lead_s
+        self._wait_reduction_s = compute_wait_reduction_s(capture_lead_s)
         self._budget = budget
         self._actions = actions
         self.primary: EdgeSession | None = None
@@ -181,7 +187,7 @@ class SessionPair:
             self._standby.receive_header(header)
             for each in self._sent.values():
                 if header.kind == Kind.HEARTBEAT and each.heartbeat == (number, header.sequence):
-                    is_timely = now_s <= each.timeout_at_s - self._capture_lead_s
+                    is_timely = now_s <= each.timeout_at_s - self._wait_reduction_s
                     each.is_heartbeat_on_time |= is_timely and not header.should_move
             if self._silent_since_s < math.inf:
                 self._standby_reply_s = min(self._standby_reply_s, now_s)
@@ -194,7 +200,7 @@ class SessionPair:
             if session.number == number:
                 if session is primary is sent.sessions[0] and sent.sessions.count(session) == 1:
                     self._record_response_time(now_s - sent.sent_at_s, header)
-                sent.is_on_time.setdefault(session, is_served and now_s <= sent.timeout_at_s - self._capture_lead_s)
+                sent.is_on_time.setdefault(session, is_served and now_s <= sent.timeout_at_s - self._wait_reduction_s)
         return is_served or sent.is_on_time.keys() >= set(sent.sessions)
 
     def _prepare_departure(self, primary: EdgeSession, now_s: float) -> None:
