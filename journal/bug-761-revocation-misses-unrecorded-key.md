@@ -7,5 +7,6 @@
 - Fix: each command that opens the authority records the keys in the machine's credential directories.
 - Second fix, for a key whose directory left before the first such command: each new certificate's subject says that the authority has recorded its key. In an older deployment, `revoke` also lists a digest of the role and name, which covers every certificate without that mark. It travels as one more key, so no format changes.
 - Rejected on paper: a revocation by name and time of issue. It depends on clocks, and a stolen operator key could have blocked a store member's name for good.
+- A tester's reading found a fault in that: a renewal from a read-only copy without the key's record dropped the mark, which revoked a successor. A renewal now keeps it.
 - Cost: a certificate that release 0.3 signs for a revoked name is refused.
 - Tests: tests/pki/test_helper_revocation.py and tests/pki/test_unrecorded_keys.py.

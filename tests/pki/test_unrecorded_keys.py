@@ -1,11 +1,13 @@
 """`init` of releases 0.1 and 0.2 recorded its keys neither in the authority nor in the store's log."""
 
 import shutil
+from unittest import mock
 
 import pytest
 
 from dpsplit.pki.authority import Authority
-from dpsplit.protocol.identity import Role
+from dpsplit.pki.certificate_requests import renew_local_credentials
+from dpsplit.protocol.identity import Role, compute_name_digest
 from dpsplit.transport.credentials import Credentials
 from tests.pki.test_fleet_statement import read_statement
 
@@ -44,3 +46,13 @@ async def test_revocation_covers_a_key_that_was_moved_before_the_upgrade(fleet, 
         await fleet.run_command("enroll", *arguments, "--role", "monitor")
     await fleet.run_command("enroll", "install", "monitor.bundle")
     assert not (await read_statement(fleet, "edge-0")).is_revoked(Credentials(directory).identity)
+
+
+async def test_renewal_from_a_read_only_copy_keeps_a_successor_outside_its_names_revocation(deployment, monkeypatch):
+    directory = deployment.build_runtime(Role.MONITOR).credentials.directory
+    revoked_keys = frozenset([compute_name_digest(Role.MONITOR, "monitor")])
+    deployment.authority.add_revocations(revoked_keys)
+    shutil.rmtree(deployment.authority.directory / "certified-1")
+    monkeypatch.setattr("dpsplit.pki.authority.write_files_atomically", mock.Mock(side_effect=PermissionError))
+    assert renew_local_credentials(deployment.configuration, deployment.authority) == 1
+    assert not Credentials(directory).identity.is_listed(revoked_keys)

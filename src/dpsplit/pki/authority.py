@@ -261,15 +261,22 @@ class Authority:
         return [key_set.key.sign(content, ec.ECDSA(hashes.SHA256())) for key_set in self._key_sets]
 
     def sign_certificate(
-        self, role: Role, name: str, public_key: ec.EllipticCurvePublicKey, hosts: Iterable[str] = ()
+        self,
+        role: Role,
+        name: str,
+        public_key: ec.EllipticCurvePublicKey,
+        hosts: Iterable[str] = (),
+        *,
+        is_recorded: bool = False,
     ) -> x509.Certificate:
-        """`hosts` are addresses that etcd or Prometheus verify."""
+        """`hosts` are addresses that etcd or Prometheus verify. With `is_recorded`, some copy has recorded the key."""
         alternative_names = [x509.DNSName(role.server_name), *map(_build_alternative_name, hosts)]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH, *([] if role is Role.DEVICE else [ExtendedKeyUsageOID.SERVER_AUTH])]
         key_set = self._key_sets[0]
         issuer = (key_set.device_root if role is Role.DEVICE else key_set.server_root).subject
         identity = Identity(role, name, compute_key_digest(public_key))
-        subject = build_subject(role, name, is_recorded=role is not Role.DEVICE and self._record_expiry(identity))
+        is_recorded = role is not Role.DEVICE and (self._record_expiry(identity) or is_recorded)
+        subject = build_subject(role, name, is_recorded=is_recorded)
         return (
             _start_certificate(subject, issuer, public_key, CERTIFICATE_LIFETIME_DAYS)
             .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)

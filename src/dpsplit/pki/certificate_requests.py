@@ -290,7 +290,9 @@ def _sign_certificate(configuration: Configuration, authority: Authority, applic
     hosts = [endpoint.host for endpoint in configuration.get_endpoints(role) if endpoint.name == name]
     if configuration.feed and (role, name) == (Role.MONITOR, BROKER_NAME):
         hosts = [configuration.feed.host]
-    return authority.encode_chain(role, authority.sign_certificate(role, name, applicant.public_key, hosts))
+    is_recorded = not applicant.identity.may_be_unrecorded
+    certificate = authority.sign_certificate(role, name, applicant.public_key, hosts, is_recorded=is_recorded)
+    return authority.encode_chain(role, certificate)
 
 
 def _read_request(path: Path) -> Applicant:
