@@ -6,10 +6,11 @@ import threading
 import pytest
 
 from dpsplit.common.errors import UnavailableError
+from dpsplit.edge.reporting import report_outbox
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
-from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, ShapeNames
+from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, ReadReportsResponse, ShapeNames
 from tests.support.deployment import wait_until
 from tests.support.reports import build_crossing
 
@@ -83,3 +84,31 @@ def test_a_damaged_page_keeps_no_later_report_from_being_read(tmp_path):
     path.write_bytes(content)
     reports = ReportLog(tmp_path).read_reports(ReadReportsRequest()).reports
     assert [report.number for report in reports] == [*range(1, 9), *range(11, 21)]
+
+
+@pytest.mark.parametrize(("stored_number", "expected_counts"), [(0, (0, 15)), (12, (3, 0))])
+async def test_a_read_that_times_out_counts_the_reports_that_remain_on_the_disk(
+    outbox, monkeypatch, stored_number, expected_counts
+):
+    await add_reports(outbox, 15)
+    is_released = threading.Event()
+    monkeypatch.setattr(report_outbox, "_MIN_HANG_DURATION_S", 60)
+    monkeypatch.setattr(ReportLog, "read_reports", lambda *_, **__: is_released.wait(60) and ReadReportsResponse([], 0))
+    response = await outbox.read_reports(ReadReportsRequest(stored_numbers={outbox.run_id: stored_number}))
+    is_released.set()
+    assert (len(response.reports), response.remaining_count) == expected_counts
+
+
+def test_a_read_synchronises_nothing_and_later_writes_do(tmp_path):
+    def record_mode(statement):
+        if statement.startswith("PRAGMA synchronous ="):
+            modes.append(statement.split()[-1])
+        elif statement.startswith(("UPDATE state SET published_position", "COMMIT")):
+            commit_modes.append(modes[-1])
+
+    log, modes, commit_modes = ReportLog(tmp_path), ["FULL"], []
+    log.write_changes([NumberedReport(1, 1, b"a")], b"", {})
+    log._connection.set_trace_callback(record_mode)
+    log.read_reports(ReadReportsRequest(can_publish=True))
+    log.write_changes([NumberedReport(1, 2, b"b")], b"", {})
+    assert commit_modes == ["NORMAL", "FULL"]

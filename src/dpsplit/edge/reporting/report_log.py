@@ -94,7 +94,7 @@ class ReportLog:
 
     def read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         """The first service that reads a report, and can publish, gets the right to publish its crossings."""
-        execute, reports, size_bytes, remaining_count = self._connection.execute, [], 0, 0
+        reports, size_bytes, remaining_count = [], 0, 0
         stored_numbers = self._get_stored_numbers(request)
         with sqlite_files.translate_errors(self._path):
             for run_id, last_number in self._last_numbers.items():
@@ -114,11 +114,24 @@ class ReportLog:
             if reports and reports[-1].should_publish:
                 self._published_position = position
                 with contextlib.suppress(sqlite3.OperationalError):  # a full disk must not keep counts from leaving
-                    execute("UPDATE state SET published_position = ?", [position])
+                    self._save_published_position()
         return ReadReportsResponse(reports, remaining_count, b"" if remaining_count or not reports else self._tail)
+
+    def count_unread_reports(self, stored_numbers: Mapping[int, int]) -> int:
+        """This reads no file, so any thread may call it."""
+        last_numbers = self._last_numbers.copy()
+        return sum(max(0, number - stored_numbers.get(run_id, 0)) for run_id, number in last_numbers.items())
 
     def close(self) -> None:
         self._connection.close()
+
+    def _save_published_position(self) -> None:
+        """A read waits for no `fsync`. The next report makes this durable, and a power loss only repeats offers."""
+        self._connection.execute("PRAGMA synchronous = NORMAL")
+        try:
+            self._connection.execute("UPDATE state SET published_position = ?", [self._published_position])
+        finally:
+            self._connection.execute("PRAGMA synchronous = FULL")
 
     def _select_reports(self, run_id: int, after_number: int) -> Generator[tuple[int, int, bytes]]:
         """Yield positions, numbers and contents. A damaged row leaves a gap, so that later ones can still be read."""

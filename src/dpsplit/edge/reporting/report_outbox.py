@@ -120,7 +120,10 @@ class ReportOutbox:
                 self._report_run_id, self._numbers = secrets.randbits(52), itertools.count(2)
         reports = unread[:_MAX_MEMORY_RESPONSE_REPORT_COUNT]
         reports = [structs.replace(report, should_publish=request.can_publish) for report in reports]
-        return ReadReportsResponse(reports, len(unread) - len(reports))
+        remaining_count = len(unread) - len(reports)
+        if self._log and not self.problem and request.stored_numbers is not None:  # a later poll reads the slow disk
+            remaining_count += self._log.count_unread_reports(numbers)
+        return ReadReportsResponse(reports, remaining_count)
 
     async def _write_changes(self, tail: CountReport, context: bytes) -> None:
         reports, buckets = list(self._unwritten_reports), dict(self._unwritten_buckets)
