@@ -19,7 +19,6 @@ The rest stays open.
 | Channel | Option | Why it was not built |
 | --- | --- | --- |
 | The period behind a slow link, and any other pause | Follow noised misses, and probe with rare ticks | Without a grant or an edge there is no release to read. It needs another ticker. |
-| The phase, which the fixes of bugs 318 and 862 made follow the frames' median arrival | Keep it fixed | A clock that was 0.1% slow offloaded 68% of its frames behind 30 ms. |
 | A caller's times | Keep the ticks | A caller of one image a minute would pay for 900 releases per image. |
 | The digest of a file | Keep it on the device | A lost disk would release the file again (bug 314). |
 

@@ -20,9 +20,9 @@ A recording has no capture time. It counts from the tick, and still waits for a 
 
 ## Cost
 
-An edge and its network have about 85 ms instead of 120 ms ([bug 862](bug-862-round-trip.md)), and reported latencies rise by 25 ms or more. In the first version, with `benchmarks.device_cost --core-fraction 0.2`, one run of 30 s each on a busy host, 434 of 450 frames were offloaded, against 444 of 448 by the former measure.
+An edge and its network have about 85 ms instead of 120 ms ([bug 862](bug-862-round-trip.md)), and reported latencies rise by 20 ms or more. In the first version, with `benchmarks.device_cost --core-fraction 0.2`, one run of 30 s each on a busy host, 434 of 450 frames were offloaded, against 444 of 448 by the former measure.
 
-A source that drifts from its ticks would stay late for as long as the drift lasts, so the ticks now follow it. That is one more change of the schedule outside epsilon (bug 315). Steering the phase by noised misses was rejected on paper: a stall gives the same signal.
+A source that drifts from its ticks can stay late for as long as the drift lasts. Steering the phase by noised misses was rejected on paper: a stall gives the same signal.
 
 A first version measured a frame's wait from the tick's request. At 5 frames/s that hid a queued frame, and every result stayed late. It also charged every skip, so a server's cache at twice the rate used up the reserve, and the script of bug 303 got 174 timeouts in 250 frames.
 

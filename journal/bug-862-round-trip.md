@@ -2,29 +2,31 @@
 
 ## How it showed
 
-A tester found it in the fix of bug 318. Behind 80 ms, no camera offloaded a frame, and behind 60 ms one of 30 frames/s offloaded none. Behind 30 ms, keyframes that arrived 80 ms late left 28% offloaded, and a clock that was 0.1% slow 68%.
+A tester found it in the fix of bug 318. Behind 80 ms, no camera offloaded a frame, and behind 60 ms one of 30 frames/s offloaded none. Behind 30 ms, keyframes that arrived 80 ms late left 28% offloaded, and a clock that was 0.1% slow 68%. Cameras also stayed on an edge at 70 ms whose replies they discarded.
 
 ## Cause
 
-Of the 150 ms, a frame spent 40 to 60 waiting for its tick, 15 until its release, and 15 were a margin. The ticks kept their phase, on the wrong guess that any phase suffices at 15 frames/s. Skips were limited to 1%, and a keyframe every 2 s needs 3.3%.
+Of the 150 ms, a frame spent 40 to 60 waiting for its tick, 15 until its release, and 15 were a margin. Skips were limited to 1%, and a keyframe every 2 s needs 3.3%. The link scored replies by the shortest planned wait.
 
 ## Fix
 
-- The lead is 25 ms, the phase has steps of 10 ms, and the margin is 5 ms.
-- Every 3 s, the ticks shift if the frames' median arrival is over 8 ms out of phase. That time is taken before decoding, and a keyframe does not move it. It still depends on the frames' sizes behind a slow link, which widens bug 315 to every frame rate.
-- The first frame that a stall has moved to a later tick is skipped, within 7% of the releases. A slow board skips none.
+- The planned wait is 20 to 40 ms, and the margin 5 ms. The link scores by the longest planned wait. It cannot use the real one, which depends on pixels.
+- A frame that a stall has moved to a later tick is skipped if its reply would be late, within 7% of the releases. A slow board skips none.
 
-| Offloaded, one run each | Before | After |
-| --- | --- | --- |
-| 60 ms; 10, 15, 25, 30 frames/s | 97, 96, 59, 0% | 100% each |
-| 80 ms | 0% each | 100, 98, 67, 81% |
-| 30 ms, late keyframes | 28% | 97% |
-| 30 ms, slow clock | 68% | 100% |
+| Offloaded, one run each | Before | With a following phase | Kept |
+| --- | --- | --- | --- |
+| 60 ms; 10, 15, 25, 30 frames/s | 97, 96, 59, 0% | 100% each | 100% each |
+| 80 ms | 0% each | 100, 98, 67, 81% | 90, 86, 67, 79% |
+| 30 ms, late keyframes | 28% | 97% | 96% |
+| 30 ms, slow clock | 68% | 100% | 100% |
+| 30 ms, jitter of 40 ms | 81% | 100% | 100% |
 
-A lead of 30 ms gave only 36 to 64% behind 80 ms. Following the earliest arrival instead of the median, as in the runs of the first two rows, cost 8% of the releases under 40 ms of jitter. An unlimited skip on a board that needs 90 ms per frame cost it 7%.
+The middle column shifted the ticks when the frames' median arrival was 8 ms out of phase. It was removed, with an earlier rule for sources below 12 frames/s: arrival times depend on the frames' sizes, so both widened the channel of bug 315. The price is that a drifting camera passes through phases in which it is late, behind more than 45 ms or below about 12 frames/s.
+
+An unlimited skip cost a board that needs 90 ms per frame 7% of its releases.
 
 ## Test
 
-`test_camera_behind_80_ms_offloads_despite_drift_and_late_keyframes`, `test_jitter_of_40_ms_costs_almost_no_release` and `test_phase_follows_the_usual_arrivals_and_not_those_of_large_frames`. The expected failure is `test_camera_of_25_frames_per_second_offloads_behind_80_ms`: such frames pass at uneven intervals, so some wait 27 ms longer.
+`test_camera_offloads_despite_a_long_round_trip_or_drift`, `test_jitter_of_40_ms_costs_few_releases` and `test_arrival_times_do_not_move_the_ticks`. The expected failure is `test_camera_offloads_at_every_phase_of_its_drift`.
 
-Left to try: every second frame of 25 behind a long round trip, and an alert for a camera whose replies are late.
+Left to try: a phase that the camera steers through a noised cell of its releases, and an alert for a camera whose replies are late.

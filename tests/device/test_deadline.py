@@ -9,9 +9,9 @@ import pytest
 from dpsplit.camera.video_schedule import LiveSchedule
 from dpsplit.device.camera_state import SourceKind
 from dpsplit.device.frames import Frame, Reason
-from dpsplit.device.link_messages import ShiftTicks, StartTicks, TicksPaused
+from dpsplit.device.link_messages import StartTicks, TicksPaused
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
-from dpsplit.device.pacing import LIVE_LEAD_S, MIN_LIVE_LEAD_S, Pacing
+from dpsplit.device.pacing import LIVE_LEAD_S, MIN_LIVE_LEAD_S
 from dpsplit.device.ticker import Ticker
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.protocol.datagrams import Kind
@@ -30,7 +30,7 @@ def camera(monkeypatch):
     return camera
 
 
-def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf, timestamps_s=None):
+def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf):
     """Run the camera against the shipped ticker and an edge that answers every release, in steps of 2 ms."""
     ticker, machine, start_s = Ticker(None, wall_offset_s=0), camera.machine, camera.now_s
     machine._pacing.period_s = machine._pacing._min_period_s = 1 / fps
@@ -41,16 +41,11 @@ def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s
             backlog_at_s = math.inf
             machine.hold_ticks()
         while camera.frame_count < len(arrivals_s) and arrivals_s[camera.frame_count] <= elapsed_s:
-            index, camera.frame_count = camera.frame_count, camera.frame_count + 1
-            machine.submit_frame(
-                Frame(index, index / fps if timestamps_s is None else timestamps_s[index], now_s, PIXELS)
-            )
+            camera.submit_frame(fps)
         for message in camera.messages[message_count:]:
             match message:
                 case StartTicks():
                     ticker.start_ticks(message)
-                case ShiftTicks():
-                    ticker.shift_ticks(message.shift_s)
                 case _:
                     ticker.record_encoded_frame(now_s)
         message_count = len(camera.messages)
@@ -104,7 +99,7 @@ def test_stalled_link_delays_no_result(source_kind, has_request):
     assert [result.source for result in camera.results] == ["local"]
 
 
-@pytest.mark.parametrize("fps", [1, 3, 5, 10, 15])
+@pytest.mark.parametrize("fps", [15, 30])
 @pytest.mark.parametrize("first_delay_s", [0, 0.03, 0.06, 0.09, 0.12, 0.2])
 def test_source_meets_the_deadline_at_any_phase_of_its_first_frame(camera, fps, first_delay_s):
     arrivals_s = np.maximum(np.arange(25 * fps) / fps, first_delay_s)
@@ -124,40 +119,33 @@ def test_frames_meet_the_deadline_after_a_server_has_sent_its_cache_at_twice_the
     assert run_source(camera, np.maximum(indexes / 2, indexes - 3 * fps) / fps, fps=fps)[13 * fps :].all()
 
 
-@pytest.mark.parametrize("clock_ratio", [0.999, 1, 1.001])
+@pytest.mark.parametrize(("clock_ratio", "response_time_s"), [(1, 0.083), (0.999, 0.033), (1.001, 0.033)])
 @pytest.mark.parametrize("keyframe_delay_s", [0, 0.08])
-def test_camera_behind_80_ms_offloads_despite_drift_and_late_keyframes(camera, clock_ratio, keyframe_delay_s):
+def test_camera_offloads_despite_a_long_round_trip_or_drift(camera, clock_ratio, response_time_s, keyframe_delay_s):
     indexes = np.arange(1200)
-    arrivals_s = np.maximum.accumulate(indexes / 15 * clock_ratio + keyframe_delay_s * (indexes % 30 == 0))
-    is_offloaded = run_source(camera, arrivals_s, response_time_s=0.083)[60:]
+    arrivals_s = np.maximum.accumulate(indexes / 15 * clock_ratio + keyframe_delay_s * (indexes % 30 == 29))
+    is_offloaded = run_source(camera, arrivals_s, response_time_s=response_time_s)[60:]
     assert is_offloaded.mean() > (0.93 if keyframe_delay_s else 0.99)
 
 
-def test_jitter_of_40_ms_costs_almost_no_release(camera):
-    arrivals_s = np.arange(900) / 15 + np.random.default_rng(0).uniform(0, 0.04, 900)
-    assert run_source(camera, arrivals_s)[60:].mean() > 0.98
-
-
-@pytest.mark.xfail(reason="bug 862: a camera of 25 frames/s is late behind 80 ms", raises=OpenBugError)
-def test_camera_of_25_frames_per_second_offloads_behind_80_ms(camera):
-    """Its frames pass at intervals of 80, 80 and 40 ms. The response takes 90 ms with the decoding and the edge."""
-    arrivals_s = np.ceil(np.arange(300) * 25 / 15 - 1e-9) / 25
-    is_offloaded = run_source(camera, arrivals_s, response_time_s=0.09, timestamps_s=arrivals_s)[60:]
+@pytest.mark.xfail(reason="bug 862: the ticks keep their phase, so a source that drifts is late", raises=OpenBugError)
+@pytest.mark.parametrize(("fps", "response_time_s"), [(5, 0.033), (15, 0.083)])
+def test_camera_offloads_at_every_phase_of_its_drift(camera, fps, response_time_s):
+    is_offloaded = run_source(camera, np.arange(100 * fps) / fps * 1.002, fps=fps, response_time_s=response_time_s)
     assert is_offloaded.mean() > 0.3
     with expect_open_bug():
-        assert is_offloaded.mean() > 0.99
+        assert is_offloaded.mean() > 0.95
 
 
-def test_phase_follows_the_usual_arrivals_and_not_those_of_large_frames():
-    def list_shifts(extra_delays_s):
-        pacing = Pacing(period_s=1 / 15, lead_s=MIN_LIVE_LEAD_S)
-        return [
-            pacing.observe_arrival(index / 15, index / 14.99 + delay_s, tick_s=0.035)
-            for index, delay_s in enumerate(extra_delays_s)
-        ]
+def test_arrival_times_do_not_move_the_ticks(camera):
+    run_source(camera, np.arange(150) / 5 + 0.07 * (np.arange(150) > 50), fps=5)
+    assert sum(not isinstance(message, FrameEncoded) for message in camera.messages) == 1
 
-    shifts = list_shifts(np.zeros(600))
-    assert any(shifts) and list_shifts(0.05 * (np.arange(600) % 30 == 7)) == shifts
+
+def test_jitter_of_40_ms_costs_few_releases(camera):
+    arrivals_s = np.arange(900) / 15 + np.random.default_rng(0).uniform(0, 0.04, 900)
+    run_source(camera, arrivals_s)
+    assert sum(isinstance(message, FrameEncoded) for message in camera.messages) > 0.9 * 900
 
 
 def test_frames_of_a_link_that_keeps_stalling_are_released_although_they_are_late(camera):

@@ -39,9 +39,9 @@ _MIN_OVERLOAD_SHARE = 0.3
 _MIN_STALL_SHARE = 0.6  # a stall of this share of the period lowers it too, which anticipates a CPU quota
 _NETWORK_FRACTION_INCREASE_PER_S = 0.01
 _ALLOWANCE_DECAY_FACTOR = 0.95  # per detection
-# A stall moves all later frames to later ticks. A frame is skipped if it was ready for the preceding tick, with a
-# lead that is at most this much below the planned one.
-_LEAD_TOLERANCE_S = 0.02
+# A stall moves all later frames to later ticks. A frame whose reply would be late is skipped if it was ready for
+# the preceding tick, with a lead that is at most this much below the planned one.
+_LEAD_TOLERANCE_S, _RESPONSE_MARGIN_S = 0.02, 0.005
 # A skip that an empty tick follows has cost a release. Each frame earns this fraction of one, so the frames of a link
 # that keeps stalling stay late, and are counted.
 _SKIP_FRACTION, _MAX_SKIP_COUNT, _MAX_RECENT_SKIP_COUNT = 0.07, 10, 5
@@ -107,7 +107,8 @@ class CameraStateMachine:
         self._outcome_at_s = self._captured_at_s = 0.0  # of the latest frame
         self._is_ticking = self._is_single_tick = self._has_empty_tick = False
         self.is_link_silent = False
-        self._held_until_s, self._tick_s = -math.inf, 0.0
+        self._held_until_s = -math.inf
+        self._response_s = LIVE_TIMEOUT_S  # from the latest answered tick to its reply
 
     @property
     def has_queued_frames(self) -> bool:
@@ -149,8 +150,6 @@ class CameraStateMachine:
                 frame.timestamp_s, now_s, follows_empty_tick=follows_empty_tick, clock_ratio=frame.clock_ratio
             )
             self._send_schedule(start)
-            if shift := pacing.observe_arrival(frame.timestamp_s, frame.deadline_start_s, tick_s=self._tick_s):
-                self.send_message(shift)
 
     def handle_message(self, message: object) -> None:
         """Take any message of the link. Those that concern neither ticks nor frames only show that it runs."""
@@ -158,7 +157,6 @@ class CameraStateMachine:
         match message:
             case EncodeFrame():
                 self._requests.append(message)
-                self._tick_s = message.captured_at_s
                 if self._get_time_s() < self._held_until_s:
                     self.send_message(FrameEncoded(0, None))  # it names no tick, and only prevents the pause
                 self._match_frames()
@@ -207,6 +205,8 @@ class CameraStateMachine:
         for pending in self._pending:
             if pending.tick_number == outcome.tick_number:
                 pending.outcome, self._outcome_at_s = outcome, self._get_time_s()
+                if outcome.reply is not None:
+                    self._response_s = self._outcome_at_s - pending.frame.captured_at_s
                 self._deliver_results()
                 return
 
@@ -243,6 +243,7 @@ class CameraStateMachine:
         min_lead_s = max(self._allowance_s - RELEASE_OFFSET_S / 3, self._pacing.lead_s - _LEAD_TOLERANCE_S)
         self._skip_credit = min(self._skip_credit + _SKIP_FRACTION, _MAX_SKIP_COUNT)
         is_due = self._source_kind is SourceKind.LIVE and wait_s > self._pacing.period_s + min_lead_s
+        is_due &= frame.age_s + wait_s + self._response_s > LIVE_TIMEOUT_S - _RESPONSE_MARGIN_S
         is_due &= self._allowance_s < _MIN_STALL_SHARE * self._pacing.period_s  # a slow board needs its queue
         if is_skipped := is_due and self._skip_credit >= 1:
             self._recent_skip_count = min(self._recent_skip_count + 1, _MAX_RECENT_SKIP_COUNT)

@@ -20,12 +20,6 @@ class StartTicks(Struct, frozen=True):
     lead_s: float
 
 
-class ShiftTicks(Struct, frozen=True):
-    """Move all further ticks by `shift_s`, which may be negative."""
-
-    shift_s: float
-
-
 class StopTicks(Struct, frozen=True):
     """End the run."""
 

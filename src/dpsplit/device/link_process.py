@@ -193,8 +193,6 @@ class _LinkProcess:
                         self._answers[message.tick_number] = message
                 case link_messages.StartTicks():
                     self._ticker.start_ticks(message)
-                case link_messages.ShiftTicks():
-                    self._ticker.shift_ticks(message.shift_s)
                 case link_messages.StopTicks():
                     self._is_stopping = True
                 case _:

@@ -8,17 +8,16 @@ import itertools
 import math
 import statistics
 
-from dpsplit.device.link_messages import ShiftTicks, StartTicks
+from dpsplit.device.link_messages import StartTicks
 
-# A live frame precedes its tick by about this much, which hides the time of its transfer, decoding and encoding.
-MIN_LIVE_LEAD_S, LIVE_LEAD_S = 0.025, 0.04
+# A live frame precedes its tick by between these times, which hides the time of its transfer, decoding and encoding.
+MIN_LIVE_LEAD_S, LIVE_LEAD_S = 0.02, 0.04
 CALL_LEAD_S = 0.025  # of an image from the Python interface, which needs no transfer or decoding
 # A live frame's request precedes the tick by this much, so that a slow board can encode a frame for a later tick.
 LIVE_REQUEST_LEAD_S = 0.2
 # A recording is encoded this many ticks ahead.
 RECORDED_LEAD_TICK_COUNT = 12
-_PHASE_STEP_S, _MAX_PHASE_ERROR_S = 0.01, 0.008
-_MAX_SPREAD_FRACTION = 0.6  # of the period, above which the timestamps fit no phase
+_PHASE_STEP_S = 0.02
 _MIN_WINDOW_S, _MIN_WINDOW_FRAME_COUNT = 3.0, 8
 _MIN_GAP_COUNT = 3
 _RATE_TOLERANCE = 1.05
@@ -34,7 +33,6 @@ class Pacing:
         self.request_lead_s = max(lead_s, min_request_lead_s)
         self._source_times_s: list[float] = []
         self._gap_count = 0
-        self._arrivals: list[tuple[float, float]] = []  # of the window: each frame's timestamp and delay
         self._clock_ratios = collections.deque([1.0], maxlen=2)  # of the latest windows
         self._late_call_times_s: collections.deque[float] = collections.deque(maxlen=_MIN_GAP_COUNT)
         self._follows_calls_until_s: float | None = None
@@ -42,33 +40,8 @@ class Pacing:
     def restart_ticks(self, ready_at_s: float) -> StartTicks:
         """Return the schedule whose first tick suits a frame that is available at `ready_at_s`."""
         first_capture_s = math.ceil(ready_at_s / _PHASE_STEP_S) * _PHASE_STEP_S + self.lead_s
-        self._source_times_s, self._gap_count, self._arrivals = [], 0, []
+        self._source_times_s, self._gap_count = [], 0
         return StartTicks(first_capture_s, self.period_s, self.request_lead_s)
-
-    def observe_arrival(self, source_time_s: float, arrived_at_s: float, *, tick_s: float) -> ShiftTicks | None:
-        """Return a shift if a live source's clock has drifted from the ticks, one of which is at `tick_s`.
-
-        It reads timestamps, and a window's median arrival before any decoding, so a keyframe has no effect.
-        """
-        (arrivals := self._arrivals).append((source_time_s, arrived_at_s - source_time_s))
-        start_s = arrivals[0][0]
-        if len(arrivals) < _MIN_WINDOW_FRAME_COUNT or source_time_s < start_s + _MIN_WINDOW_S:
-            return None
-        self._arrivals = []
-        # The frames that pass from a faster source are spread over their periods.
-        offsets_s = [math.remainder(time_s - start_s, self.period_s) for time_s, _ in arrivals]
-        if (
-            max(offsets_s) - min(offsets_s) > _MAX_SPREAD_FRACTION * self.period_s
-            or max(self._clock_ratios) > _CLOCK_FACTOR_STEP
-        ):
-            return None
-        ready_at_s = (
-            start_s
-            + statistics.median(delay_s for _, delay_s in arrivals)
-            + max(max(offsets_s) - _PHASE_STEP_S, min(offsets_s))
-        )
-        error_s = math.remainder(ready_at_s + self.lead_s + _PHASE_STEP_S / 2 - tick_s, self.period_s)
-        return ShiftTicks(round(error_s / _PHASE_STEP_S) * _PHASE_STEP_S) if abs(error_s) > _MAX_PHASE_ERROR_S else None
 
     def observe_live_frame(
         self, source_time_s: float, now_s: float, *, follows_empty_tick: bool, clock_ratio: float = 1

@@ -53,9 +53,6 @@ class Ticker:
         capture_s = start.first_capture_s + (self._lead_s - start.lead_s)
         self._capture_s = self._encoded_at_s = max(capture_s, self._previous_capture_s + MIN_PERIOD_S)
 
-    def shift_ticks(self, shift_s: float) -> None:
-        self._capture_s = max(self._capture_s + shift_s, self._previous_capture_s + MIN_PERIOD_S)
-
     def observe_reported_miss(self, tick_number: int) -> None:
         """Double a recording's period if its releases keep reporting missed ticks. It never becomes shorter again.
 

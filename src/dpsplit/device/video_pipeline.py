@@ -24,7 +24,7 @@ from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame
-from dpsplit.device.pacing import MIN_LIVE_LEAD_S
+from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_files import FeedLines, LineFile
 from dpsplit.device.results import ResultFormat
@@ -145,7 +145,7 @@ class VideoPipeline:
             is_recording=not (source.is_live or job.is_service),
             plan=job.plan,
             label_directory=job.label_directory,
-            capture_lead_s=MIN_LIVE_LEAD_S * source.is_live,
+            capture_lead_s=LIVE_LEAD_S * source.is_live,
         )
         self._runtime = runtime
         self._job = job
