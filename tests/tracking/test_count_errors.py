@@ -77,10 +77,18 @@ def count_doubled_companions(session_count):
     return sum(len(count_session(observations)[0].crossings) > 2 for _ in range(session_count))
 
 
-def count_missed_hidden_starts(session_count):
+def observe_hidden_start():
     segments = [(0, 118, 90), (4, 118, 90)], [(5, 138, 90), (10, 238, 90)]
-    observations = observe_trajectories([build_trajectory(*segment) for segment in segments], 10)
+    return observe_trajectories([build_trajectory(*segment) for segment in segments], 10)
+
+
+def count_missed_hidden_starts(session_count):
+    observations = observe_hidden_start()
     return sum(len(count_session(observations)[0].crossings) == 0 for _ in range(session_count))
+
+
+def test_person_who_starts_to_walk_while_hidden_is_counted():
+    assert list_unflagged_counts(observe_hidden_start(), 200).count(0) <= 10
 
 
 def test_hidden_companion_who_returns_under_a_new_track_is_mostly_counted_once():
@@ -152,6 +160,6 @@ def test_person_who_pauses_on_a_line_mostly_has_a_net_count_of_one(noise_fractio
 
 @pytest.mark.xfail(reason="bug 224: a track that splits on a line can count twice or never", raises=OpenBugError)
 def test_person_who_pauses_on_a_line_always_has_a_net_count_of_one():
-    wrong_count = count_wrong_pauses(0.01)
+    wrong_count = count_wrong_pauses(0) + count_wrong_pauses(0.01)
     with expect_open_bug():
         assert wrong_count == 0
