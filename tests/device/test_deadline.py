@@ -1,5 +1,6 @@
 """A live frame's 150 ms count from its capture. The clock is a mock."""
 
+import contextlib
 import math
 import time
 
@@ -30,7 +31,7 @@ def camera(monkeypatch):
     return camera
 
 
-def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf):
+def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf, timestamps_s=None):
     """Run the camera against the shipped ticker and an edge that answers every release, in steps of 2 ms."""
     ticker, machine, start_s = Ticker(None, wall_offset_s=0), camera.machine, camera.now_s
     machine._pacing.period_s = machine._pacing._min_period_s = 1 / fps
@@ -41,7 +42,9 @@ def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s
             backlog_at_s = math.inf
             machine.hold_ticks()
         while camera.frame_count < len(arrivals_s) and arrivals_s[camera.frame_count] <= elapsed_s:
-            camera.submit_frame(fps)
+            index, camera.frame_count = camera.frame_count, camera.frame_count + 1
+            timestamp_s = index / fps if timestamps_s is None else timestamps_s[index]
+            machine.submit_frame(Frame(index, timestamp_s, now_s, PIXELS))
         for message in camera.messages[message_count:]:
             match message:
                 case StartTicks():
@@ -99,11 +102,21 @@ def test_stalled_link_delays_no_result(source_kind, has_request):
     assert [result.source for result in camera.results] == ["local"]
 
 
-@pytest.mark.parametrize("fps", [15, 30])
+def expect_late_frames(request, is_expected):
+    """Return the context for the assertion of a case, which is an expected failure if `is_expected`."""
+    if not is_expected:
+        return contextlib.nullcontext()
+    request.applymarker(pytest.mark.xfail(reason="bug 862: the ticks keep a late phase", raises=OpenBugError))
+    return expect_open_bug()
+
+
+@pytest.mark.parametrize("fps", [1, 3, 5, 10, 15, 30])
 @pytest.mark.parametrize("first_delay_s", [0, 0.03, 0.06, 0.09, 0.12, 0.2])
-def test_source_meets_the_deadline_at_any_phase_of_its_first_frame(camera, fps, first_delay_s):
+def test_source_meets_the_deadline_at_any_phase_of_its_first_frame(camera, request, fps, first_delay_s):
     arrivals_s = np.maximum(np.arange(25 * fps) / fps, first_delay_s)
-    assert run_source(camera, arrivals_s, fps=fps)[18 * fps :].all()
+    is_offloaded = run_source(camera, arrivals_s, fps=fps)[18 * fps :]
+    with expect_late_frames(request, fps <= 5 and first_delay_s % (1 / fps) >= 0.09):
+        assert is_offloaded.all()
 
 
 def test_frames_meet_the_deadline_again_after_a_stall_and_the_ticks_do_not_move(camera):
@@ -128,6 +141,24 @@ def test_camera_offloads_despite_a_long_round_trip_or_drift(camera, clock_ratio,
     assert is_offloaded.mean() > (0.93 if keyframe_delay_s else 0.99)
 
 
+@pytest.mark.parametrize("clock_ratio", [0.999, 1, 1.001])
+@pytest.mark.parametrize("keyframe_delay_s", [0, 0.08])
+def test_camera_behind_80_ms_offloads_despite_drift_and_late_keyframes(camera, request, clock_ratio, keyframe_delay_s):
+    """The first frame is a keyframe too."""
+    indexes = np.arange(1200)
+    arrivals_s = np.maximum.accumulate(indexes / 15 * clock_ratio + keyframe_delay_s * (indexes % 30 == 0))
+    is_offloaded = run_source(camera, arrivals_s, response_time_s=0.083)[60:]
+    with expect_late_frames(request, clock_ratio != 1):
+        assert is_offloaded.mean() > (0.93 if keyframe_delay_s else 0.99)
+
+
+def test_camera_of_25_frames_per_second_offloads_behind_80_ms(camera):
+    """Its frames pass at intervals of 80, 80 and 40 ms. The response takes 90 ms with the decoding and the edge."""
+    arrivals_s = np.ceil(np.arange(300) * 25 / 15 - 1e-9) / 25
+    is_offloaded = run_source(camera, arrivals_s, response_time_s=0.09, timestamps_s=arrivals_s)[60:]
+    assert is_offloaded.mean() > 0.99
+
+
 @pytest.mark.xfail(reason="bug 862: the ticks keep their phase, so a source that drifts is late", raises=OpenBugError)
 @pytest.mark.parametrize(("fps", "response_time_s"), [(5, 0.033), (15, 0.083)])
 def test_camera_offloads_at_every_phase_of_its_drift(camera, fps, response_time_s):
@@ -144,7 +175,7 @@ def test_arrival_times_do_not_move_the_ticks(camera):
 
 def test_jitter_of_40_ms_costs_few_releases(camera):
     arrivals_s = np.arange(900) / 15 + np.random.default_rng(0).uniform(0, 0.04, 900)
-    run_source(camera, arrivals_s)
+    assert run_source(camera, arrivals_s)[60:].mean() > 0.98
     assert sum(isinstance(message, FrameEncoded) for message in camera.messages) > 0.9 * 900
 
 
