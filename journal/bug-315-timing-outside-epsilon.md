@@ -12,7 +12,7 @@ The schedule follows the source, so that a dead or slow camera spends no budget 
 
 Since bug 305 the period followed the frames' arrival, and so a slow decoder, in steps of 2%. It now follows only a drift that `SourceClock` measures while the decoder waits for data. A decoder that needs 80 ms at 15 frames/s gets the same schedule as one that needs 10 ms.
 
-A backlog of 2 s ends the connection, which paused the ticks. They now continue for 30 s after it, as missed ticks, which are noised and charged. Never pausing was rejected: a dead camera would spend its budget at the full rate.
+A backlog of 2 s ends the connection, which paused the ticks. They now continue for 30 s after it, as missed ticks, which are noised and charged. They also keep their period for that time: a tester's decoder gave under 7 frames per connection, and the gaps had become the period. Never pausing was rejected: a dead camera would spend its budget at the full rate.
 
 The rest stays open.
 

@@ -23,6 +23,8 @@ Of the 150 ms, a frame spent 40 to 60 waiting for its tick, 15 until its release
 
 The middle column shifted the ticks when the frames' median arrival was 8 ms out of phase. It was removed, with an earlier rule for sources below 12 frames/s: arrival times depend on the frames' sizes, so both widened the channel of bug 315. The price is that a drifting camera passes through phases in which it is late, behind more than 45 ms or below about 12 frames/s.
 
+A first version predicted a late reply only from accepted ones. After the round trip rose from 10 to 70 ms, none was accepted, and three cameras offloaded nothing for 40 s. A timeout now raises the prediction, and the same script gives 100%.
+
 An unlimited skip cost a board that needs 90 ms per frame 7% of its releases.
 
 ## Test

@@ -55,7 +55,8 @@ def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s
         if ticker.request_at_s <= now_s and (tick := ticker.take_tick(now_s)):
             number = tick.frame_index + 1
             machine.handle_message(EncodeFrame(number, tick.captured_at_s, LIMITS.levels[0], number, False, None))
-            reply_at_s = tick.captured_at_s + RELEASE_OFFSET_S + response_time_s
+            reply_at_s = tick.captured_at_s + RELEASE_OFFSET_S
+            reply_at_s += response_time_s(elapsed_s) if callable(response_time_s) else response_time_s
             outcomes.append((reply_at_s, DeliverResult(number, None, b"", 1, number, 1)))
         if ticker.request_at_s == math.inf and elapsed_s > 1:
             machine.handle_message(TicksPaused())
@@ -166,6 +167,23 @@ def test_camera_offloads_at_every_phase_of_its_drift(camera, fps, response_time_
     assert is_offloaded.mean() > 0.3
     with expect_open_bug():
         assert is_offloaded.mean() > 0.95
+
+
+def test_wait_that_a_short_round_trip_allowed_ends_when_the_round_trip_grows(camera):
+    arrivals_s = np.arange(150) / 15
+    arrivals_s[30] += 0.05
+    is_offloaded = run_source(camera, arrivals_s, response_time_s=lambda time_s: 0.01 if time_s < 5 else 0.07)
+    assert is_offloaded[:70].all() and is_offloaded[90:].all()
+
+
+def test_decoder_that_gives_a_few_frames_per_connection_does_not_change_the_period(camera):
+    for index in range(60):
+        camera.now_s = 1000 + index // 3 * 5 + index % 3 / 15
+        if index % 3 == 0:
+            camera.machine.hold_ticks()
+            camera.machine.handle_message(EncodeFrame(index + 1, camera.now_s - 1, 0, 0, False, None))
+        camera.machine.submit_frame(Frame(index, camera.now_s, camera.now_s, PIXELS))
+    assert {message.period_s for message in camera.messages if isinstance(message, StartTicks)} == {1 / 15}
 
 
 def test_arrival_times_do_not_move_the_ticks(camera):

@@ -108,7 +108,7 @@ class CameraStateMachine:
         self._is_ticking = self._is_single_tick = self._has_empty_tick = False
         self.is_link_silent = False
         self._held_until_s = -math.inf
-        self._response_s = LIVE_TIMEOUT_S  # from the latest answered tick to its reply
+        self._response_s = LIVE_TIMEOUT_S  # from a recent tick to its reply, or to its frame's timeout
 
     @property
     def has_queued_frames(self) -> bool:
@@ -127,6 +127,7 @@ class CameraStateMachine:
         while self.timer_s <= until_s:
             self._outcome_at_s, pacing = self._get_time_s(), self._pacing
             if self._pending:
+                self._response_s = max(self._response_s, self._outcome_at_s - self._pending[0].frame.captured_at_s)
                 self._pending[0].outcome = self._pending[0].timeout_outcome
                 self._deliver_results()
                 continue
@@ -145,7 +146,7 @@ class CameraStateMachine:
         if self._source_kind is SourceKind.CALLS:
             is_late = follows_empty_tick and now_s > self._outcome_at_s + pacing.lead_s
             self._send_schedule(pacing.observe_call(now_s, previous_capture_s=self._captured_at_s, is_late=is_late))
-        elif self._source_kind is SourceKind.LIVE:
+        elif self._source_kind is SourceKind.LIVE and now_s >= self._held_until_s:
             start = pacing.observe_live_frame(
                 frame.timestamp_s, now_s, follows_empty_tick=follows_empty_tick, clock_ratio=frame.clock_ratio
             )
@@ -173,8 +174,9 @@ class CameraStateMachine:
                 self.training_frames = []
 
     def hold_ticks(self) -> None:
-        """Keep the ticks running without frames. Their pause would show a gap whose cause is in the pixels."""
+        """Keep the ticks and their period. A change would show a gap whose cause is in the pixels."""
         self._held_until_s = self._get_time_s() + _MAX_HOLD_S
+        self._pacing.discard_window()
 
     def queue_model(self, model: Model) -> None:
         """Load `model` after the requests that wait for a frame: their headers name the previous one."""
@@ -205,7 +207,7 @@ class CameraStateMachine:
         for pending in self._pending:
             if pending.tick_number == outcome.tick_number:
                 pending.outcome, self._outcome_at_s = outcome, self._get_time_s()
-                if outcome.reply is not None:
+                if outcome.reply is not None or outcome.reason is Reason.TIMEOUT:
                     self._response_s = self._outcome_at_s - pending.frame.captured_at_s
                 self._deliver_results()
                 return

@@ -40,8 +40,11 @@ class Pacing:
     def restart_ticks(self, ready_at_s: float) -> StartTicks:
         """Return the schedule whose first tick suits a frame that is available at `ready_at_s`."""
         first_capture_s = math.ceil(ready_at_s / _PHASE_STEP_S) * _PHASE_STEP_S + self.lead_s
-        self._source_times_s, self._gap_count = [], 0
+        self.discard_window()
         return StartTicks(first_capture_s, self.period_s, self.request_lead_s)
+
+    def discard_window(self) -> None:
+        self._source_times_s, self._gap_count = [], 0
 
     def observe_live_frame(
         self, source_time_s: float, now_s: float, *, follows_empty_tick: bool, clock_ratio: float = 1
