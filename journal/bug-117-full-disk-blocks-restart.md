@@ -8,6 +8,8 @@
 
 **A regression.** The first fix refused to restart with two disks of 170 MB free, which a tester found. Its estimate of the copy included etcd's preallocated logs. The estimate now only guides the choice of the first voter (`test_members_with_little_space_restart`).
 
-**A host with one file system.** Another tester filled the temporary directory too. The copy now goes to `/dev/shm` if neither disk has room, and the next inspection removes a copy that a killed supervisor left there. `test_two_members_restart_beside_a_host_that_is_full` shows it. Its mock had failed every copy, and now fails every copy outside `/dev/shm`. A host with neither disk space nor memory for one copy still counts as down, and `status` names the cause.
+**A host with one file system.** Another tester filled the temporary directory too. The copy now goes to `/dev/shm` if neither disk has room, and the next inspection removes a copy that a killed supervisor left there. `test_two_members_restart_beside_a_host_that_is_full` shows it. Its mock had failed every copy, and now fails every copy outside `/dev/shm`.
+
+**Open.** A host with neither disk space nor memory for one copy still counts as down, and `status` names the cause. An expected failure shows it. Left to try: another member inspects that disk through `READ_DISK`.
 
 **Test.** `test_two_members_restart_from_the_disk_of_a_third_that_is_full` in `tests/store/test_etcd_recovery.py` times out at bbe796b. Both of the testers' scripts, which fill a real file system, pass.

@@ -30,9 +30,11 @@ from tests.support.faulty_members import (
     run_member_with_closed_peer_port,
     run_member_with_full_disk,
     run_member_with_full_host,
+    run_member_with_full_host_and_memory,
     run_member_with_little_space,
     run_member_with_switchable_latency,
 )
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
 
@@ -294,11 +296,22 @@ async def test_damaged_value_does_not_outlast_a_restart(deployment, members, sto
     assert list(members[0].directory.glob("replaced-*/etcd/member/snap/db"))
 
 
-async def test_two_members_restart_beside_a_host_that_is_full(members):
+async def restart_beside_faulty_member(members, run_member):
     await start_members(members)
     await kill_members(members)
-    members[2].run_member = run_member_with_full_host
+    members[2].run_member = run_member
     for member in members:
         member.start()
     await wait_until(lambda: members[0].is_ready() or members[0].get_events().count("member_stopped") > 2, 120)
+
+
+async def test_two_members_restart_beside_a_host_that_is_full(members):
+    await restart_beside_faulty_member(members, run_member_with_full_host)
     assert members[0].is_ready()
+
+
+@pytest.mark.xfail(reason="bug 117: a host without room on disk or in memory blocks a restart", raises=OpenBugError)
+async def test_two_members_restart_beside_a_host_without_room_for_a_copy(members):
+    await restart_beside_faulty_member(members, run_member_with_full_host_and_memory)
+    with expect_open_bug():
+        assert members[0].is_ready()

@@ -44,6 +44,11 @@ def run_member_with_full_host(*arguments):
         run_member_with_full_disk(*arguments)
 
 
+def run_member_with_full_host_and_memory(*arguments):
+    with mock.patch.object(inspection, "_copy_data", side_effect=OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))):
+        run_member_with_full_disk(*arguments)
+
+
 def run_member_with_switchable_latency(*arguments):
     """Once its data directory has a file named `slow`, each call of the supervisor takes 0.3 s longer."""
     watch_link_latency = supervisor.watch_link_latency
