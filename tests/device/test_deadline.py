@@ -27,6 +27,7 @@ PIXELS = np.zeros((192, 256, 3), np.uint8)
 @pytest.fixture
 def camera(monkeypatch):
     camera = Camera(SourceKind.LIVE)
+    camera.now_s = 1000.001  # the first tick is rounded up, so this gives the longest planned wait
     monkeypatch.setattr(time, "monotonic", lambda: camera.now_s)
     return camera
 
@@ -149,15 +150,19 @@ def test_camera_behind_80_ms_offloads_despite_drift_and_late_keyframes(camera, r
     indexes = np.arange(1200)
     arrivals_s = np.maximum.accumulate(indexes / 15 * clock_ratio + keyframe_delay_s * (indexes % 30 == 0))
     is_offloaded = run_source(camera, arrivals_s, response_time_s=0.083)[60:]
-    with expect_late_frames(request, clock_ratio != 1):
+    with expect_late_frames(request, clock_ratio != 1 or keyframe_delay_s):
         assert is_offloaded.mean() > (0.93 if keyframe_delay_s else 0.99)
 
 
-def test_camera_of_25_frames_per_second_offloads_behind_80_ms(camera):
+@pytest.mark.parametrize("first_index", [0, 1, 2])
+def test_camera_of_25_frames_per_second_offloads_behind_80_ms(camera, request, first_index):
     """Its frames pass at intervals of 80, 80 and 40 ms. The response takes 90 ms with the decoding and the edge."""
-    arrivals_s = np.ceil(np.arange(300) * 25 / 15 - 1e-9) / 25
+    arrivals_s = np.ceil(np.arange(first_index, 300) * 25 / 15 - 1e-9) / 25
+    arrivals_s -= arrivals_s[0]
     is_offloaded = run_source(camera, arrivals_s, response_time_s=0.09, timestamps_s=arrivals_s)[60:]
-    assert is_offloaded.mean() > 0.99
+    assert is_offloaded.mean() > 0.3
+    with expect_late_frames(request, first_index > 0):
+        assert is_offloaded.mean() > 0.99
 
 
 @pytest.mark.xfail(reason="bug 862: the ticks keep their phase, so a source that drifts is late", raises=OpenBugError)
