@@ -4,6 +4,11 @@
 
 **Cause.** Edges used the same minutes again. Totals add, but sets of seconds unite.
 
-**Fix.** An edge saves the spans of time in which it has dated counts, and gives the flag `clock_step` to seconds that it observes again, also after a restart. The counts before the step had the wrong date, and nothing says since when, so they cannot be moved. Counting nothing until the clock has caught up was rejected: it discards right counts for as long as the step was. Steps of up to 2.5 s, and a span's last 2.5 s, have no flag. The edge's context is now written with every report.
+**Partly fixed.** An edge saves the spans of time in which it has dated counts, and gives the flag `clock_step` to seconds that it observes again, also after a restart. The counts before the step had the wrong date, and nothing says since when, so they cannot be moved. Counting nothing until the clock has caught up was rejected: it discards right counts for as long as the step was. Steps of up to 2.5 s, and a span's last 2.5 s, have no flag. The edge's context is now written with every report.
+
+**Open.** The flagged row still has the crossings of both passes, with the `observed_s` of one.
 
 **Test.** `test_a_minute_that_is_counted_twice_is_flagged` in `tests/edge/test_feed_time.py`.
+An expected failure there shows the rest.
+
+**Left to try.** Store the repeated seconds as a series of their own, so that `observed_s` can exceed the interval.

@@ -9,7 +9,8 @@ from dpsplit.edge.reporting.exchange import FeedOutput
 from dpsplit.protocol.count_messages import NumberedReport, compress_report, list_moves
 from dpsplit.protocol.feed_messages import LivenessResponse
 from tests.feed.test_state import CLASS_NAMES, SHAPE_NAMES, START_MINUTE, open_service
-from tests.support.reports import build_summary
+from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.support.reports import build_crossing, build_summary
 
 START_S = 60 * START_MINUTE
 
@@ -38,8 +39,16 @@ class Edge:
         for time_s in range(start_s, start_s + second_count):
             self.monotonic_time_s += 1
             self.set_time(time_s + 1)
-            self.feed._add_output(FeedOutput([], CLASS_NAMES, [], [build_summary(time_s, **fields)], [], [], []))
+            crossing = build_crossing(self.monotonic_time_s, minute=time_s // 60, time_s=time_s)
+            summary = build_summary(time_s, **fields)
+            self.feed._add_output(FeedOutput([], CLASS_NAMES, [crossing], [summary], [], [], []))
             self.reports.append(self.feed._builder.take_report())
+
+    def query_minutes(self):
+        with open_service() as service:
+            contents = map(compress_report, self.reports)
+            service.store_reports([NumberedReport(1, number, content) for number, content in enumerate(contents, 1)])
+            return service.query_gate(0, 1, 2, 3)
 
 
 @pytest.fixture
@@ -56,12 +65,19 @@ async def test_a_minute_that_is_counted_twice_is_flagged(edge, step_s, expected_
     if is_restarted:
         await edge.restart()
     edge.add_seconds(START_S + 120 + step_s, 120)
-    with open_service() as service:
-        contents = map(compress_report, edge.reports)
-        service.store_reports([NumberedReport(1, number, content) for number, content in enumerate(contents, 1)])
-        series = service.query_gate(0, 1, 2, 3)
+    series = edge.query_minutes()
     assert (series.flags or [""] * 3) == expected_flags
     assert step_s >= 0 or series.flagged_s[1] >= 57
+
+
+@pytest.mark.xfail(reason="bug 720: a repeated minute has the crossings of both passes", raises=OpenBugError)
+async def test_one_crossing_per_second_gives_counts_that_equal_the_observed_time_after_a_step_back(edge):
+    edge.add_seconds(START_S, 120)
+    edge.add_seconds(START_S + 60, 120)
+    series = edge.query_minutes()
+    assert series.values[0] == series.observed_s[0] == 60
+    with expect_open_bug():
+        assert series.values == series.observed_s
 
 
 async def test_a_restarted_edge_keeps_its_time_until_that_of_the_service_has_settled(edge):
