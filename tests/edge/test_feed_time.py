@@ -18,7 +18,9 @@ START_S = 60 * START_MINUTE
 class Edge:
     def __init__(self, directory, monkeypatch):
         self.monotonic_time_s, self.reports, self.feed = 0, [], None
-        self._runtime = SimpleNamespace(data_directory=directory, get_wall_time_s=lambda: START_S)
+        self._runtime = SimpleNamespace(
+            data_directory=directory, get_wall_time_s=lambda: START_S, emit_event=lambda _: None
+        )
         monkeypatch.setattr(edge_feed, "time", SimpleNamespace(monotonic=lambda: self.monotonic_time_s))
 
     async def restart(self):
