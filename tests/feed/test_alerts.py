@@ -4,23 +4,28 @@ import asyncio
 import contextlib
 import shutil
 import sqlite3
+from unittest import mock
 
 import pytest
 
 from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.common.errors import UnavailableError
 from dpsplit.feed import database
 from dpsplit.feed.cameras import CameraRecord, CameraTable
-from dpsplit.monitoring.cameras import fetch_cameras
+from dpsplit.monitoring.cameras import apply_layouts, fetch_cameras
 from dpsplit.privacy.layout import MOVED_STATUS
+from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS, CamerasRequest, ChangeRequest
 from dpsplit.protocol.count_messages import READ_REPORTS, ReadReportsRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.store.client import connect_store
+from tests.feed.test_peers import CutNetwork, run_first_service
 from tests.feed.test_state import open_service
 from tests.support.control_room import poll_until
 from tests.support.deployment import wait_until
-from tests.support.feed import WALK, ScriptedWorker
+from tests.support.feed import LAYOUT, WALK, ScriptedWorker
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 def report_move(worker):
@@ -200,3 +205,41 @@ def test_a_start_with_a_slow_clock_hides_no_alert_behind_an_older_acknowledgemen
         assert service.get_status() == ("silent", "silent")
         release_time_s = service.state.table.cameras["camera"].record.last_release_time_s
         assert release_time_s == service.release_time_s or wrong_duration_s > 20
+
+
+@pytest.mark.xfail(reason="bug 722: an only service misses the end of a flag during its outage", raises=OpenBugError)
+def test_a_cover_that_ends_and_recurs_during_the_only_services_outage_is_a_new_alert():
+    with open_service() as service:
+        service.report_liveness(view_state="covered")
+        service.acknowledge_alerts()
+        acknowledgements = {"camera": service.state.table.cameras["camera"].acknowledged_at_s}
+        service.time_s += 3600  # the camera is cleaned and covered again, and the edge keeps no earlier liveness
+        service.restart()
+        service.state.table.set_acknowledgements(acknowledgements)
+        service.report_liveness(view_state="covered")
+        with expect_open_bug():
+            assert service.get_status() == ("offloading", "covered")
+
+
+@pytest.mark.xfail(reason="bug 734: a slow clock moves the time of a dead camera's last release", raises=OpenBugError)
+def test_a_clock_that_stays_slow_keeps_the_time_of_the_last_release():
+    with open_service() as service:
+        service.report_liveness()
+        service.time_s -= 600
+        service.restart()
+        service.pass_seconds(40)
+        service.advance_time(600, 1)
+        with expect_open_bug():
+            assert service.state.table.cameras["camera"].record.last_release_time_s == service.release_time_s
+
+
+async def test_a_move_that_the_store_refuses_keeps_no_line_from_the_edges(room, monkeypatch):
+    record_move = mock.AsyncMock(side_effect=UnavailableError("the store is full"))
+    monkeypatch.setattr("dpsplit.feed.setup_follower.record_move", record_move)
+    async with run_first_service(room, CutNetwork()), room.run_scripted_edge() as worker:
+        report_move(worker)
+        await wait_until(lambda: record_move.await_count)
+        await apply_layouts(room.operator, {"camera": (layout := CameraLayout(LAYOUT.lines))})
+        await wait_until(lambda: layout in worker.layouts, timeout_s=30)
+        await_count = record_move.await_count
+        await wait_until(lambda: record_move.await_count > await_count)

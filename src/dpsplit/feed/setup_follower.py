@@ -39,7 +39,8 @@ class SetupFollower:
         while True:
             try:
                 await self.read_setups()
-                await self._share_moves()
+                with contextlib.suppress(UnavailableError):  # a full store refuses writes, and its reads are current
+                    await self._share_moves()
                 self.problem = ""
             except UnavailableError:  # the service's health check tells a cut link from the store's outage
                 self.is_current = False
