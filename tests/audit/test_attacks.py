@@ -1,3 +1,4 @@
+import dataclasses
 import json
 
 import numpy as np
@@ -8,7 +9,7 @@ from scipy.stats import norm
 from dpsplit.audit import informed_attack
 from dpsplit.audit.appearances import SCENARIOS, compute_max_costs, render_appearance
 from dpsplit.audit.evidence import collect_evidence, compute_sent_probabilities, compute_separation
-from dpsplit.audit.footage import extract_appearances
+from dpsplit.audit.footage import collect_appearances, extract_appearances
 from dpsplit.audit.galleries import render_faces, render_plates
 from dpsplit.audit.likelihood import Sources, compute_cell_probabilities
 from dpsplit.audit.trained_audit import compute_ssim
@@ -176,3 +177,12 @@ def test_pasted_heads_cover_the_faces_before_a_moving_car(tmp_path):
     covered_fractions = list_covered_fractions(tmp_path, (0, 1))
     with expect_open_bug():
         assert min(covered_fractions) > 0.5
+
+
+def test_videos_with_one_file_name_are_separate_scenarios(tmp_path, monkeypatch):
+    appearance = dataclasses.replace(render_appearance(0, SCENARIOS[0], 0, 1), scenario="street face")
+    monkeypatch.setattr("dpsplit.audit.footage.extract_appearances", lambda *_, **__: [appearance] * 2)
+    paths = [tmp_path / "north/street.mkv", tmp_path / "south/street.mkv"]
+    for selected_paths, expected_names in (paths[:1], ["street"]), (paths, paths):
+        appearances = collect_appearances(selected_paths, seed=0, appearance_count=2)
+        assert [item.scenario for item in appearances] == [f"{name} face" for name in expected_names for _ in range(2)]

@@ -1,5 +1,6 @@
 """The footage of an audit. In real video, the packaged detector finds the subjects that get a face or a plate."""
 
+import dataclasses
 import itertools
 import threading
 from collections.abc import Iterator, Sequence
@@ -40,8 +41,10 @@ def collect_appearances(
     if not video_paths:
         cases = itertools.product(SCENARIOS, range(appearance_count))
         return [render_appearance(seed, *case, round(duration_s * FRAME_RATE_HZ)) for case in cases]
+    # The appearances of one scenario share a camera's secret and a row of the report.
+    has_unique_stems = len({path.stem for path in video_paths}) == len(video_paths)
     return [
-        appearance
+        appearance if has_unique_stems else dataclasses.replace(appearance, scenario=f"{path} {appearance.subject}")
         for path in video_paths
         for appearance in extract_appearances(path, appearance_count=appearance_count, duration_s=duration_s)
     ]
