@@ -7,3 +7,7 @@
 **Fix.** A service with a peer keeps its last reports, up to 24 hours or 256 MiB, and a peer stores those that it lacks as if the edge had sent them. Sums are copied only for what is older; a repeated copy now waits until the peer has read its backlog. Keeping sums by origin was rejected on paper: two services drop different ones of two sessions' duplicates, so a merge would count those twice. The maximum still applies if each service has missed more than the other keeps, and both edges have lost those reports.
 
 **Test.** `test_two_services_add_the_parts_of_a_minute_from_edges_that_are_gone` in `tests/feed/test_peers.py`.
+
+**Open.** That remainder loses crossings of which a copy exists. The expected failure in `tests/feed/test_stored_counts.py` shows it.
+
+**Left to try:** sums by edge and run, with the duplicates of two sessions resolved before they are summed. That is a new format of the counts.

@@ -11,3 +11,7 @@ A tester found three further losses in that version. A service that got a report
 Events are still lost if their service loses its disk or never returns. Those of a report that is granted but not yet queued are lost if the edge restarts, or if the service restarts after it has stored that report from the relay.
 
 **Test.** `tests/feed/test_crossing_events.py`.
+
+**Open.** Those losses break the promise that each stored crossing is published. The expected failure in `tests/feed/test_crossing_events.py` shows the lost disk.
+
+**Left to try:** an edge that stores its grants, and ends one only when the service reports the broker's acknowledgement.

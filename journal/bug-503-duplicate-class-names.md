@@ -13,3 +13,7 @@
 **Cost:** None.
 
 **Test:** `tests/feed/test_class_names.py`, `test_status_names_a_serving_model_whose_classes_share_a_name`, and `test_classes_with_one_name_are_merged`.
+
+**Open.** A zone's maximum is too low while a model of release 0.3 with such classes serves. The expected failure in `tests/feed/test_class_names.py` shows it.
+
+**Left to try:** edges that merge the classes before they take the maximum. Stored maxima cannot be corrected.

@@ -13,3 +13,7 @@
 **Cost:** A reboot of the helper's machine aborts the open round at its next upload, and earlier uploads stay charged. Where `/dev/shm` is private to a container or not writable, each restart does. The parameters have a new field, and the helper a new procedure, so rounds wait until both the coordinators and the helper are upgraded.
 
 **Tests:** `test_store_that_lost_its_answer_answers_no_second_set_of_devices` and the two after it in `tests/rounds/test_aggregation_helper.py`, and `test_reboot_of_the_helper_aborts_the_open_round_at_its_next_upload`.
+
+**Open.** A snapshot with the machine's memory lets the helper answer again. The expected failure in `tests/rounds/test_aggregation_helper.py` shows it.
+
+**Left to try:** the hypervisor's generation identifier as a part of the epoch, where a machine has one.

@@ -13,3 +13,7 @@
 **Cost:** One logged action per approved round.
 
 **Test:** `test_watch_logs_each_approval`.
+
+**Open.** After such a kill, `--watch` never logs the approval that serves. The expected failure in `tests/rounds/test_approval.py` shows it.
+
+**Left to try:** an unconfirmed log entry before the approval is published, as an import writes (bug 127).

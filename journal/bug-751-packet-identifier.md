@@ -15,3 +15,9 @@ The option `merge_pmt_versions` continues the first stream. One frame is still l
 ## Test
 
 `test_transport_stream_is_read_beyond_a_change_of_its_packet_identifier`
+
+## Open
+
+One frame is lost at the change. The expected failure in `tests/camera/test_source_faults.py` shows it.
+
+Left to try: flush FFmpeg's parser at the change, or read each identifier as a stream of its own.

@@ -19,3 +19,9 @@ Taking the median itself as the drift failed a test: 20 ms of jitter changed the
 ## Test
 
 `test_backlog_of_a_slow_link_ends_the_connection`, `test_slow_clock_with_jitter_stays_connected` and `test_link_that_has_caught_up_is_not_taken_for_a_slow_clock_again`
+
+## Open
+
+Behind a slow link, frames of one size build a backlog whose time counts as observed. The expected failure in `tests/camera/test_video_schedule.py` shows it.
+
+Left to try: compare the times of the camera's RTCP sender reports with their arrival, or open a short second connection and compare the timestamps.

@@ -15,3 +15,9 @@ A picture also counts as covered if it is uniform outside two adjacent rows of t
 ## Test
 
 `test_message_in_the_middle_does_not_hide_a_cover_and_a_moving_light_is_no_message`
+
+## Open
+
+The time of a blinking or moving message counts as an observed zero. The expected failure in `tests/detector/test_view_state.py` shows it.
+
+Left to try: a rule for two pictures that alternate. A moving message looks like a light at night.

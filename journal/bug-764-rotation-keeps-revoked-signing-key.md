@@ -7,3 +7,4 @@
 - The cause cannot go while a role's replicas share one signing key. A key for each replica, certified by the authority, would change every stored grant, version and round. That was not tried.
 - Cost: an optional field in `rotation.json`. Nothing is known about a `switch` that release 0.3 took.
 - Test: `test_finish_fails_while_a_revoked_server_holds_the_new_signing_key` in tests/pki/test_rotation_checks.py.
+- Open: until a later rotation has finished, a revoked accountant's or coordinator's signatures stay valid. The expected failure in `tests/pki/test_rotation_checks.py` shows it. Left to try: a signing key for each replica.

@@ -13,3 +13,7 @@
 **Cost:** None.
 
 **Test:** `test_replaced_key_continues_the_serial_numbers`.
+
+**Open.** A withdrawal under a key that release 0.3 put in use misses a camera with the earlier table. The expected failure in `tests/rounds/test_approval.py` shows it.
+
+**Left to try:** a fleet statement that names the current approval key, so that a camera with another one stops releasing.

@@ -13,3 +13,7 @@
 **Cost:** Two small reads every 2 s during a rotation.
 
 **Tests:** The last two in `tests/rounds/test_registry.py`.
+
+**Open.** That forced step breaks the promise that versions stay valid. The expected failure in `tests/rounds/test_registry.py` shows it.
+
+**Left to try:** `rotate finish` signs the versions again itself, before it retires the key.

@@ -13,3 +13,7 @@ etcd's `HashKV` was rejected: its value depends on each member's compaction, so 
 **Cost.** A restart of all members makes one more copy and one scan on two members, in parallel.
 
 **Tests.** `test_damaged_value_does_not_outlast_a_restart` in `tests/store/test_etcd_recovery.py` was an expected failure, and `tests/store/test_restart_plan.py` has the votes.
+
+**Open.** A damaged source that cannot be compared is copied to the other two members. The expected failure in `tests/store/test_restart_plan.py` shows it.
+
+**Left to try:** a checksum in each stored value, which needs no second disk.

@@ -18,6 +18,7 @@ from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.device.video_pipeline import open_source
 from dpsplit.launcher.local_configuration import generate_free_ports
 from tests.support.command import run_command
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
 
 V4L2_PROGRAM = """
@@ -121,3 +122,15 @@ def test_only_a_backlog_is_reported_before_a_reconnection(monkeypatch):
     call_counts = []
     source = VideoSource("rtsp", "", on_backlog=lambda: call_counts.append(read_connection.call_count))
     assert not list(read_frames(source, 15, threading.Event())) and call_counts == [2]
+
+
+@pytest.mark.xfail(reason="bug 751: FFmpeg drops one frame at a change of the packet identifier", raises=OpenBugError)
+def test_change_of_the_packet_identifier_loses_no_frame(tmp_path):
+    parts = [
+        write_test_pattern(tmp_path / f"{pid}.ts", duration_s=10, options=("-mpegts_start_pid", pid))
+        for pid in (256, 300)
+    ]
+    (path := tmp_path / "joined.ts").write_bytes(b"".join(part.read_bytes() for part in parts))
+    frame_count = len(read_images(path))
+    with expect_open_bug():
+        assert frame_count == 300

@@ -8,6 +8,7 @@ from dpsplit.common.errors import UnavailableError
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.spending import TokenBucket
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 START_S = 1000.0
 
@@ -140,3 +141,10 @@ def test_slow_clock_with_jitter_stays_connected():
 def test_link_that_has_caught_up_is_not_taken_for_a_slow_clock_again():
     slow_intervals_s = [1 / 21] * 750
     assert list_reconnection_times_s([*slow_intervals_s, *[0.001] * 150, *slow_intervals_s])
+
+
+@pytest.mark.xfail(reason="bug 753: a slow link with frames of one size reads as a slow clock", raises=OpenBugError)
+def test_backlog_of_frames_of_one_size_ends_the_connection():
+    times_s = list_reconnection_times_s([1 / 25 / 0.7] * 1500)
+    with expect_open_bug():
+        assert times_s

@@ -161,3 +161,16 @@ def test_bus_that_starts_at_a_stop_and_soon_stops_again_is_not_moved():
     )
     with expect_open_bug():
         assert not stopped[:, 1].any()
+
+
+@pytest.mark.xfail(reason="bug 759: a message that blinks or moves hides a cover", raises=OpenBugError)
+def test_blinking_message_does_not_hide_a_cover():
+    def draw_message(frame, index):
+        image = Image.fromarray(add_noise(20, index).copy())
+        if index // 4 % 2:
+            ImageDraw.Draw(image).text((100, 170), "VIDEO LOSS", "white", font_size=40)
+        return np.asarray(image)
+
+    (states,) = observe_stages((30, draw_message))
+    with expect_open_bug():
+        assert (states[40:, 0] == 1).all()

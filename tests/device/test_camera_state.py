@@ -24,6 +24,7 @@ from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.scenes.clips import SceneSettings, render_clip
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 PROFILE = get_profile("balanced")
 LIMITS = compute_limits(PROFILE, fps=15)
@@ -228,3 +229,13 @@ def test_negative_timestamps_fill_the_token_bucket():
         camera.issue_request()
         camera.machine.submit_frame(Frame(index, index / 15 - 100, camera.now_s, np.zeros((192, 256, 3))))
     assert [answer.clean_cells is not None for answer in camera.list_answers()] == [True] * 20
+
+
+@pytest.mark.xfail(reason="bug 842: a service releases a file's repeated frame as an empty street", raises=OpenBugError)
+def test_repeated_frame_of_a_file_that_a_service_plays_is_a_missed_tick():
+    camera = Camera(SourceKind.FILE)  # with `is_recording` False, as in `serve device FILE`
+    camera.issue_request()
+    camera.machine.submit_frame(Frame(0, 0, camera.now_s, np.zeros((192, 256, 3)), is_repeated=True))
+    (answer,) = camera.list_answers()
+    with expect_open_bug():
+        assert answer.clean_cells is None

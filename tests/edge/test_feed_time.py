@@ -93,3 +93,25 @@ async def test_a_restarted_edge_keeps_its_time_until_that_of_the_service_has_set
 async def test_a_state_moved_that_outlasts_one_turn_is_a_further_move(edge, duration_s, expected_move_count):
     edge.add_seconds(START_S, duration_s, view_state="moved")
     assert sum(len(list_moves(report)) for report in edge.reports) == expected_move_count
+
+
+@pytest.mark.xfail(reason="bug 208: the move of a camera without lines or zones is in no report", raises=OpenBugError)
+async def test_a_move_of_a_camera_without_a_layout_outlasts_an_outage_of_the_services(edge):
+    edge.feed._add_output(
+        FeedOutput([], CLASS_NAMES, [], [build_summary(START_S, view_state="moved", layout_id=0)], [], [], [])
+    )
+    with expect_open_bug():
+        assert len(list_moves(edge.feed._builder.take_report())) == 1
+
+
+@pytest.mark.xfail(
+    reason="bug 212: after a reboot, an edge takes its wall clock's error as unchanged", raises=OpenBugError
+)
+async def test_an_edge_that_reboots_with_a_reset_clock_keeps_the_feed_s_time(edge, monkeypatch):
+    edge.set_time(START_S)
+    await edge.restart()
+    monkeypatch.setattr("dpsplit.edge.reporting.saved_context._read_boot_id", lambda: "next")
+    edge.feed._runtime.get_wall_time_s = lambda: START_S - 3600
+    await edge.feed._load_saved_state()
+    with expect_open_bug():
+        assert edge.feed._build_command(needs_snapshot=False).clock_offset_s == pytest.approx(START_S, abs=60)

@@ -1,6 +1,7 @@
 """Every stored crossing reaches the broker, also after an outage of it or of a service."""
 
 import asyncio
+import contextlib
 import resource
 import threading
 
@@ -20,6 +21,7 @@ from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.deployment import wait_until
 from tests.support.feed import WALK, ScriptedWorker
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 @pytest.fixture
@@ -138,3 +140,14 @@ def test_unpublished_crossings_expire_after_a_day_and_are_counted():
             with service.state.run_transaction() as now_s:
                 assert service.state.run_maintenance(now_s, duration_s) == expected_reports
         assert not service.state.unpublished_reports.read_oldest_reports()
+
+
+@pytest.mark.xfail(reason="bug 218: a stored report is offered to no other publisher", raises=OpenBugError)
+async def test_events_of_a_service_that_has_lost_its_disk_are_offered_again(tmp_path):
+    with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
+        await add_reports(outbox, 1)
+        assert await read_granted_numbers(outbox, 1, is_ready=False) == [1]
+        await outbox.read_reports(ReadReportsRequest(0, 0, True, 2**16, {outbox.run_id: 1}, 1, False))
+        granted_numbers = await read_granted_numbers(outbox, 2)  # its new database; the first never had a broker
+    with expect_open_bug():
+        assert granted_numbers == [1]

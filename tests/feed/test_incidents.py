@@ -4,6 +4,7 @@ from dpsplit.feed import database
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.protocol.health_messages import ServerHealth
 from dpsplit.protocol.identity import Role
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 @pytest.mark.parametrize("is_answer_first", [False, True])
@@ -53,3 +54,20 @@ def test_merging_adds_each_ended_incident_once_in_whichever_order_they_end(tmp_p
             target.merge_incidents(incidents)
         times_s = [(item.start_s, item.end_s) for item in target.list_ended_incidents(0)]
         assert times_s == [(101, 111), (200, 210), (50, 300)]
+
+
+@pytest.mark.xfail(reason="bug 841: an open incident hides a peer's later ones", raises=OpenBugError)
+def test_service_that_stopped_during_an_incident_copies_a_later_one(tmp_path):
+    with (
+        database.open_writer(tmp_path / "a" / "feed") as first,
+        database.open_writer(tmp_path / "b" / "feed") as second,
+    ):
+        source, target = IncidentLog(first), IncidentLog(second)
+        target.record_silence(Role.EDGE, "edge-0", 100)
+        for start_s in 100, 2000:
+            source.record_silence(Role.EDGE, "edge-0", start_s)
+            source.set_open_incidents(Role.EDGE, "edge-0", {}, start_s + 10)
+        target.merge_incidents(source.list_ended_incidents(0))
+        target.set_open_incidents(Role.EDGE, "edge-0", {}, 3000)
+        with expect_open_bug():
+            assert sorted(item.start_s for item in target.list_ended_incidents(0)) == [100, 2000]

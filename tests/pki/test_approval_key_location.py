@@ -1,17 +1,22 @@
 """Where the approval key is, and what the privacy report says about it."""
 
+import contextlib
 import errno
 import json
 import os
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.launcher import initialization
 from dpsplit.pki.approval_key import format_public_key, get_user_key_directory, load_approval_key
 from tests.support.command import run_command
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 async def test_privacy_report_names_an_approval_key_in_the_deployments_directory(fleet, tmp_path):
@@ -55,3 +60,18 @@ def test_init_can_be_repeated_after_a_disk_error(tmp_path):
         initialization.initialize_deployment(tmp_path, table)
     shutil.rmtree(tmp_path / "approval")  # which the command does not create
     run_command("init", tmp_path)
+
+
+@pytest.mark.xfail(reason="bug 768: a killed init leaves directories that block its repeat", raises=OpenBugError)
+def test_init_can_be_repeated_after_a_kill(tmp_path):
+    script = (
+        "import os, sys; from pathlib import Path; from dpsplit.launcher import initialization as module; "
+        "module.write_file_atomically = lambda *_: os.kill(os.getpid(), 9); "
+        "module.initialize_deployment(Path(sys.argv[1]), module.build_deployment_table())"
+    )
+    assert subprocess.run([sys.executable, "-c", script, tmp_path], check=False).returncode == -9
+    shutil.rmtree(tmp_path / "approval")  # which the command does not create
+    with contextlib.suppress(InvalidInputError):
+        initialization.initialize_deployment(tmp_path, initialization.build_deployment_table())
+    with expect_open_bug():
+        assert (tmp_path / "dpsplit.toml").exists()

@@ -1,11 +1,17 @@
 """A step of a rotation knows which hosts hold which keys."""
 
+import pytest
+
+from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.certificate_requests import renew_local_credentials
 from dpsplit.pki.rotation import advance_rotation, list_lagging_hosts
+from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.signatures import Signer, verify_statement
 from tests.pki.test_concurrent_operators import copy_operator_directory, open_client, restart_store
 from tests.support.edge_cluster import poll_until
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 async def test_host_renewed_by_an_old_authority_counts_as_lagging(fleet, tmp_path):
@@ -52,3 +58,16 @@ async def test_revoked_device_is_not_renewed(fleet):
     for arguments in ("enroll", "renew"), ("enroll", "renew", "bus-1.bundle"), ("rotate", "start", "bus-1.bundle"):
         assert "its key is revoked" in await fleet.run_command(*arguments)
         assert [path.read_bytes() for path in paths] == contents
+
+
+@pytest.mark.xfail(reason="bug 764: a revoked accountant keeps its role's signing key", raises=OpenBugError)
+async def test_grant_of_a_revoked_accountant_is_refused(fleet):
+    signer = Signer(fleet.deployment.build_runtime(Role.ACCOUNTANT, "stolen").credentials)
+    await fleet.run_command("revoke", "stolen", "--role", "accountant")
+    trust = fleet.deployment.build_runtime(Role.EDGE).credentials.trust
+    try:
+        grant = verify_statement(signer.sign_statement(Grant("camera", 1, 10**12)), Grant, trust)
+    except PermissionDeniedError:
+        grant = None
+    with expect_open_bug():
+        assert grant is None

@@ -22,6 +22,7 @@ from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker, build_key
 from tests.support.approval import build_trained_model
 from tests.support.deployment import run_role, wait_until
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store, serve_store
 
 
@@ -155,3 +156,19 @@ async def test_running_coordinator_keeps_renewing_signatures(deployment, store, 
     monkeypatch.setattr(Registry, "renew_signatures", renew_signatures := AsyncMock())
     async with run_role(run_coordinator, deployment.build_runtime(Role.COORDINATOR)):
         await wait_until(lambda: renew_signatures.await_count > 1)
+
+
+@pytest.mark.xfail(
+    reason="bug 785: a forced finish retires the key of versions that were not signed again", raises=OpenBugError
+)
+async def test_version_stays_valid_if_no_coordinator_has_run_between_switch_and_finish(deployment, store):
+    credentials = deployment.build_runtime(Role.COORDINATOR).credentials
+    await Registry(store, credentials).commit_version(build_candidate(1), 0)
+    next_key = Ed25519PrivateKey.generate()
+    next_keys = credentials.trust.public_keys | {Role.COORDINATOR: next_key.public_key().public_bytes_raw()}
+    trust = replace(credentials.trust, public_keys=next_keys, number=4)
+    finished = Registry(store, types.SimpleNamespace(role_key=next_key.private_bytes_raw(), trust=trust))
+    await finished.renew_signatures()
+    (summary,) = await finished.list_versions(1)
+    with expect_open_bug():
+        assert summary.is_verified

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.store.etcd.messages import DiskReport, Lineage, Position
 from dpsplit.store.etcd.restart_plan import RestartPlan, find_damaged_name, plan_restart
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 ORIGINAL = DiskReport("voter", Position(9, 900), lineage=Lineage(1, True, True, 0))
 RESTORED = DiskReport("voter", Position(1, 50), lineage=Lineage(2, True, True, 70))
@@ -91,3 +92,14 @@ async def test_outvoted_disk_is_set_aside(positions, damaged_revisions, expected
 async def test_difference_without_a_majority_is_an_error(third_position, damaged_revision, compacted_revision):
     with pytest.raises(InvalidInputError, match="a and b differ at revision 20"):
         await compare_disks([(9, 30), (9, 20), third_position], {"a": damaged_revision}, compacted_revision)
+
+
+@pytest.mark.xfail(reason="bug 803: a disk that cannot be compared is taken as intact", raises=OpenBugError)
+@pytest.mark.parametrize(("other_position", "compacted_revision"), [((8, 20), 0), ((9, 20), 25)])
+async def test_damaged_disk_is_no_source_beside_disks_that_lag(other_position, compacted_revision):
+    try:
+        plan = await compare_disks([(9, 30), other_position, other_position], {"a": 5}, compacted_revision)
+    except InvalidInputError:
+        plan = None
+    with expect_open_bug():
+        assert plan is None or plan.source_name != "a"
