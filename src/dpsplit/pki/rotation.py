@@ -39,7 +39,7 @@ async def advance_rotation(
     if rotation is None or current_step != step:
         if step != (next_step := get_step(authority.number + 1)):
             raise ConflictError(f"the next step is `dpsplit rotate {next_step}`, not {step}")
-        if rotation and step != "start" and (names := await list_lagging_hosts(client, rotation)):
+        if rotation and (names := await list_lagging_hosts(client, rotation)):
             if confirm_lagging_hosts is None:
                 raise ConflictError(
                     f"{len(names):,} hosts have not run with credentials from after `dpsplit rotate {current_step}`, "
