@@ -12,7 +12,7 @@ A frame took its tick's time as its capture time, and only the link process had 
 
 - A live frame carries its age since its packet arrived, with any backlog of the decoder. The camera's process gives a local result 145 ms after that, whatever the link does. The frame keeps its tick.
 - The link ends its own wait, and scores the edges, by the planned capture. `remaining_ms` and the retry still count from the tick. The frame's real age would show its decoding time, and a busy edge would refuse a slow board's releases.
-- A frame is skipped if it was ready for the preceding tick. Skips that an empty tick follows are limited to 7% with a reserve of 10, so a link that keeps stalling gets late results and keeps its counts.
+- A frame is skipped if it was ready for the preceding tick. Skips that an empty tick follows are limited to 4% with a reserve of 10, so a link that keeps stalling gets late results and keeps its counts.
 - The checker counts D2 and the latencies from the capture.
 - A renewal waits 3 s for a write, and starts no other while one is pending.
 

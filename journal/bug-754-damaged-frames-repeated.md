@@ -10,7 +10,7 @@ After one new frame, only keyframes were searched, but a decoder flushes a P-fra
 
 ## Fix
 
-Every frame is searched. A frame that follows a match also counts as repeated, up to the next keyframe, while the history has frames after that match. This can cost up to one keyframe interval of new frames. A digest of the packets was rejected, since those of a still street repeat. A keyframe that was damaged itself is not recognised, which belongs to bug 314.
+A frame that follows a match counts as repeated, up to the next keyframe, while the history has frames after that match. This can cost up to one keyframe interval of new frames. Searching for every frame was unnecessary with that rule, and read 4 MiB per frame. A digest of the packets was rejected, since those of a still street repeat. A keyframe that was damaged itself is not recognised, which belongs to bug 314.
 
 ## Test
 

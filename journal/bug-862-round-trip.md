@@ -11,7 +11,7 @@ Of the 150 ms, a frame spent 40 to 60 waiting for its tick, 15 until its release
 ## Fix
 
 - The planned wait is 20 to 40 ms, and the margin 5 ms. The link scores by the longest planned wait. It cannot use the real one, which depends on pixels.
-- A frame that a stall has moved to a later tick is skipped if its reply would be late, within 7% of the releases. A slow board skips none.
+- A frame that a stall has moved to a later tick is skipped if its reply would be late, within 4% of the releases. A slow board skips none.
 
 | Offloaded, one run each | Before | With a following phase | Kept |
 | --- | --- | --- | --- |
@@ -25,10 +25,12 @@ The middle column shifted the ticks when the frames' median arrival was 8 ms out
 
 A first version predicted a late reply only from accepted ones. After the round trip rose from 10 to 70 ms, none was accepted, and three cameras offloaded nothing for 40 s. A timeout now raises the prediction, and the same script gives 100%.
 
+A tester then found that a frame whose time ended in the queue lost its release. It now gets its result, and keeps its observation for the next tick. Its result names no release, so `--feed-output` omits it. With frames in bursts of 15, the crossings rose from 33 to 121 (release 0.3: 96). A board at the limit of its CPU still counts less: with 0.12 and 0.11 of a core, 153 and 99 crossings against release 0.3's 202 and 179, and in another run 80 and 28 against 135 and 64. Those counts are flagged, and their observed time is lower. The cause was not isolated; more CPU per frame and the edge's handling of gaps (bug 207) are the candidates.
+
 An unlimited skip cost a board that needs 90 ms per frame 7% of its releases.
 
 ## Test
 
-`test_camera_offloads_despite_a_long_round_trip_or_drift`, `test_jitter_of_40_ms_costs_few_releases` and `test_arrival_times_do_not_move_the_ticks`. The expected failure is `test_camera_offloads_at_every_phase_of_its_drift`.
+`test_camera_offloads_despite_a_long_round_trip_or_drift`, `test_jitter_of_40_ms_costs_few_releases`, `test_queued_frame_whose_time_has_ended_is_still_released` and `test_arrival_times_do_not_move_the_ticks`. The expected failure is `test_camera_offloads_at_every_phase_of_its_drift`.
 
-Left to try: a phase that the camera steers through a noised cell of its releases, and an alert for a camera whose replies are late.
+Left to try: a profile of a board at its limit, a phase that the camera steers through a noised cell of its releases, and an alert for a camera whose replies are late.

@@ -191,6 +191,16 @@ def test_decoder_that_gives_a_few_frames_per_connection_does_not_change_the_peri
     assert {message.period_s for message in camera.messages if isinstance(message, StartTicks)} == {1 / 15}
 
 
+def test_queued_frame_whose_time_has_ended_is_still_released(camera):
+    camera.machine.submit_frame(Frame(0, 0, camera.now_s, PIXELS, age_s=0.5))
+    camera.machine.expire_frames(camera.now_s)
+    assert [result.source for result in camera.results] == ["local"]
+    camera.issue_request(is_training_frame=True)
+    camera.deliver_outcome()
+    (answer,) = camera.list_answers()
+    assert answer.clean_cells is not None and len(camera.results) == 1
+
+
 def test_arrival_times_do_not_move_the_ticks(camera):
     run_source(camera, np.arange(150) / 5 + 0.07 * (np.arange(150) > 50), fps=5)
     assert sum(not isinstance(message, FrameEncoded) for message in camera.messages) == 1

@@ -60,7 +60,8 @@ class FrameHistory:
         if self._is_searching and entry in self._matched_entries:  # a constant picture would match without end
             self._following_count = 0
             return False
-        if (self._is_searching or self._is_recording) and self._match_entry(entry):
+        is_searched = (self._is_searching or self._is_recording) and (is_keyframe or not self._unmatched_frame_count)
+        if is_searched and self._match_entry(entry):
             return True
         # After a lost packet, the earlier connection has decoded other pixels, up to the next keyframe.
         if self._following_count and not is_keyframe:

@@ -44,7 +44,7 @@ _ALLOWANCE_DECAY_FACTOR = 0.95  # per detection
 _LEAD_TOLERANCE_S, _RESPONSE_MARGIN_S = 0.02, 0.005
 # A skip that an empty tick follows has cost a release. Each frame earns this fraction of one, so the frames of a link
 # that keeps stalling stay late, and are counted.
-_SKIP_FRACTION, _MAX_SKIP_COUNT, _MAX_RECENT_SKIP_COUNT = 0.07, 10, 5
+_SKIP_FRACTION, _MAX_SKIP_COUNT, _MAX_RECENT_SKIP_COUNT = 0.04, 10, 5
 
 _logger = logging.getLogger(__name__)
 
@@ -61,6 +61,8 @@ class _PendingFrame:
     model: Model
     observation: Observation
     tick_number: int
+    timestamp_s: float  # it never decreases
+    previous_pixels: Pixels | None
     outcome: DeliverResult | None = None
     timeout_outcome: DeliverResult | None = None  # applies if the deadline precedes the link's outcome
 
@@ -95,6 +97,7 @@ class CameraStateMachine:
         self._frames: collections.deque[Frame] = collections.deque()
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # each follows that tick
         self._pending: collections.deque[_PendingFrame] = collections.deque()
+        self._expired: collections.deque[_PendingFrame] = collections.deque()  # the first `_frames`, with results
         self.training_frames: list[TrainingFrame] = []
         self._model_version: int | None = None
         self._timestamp_s = -math.inf
@@ -117,22 +120,26 @@ class CameraStateMachine:
     @property
     def timer_s(self) -> float:
         """The time of the next `expire_frames`."""
-        if not (self._has_capture_times and (self._pending or self._frames)):
+        if not (self._has_capture_times and (self._pending or len(self._frames) > len(self._expired))):
             return math.inf
         timeout_s = LIVE_TIMEOUT_S if self._source_kind is SourceKind.LIVE else REPLY_TIMEOUT_S
-        return (self._pending[0].frame if self._pending else self._frames[0]).deadline_start_s + timeout_s
+        frame = self._pending[0].frame if self._pending else self._frames[len(self._expired)]
+        return frame.deadline_start_s + timeout_s
 
     def expire_frames(self, until_s: float) -> None:
-        """Give a local result to each frame whose time ends by `until_s`. One that has a tick is still released."""
+        """Give a local result to each frame whose time ends by `until_s`. A camera's frame is still released."""
         while self.timer_s <= until_s:
             self._outcome_at_s, pacing = self._get_time_s(), self._pacing
             if self._pending:
                 self._response_s = max(self._response_s, self._outcome_at_s - self._pending[0].frame.captured_at_s)
                 self._pending[0].outcome = self._pending[0].timeout_outcome
                 self._deliver_results()
-                continue
-            self._skip_frame(frame := self._frames.popleft())
-            if self._source_kind is SourceKind.LIVE and pacing.period_s > pacing.request_lead_s + _MAX_QUEUE_DELAY_S:
+            elif self._source_kind is not SourceKind.LIVE:
+                self._skip_frame(self._frames.popleft())
+            elif pacing.period_s <= pacing.request_lead_s + _MAX_QUEUE_DELAY_S:
+                self._expired.append(self._deliver_without_tick(self._frames[len(self._expired)]))
+            else:
+                self._skip_frame(frame := self._frames.popleft())
                 self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
 
     def submit_frame(self, frame: Frame) -> None:
@@ -252,18 +259,30 @@ class CameraStateMachine:
         return is_skipped
 
     def _skip_frame(self, frame: Frame) -> None:
+        if self._expired:
+            self._expired.popleft()
+        else:
+            self._deliver_without_tick(frame)
+
+    def _deliver_without_tick(self, frame: Frame) -> _PendingFrame:
         if not self._has_capture_times:
             frame = frame._replace(captured_at_s=self._get_time_s(), age_s=0)
-        self._observe_frame(frame, 0).outcome = DeliverResult(0, self._skip_reason, None, 0, None, None)
+        pending = self._observe_frame(frame, 0)
+        pending.outcome = DeliverResult(0, self._skip_reason, None, 0, None, None)
         self._deliver_results()
+        return pending
 
     def _encode_frame(self, request: EncodeFrame, frame: Frame) -> None:
+        if self._expired:
+            self._early_outcomes.pop(request.tick_number, None)
+            self.send_message(FrameEncoded(request.tick_number, self._compute_cells(request, self._expired.popleft())))
+            return
         self._captured_at_s = start_s = tick_s = request.captured_at_s
         if self._has_capture_times:
             start_s = min(frame.deadline_start_s, max(frame.captured_at_s, tick_s - self._pacing.lead_s))
         timestamp_s = frame.timestamp_s if frame.has_source_time else tick_s
         frame = frame._replace(timestamp_s=timestamp_s, captured_at_s=tick_s, age_s=tick_s - start_s)
-        clean_cells = self._compute_cells(request, frame)
+        clean_cells = self._compute_cells(request, self._observe_frame(frame, request.tick_number))
         is_missed = clean_cells is None or self._get_time_s() > tick_s + RELEASE_OFFSET_S - NOISE_ALLOWANCE_S
         self._pending[-1].timeout_outcome = DeliverResult(
             request.tick_number,
@@ -278,18 +297,20 @@ class CameraStateMachine:
         if outcome := self._early_outcomes.pop(request.tick_number, None):
             self._accept_outcome(outcome)
 
-    def _compute_cells(self, request: EncodeFrame, frame: Frame) -> CleanCells | None:
-        """Use `frame` for the request's tick.
+    def _compute_cells(self, request: EncodeFrame, pending: _PendingFrame) -> CleanCells | None:
+        """Use a frame for the request's tick.
 
         The link's limits count ticks. They are applied again here, to the frame's own index and timestamp,
         since a delayed link or a damaged file can put other frames on the ticks than the schedule assumed.
         """
-        if request.is_training_frame and self._previous_pixels is not None:
-            previous_pixels, pixels = map(self.detector.view.mask_frame, (self._previous_pixels, frame.pixels))
+        frame = pending.frame
+        if request.is_training_frame and pending.previous_pixels is not None:
+            previous_pixels, pixels = map(self.detector.view.mask_frame, (pending.previous_pixels, frame.pixels))
             self.training_frames.append(TrainingFrame(previous_pixels, pixels, frame.index, frame.labels))
-        pending = self._observe_frame(frame, request.tick_number)
+        if pending.model is not self.detector.model:  # the tick's header names a model that was loaded since
+            return None
         is_reserved = request.reserved_indexes is None or frame.index in request.reserved_indexes
-        if not (is_reserved and 0 < request.release_cost <= self._bucket.add_frame(self._timestamp_s)):
+        if not (is_reserved and 0 < request.release_cost <= self._bucket.add_frame(pending.timestamp_s)):
             return None
         self._bucket.spend_tokens(request.release_cost)
         if frame.is_repeated:
@@ -299,6 +320,7 @@ class CameraStateMachine:
         return encode_objects(objects, layout=layout, sequence=request.sequence)
 
     def _observe_frame(self, frame: Frame, tick_number: int) -> _PendingFrame:
+        previous_pixels = self._previous_pixels
         self._timestamp_s, self._previous_pixels = max(frame.timestamp_s, self._timestamp_s), frame.pixels
         start_s, observation = self._get_time_s(), None
         if not self._network_backoff.admit_frame(start_s):
@@ -308,7 +330,10 @@ class CameraStateMachine:
             observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
             if self._source_kind is SourceKind.LIVE:
                 self._record_duration(self._get_time_s() - start_s)
-        self._pending.append(pending := _PendingFrame(frame, self.detector.model, observation, tick_number))
+        pending = _PendingFrame(
+            frame, self.detector.model, observation, tick_number, self._timestamp_s, previous_pixels
+        )
+        self._pending.append(pending)
         return pending
 
     def _record_duration(self, duration_s: float) -> None:
