@@ -4,8 +4,8 @@
 
 **Cause.** The proxy closes a revoked key's connection, and Mosquitto publishes the will of a connection that ends without DISCONNECT.
 
-**Open.** The proxy parses no MQTT, so a DISCONNECT of its own could land inside a packet.
+**Fix.** The proxy reads a publisher's CONNECT packet up to its flags, and refuses one with a will. Sending a DISCONNECT at the revocation was rejected: it could land inside a packet.
 
-**Test.** The expected failure in `tests/pki/test_broker.py`.
+**Cost.** A program of your own with an edge's or a feed service's key cannot set a will.
 
-**Left to try.** Read the flags of the first packet, and refuse a CONNECT with a will.
+**Test.** `test_will_of_a_revoked_edge_reaches_no_monitor` in `tests/pki/test_broker.py` was an expected failure.

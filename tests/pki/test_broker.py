@@ -19,7 +19,6 @@ from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from tests.support.broker import requires_mosquitto
 from tests.support.command import COMMAND, is_running, run_init_command
 from tests.support.deployment import wait_until
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 pytestmark = requires_mosquitto
 DETECTIONS_TOPIC, CROSSINGS_TOPIC = "city/detections/north", "city/crossings/north"
@@ -129,20 +128,19 @@ async def test_mosquitto_ends_with_a_killed_broker(tmp_path):
         shutil.rmtree(environment["TMPDIR"])
 
 
-@pytest.mark.xfail(reason="bug 843: Mosquitto publishes the will of a revoked client", raises=OpenBugError)
-async def test_will_of_a_revoked_edge_reaches_no_monitor(fleet, settings, caplog):
+@pytest.mark.parametrize("will", ["will", "will" * 5000], ids=["short", "long"])
+async def test_will_of_a_revoked_edge_reaches_no_monitor(fleet, settings, caplog, will):
     async with (
         start_broker(fleet, settings),
         connect_client(fleet, settings, Role.MONITOR) as (_, payloads),
         connect_client(fleet, settings, Role.FEED) as (publisher, _),
     ):
         with connect_broker(settings, fleet.deployment.build_runtime(Role.EDGE, "edge-1").credentials) as client:
-            client.will_set(DETECTIONS_TOPIC, "will")
-            await wait_until(client.is_connected)
+            client.will_set(DETECTIONS_TOPIC, will)
+            await wait_until(lambda: client.is_connected() or "its CONNECT packet has a will" in caplog.text)
             await fleet.run_command("revoke", "edge-1", "--role", "edge")
             await wait_until(lambda: "edge edge-1 is refused: its key is revoked" in caplog.text)
         for payload in "first", "second":  # Mosquitto has handled the closed socket before the second
             publisher.publish(CROSSINGS_TOPIC, payload, 1)
             await wait_until(lambda expected=payload: expected in payloads)
-    with expect_open_bug():
-        assert "will" not in payloads
+    assert will not in payloads

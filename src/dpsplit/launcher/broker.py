@@ -25,6 +25,8 @@ from dpsplit.transport.tls_proxy import TlsProxy
 _ACCESS_RULES = {Role.EDGE: "write {}/detections/+", Role.FEED: "write {}/crossings/+", Role.MONITOR: "read {}/#"}
 _POLL_INTERVAL_S = 1.0
 _POLLED_EDGE_COUNT = 2
+_CONNECT_TIMEOUT_S = 90
+_MAX_LENGTH_BYTES, _CONTINUATION_BIT, _WILL_FLAG = 4, 0x80, 0x04  # of MQTT's CONNECT packet
 
 _logger = logging.getLogger(__name__)
 
@@ -89,6 +91,23 @@ async def _follow_statement(runtime: Runtime) -> None:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
+async def _read_connect_header(client: Identity, reader: asyncio.StreamReader) -> bytes | None:
+    """Return CONNECT up to its flags, or None if it has a will, which Mosquitto would publish after a revocation."""
+    if client.role is Role.MONITOR:  # its access rule permits no will's topic
+        return b""
+    with contextlib.suppress(asyncio.IncompleteReadError, TimeoutError):
+        async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+            header = await reader.readexactly(2)  # the packet's type, and the first byte of its remaining length
+            while header[-1] & _CONTINUATION_BIT and len(header) <= _MAX_LENGTH_BYTES:
+                header += await reader.readexactly(1)
+            name_length = await reader.readexactly(2)
+            header += name_length + await reader.readexactly(int.from_bytes(name_length) + 2)  # name, version, flags
+        if not header[-1] & _WILL_FLAG:
+            return header
+        _logger.info("%s %s is refused: its CONNECT packet has a will", client.role, client.name)
+    return None
+
+
 def _build_proxy(fleet: FleetState, socket_directory: Path) -> TlsProxy:
     async def choose_socket(client: Identity) -> Path | None:
         try:
@@ -102,6 +121,6 @@ def _build_proxy(fleet: FleetState, socket_directory: Path) -> TlsProxy:
             return None
         return socket_directory / client.role
 
-    proxy = TlsProxy(choose_socket=choose_socket, is_revoked=fleet.is_revoked)
+    proxy = TlsProxy(choose_socket=choose_socket, is_revoked=fleet.is_revoked, read_header=_read_connect_header)
     fleet.add_listener(proxy.abort_revoked_connections)
     return proxy

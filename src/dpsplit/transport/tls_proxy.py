@@ -20,8 +20,13 @@ class TlsProxy:
         *,
         choose_socket: Callable[[Identity], Awaitable[Path | None]],
         is_revoked: Callable[[Identity], bool],
+        read_header: Callable[[Identity, asyncio.StreamReader], Awaitable[bytes | None]] | None = None,
     ) -> None:
-        """`choose_socket` returns the path of a client's Unix socket, or None to refuse that client."""
+        """`choose_socket` returns the path of a client's Unix socket, or None to refuse that client.
+
+        `read_header` returns the bytes that it has read from the client, which are forwarded, or None to refuse it.
+        """
+        self._read_header = read_header
         self._choose_socket = choose_socket
         self._is_revoked = is_revoked
         self._clients: dict[asyncio.StreamWriter, Identity] = {}
@@ -49,7 +54,10 @@ class TlsProxy:
             client = self._clients[writer] = read_identity(x509.load_der_x509_certificate(certificate))
             try:
                 if path := await self._choose_socket(client):
+                    if (header := await self._read_header(client, reader) if self._read_header else b"") is None:
+                        return
                     inner_reader, inner_writer = await asyncio.open_unix_connection(path)
+                    inner_writer.write(header)
                     await asyncio.gather(_forward_stream(reader, inner_writer), _forward_stream(inner_reader, writer))
             finally:
                 del self._clients[writer]
