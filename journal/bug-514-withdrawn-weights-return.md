@@ -14,6 +14,6 @@
 
 **Open:** A camera with an empty disk, whose every server is hostile, receives the same bytes as before the withdrawal, so it cannot act differently. Only a trusted clock with expiring approvals, or an approval key that is online, would tell the two apart. Both stop every camera when the approver is away. Replacing the key in the cameras' configuration does withdraw the weights.
 
-**Tests:** The last four in `tests/rounds/test_approval.py`. The one on an empty disk is expected to fail.
+**Tests:** The last five in `tests/rounds/test_approval.py`. The one on an empty disk is expected to fail.
 
 **Left to try:** nothing that keeps the approval key offline.

@@ -10,7 +10,7 @@
 
 **Alternatives and limits:** An epoch per process needs no file, but every crash or upgrade of the helper would abort a paid round. A time limit on answers leaves a window, and trusts a clock. A snapshot that includes the machine's memory is still undetectable.
 
-**Cost:** A reboot of the helper's machine aborts the open round at its next upload, and earlier uploads stay charged. Where `/dev/shm` is private to a container or not writable, each restart does. The parameters have a new field, and the helper a new procedure, so rounds wait until both the coordinators and the helper are upgraded.
+**Cost:** A reboot of the helper's machine aborts the open round at its next upload, and earlier uploads stay charged. Where `/dev/shm` is private to a container or not writable, each restart does. The parameters have a new field, and the helper a new procedure, so rounds wait until both the coordinators and the helper are upgraded (bug 788).
 
 **Tests:** `test_store_that_lost_its_answer_answers_no_second_set_of_devices` and the two after it in `tests/rounds/test_aggregation_helper.py`, and `test_reboot_of_the_helper_aborts_the_open_round_at_its_next_upload`.
 

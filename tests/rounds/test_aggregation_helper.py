@@ -12,13 +12,13 @@ from dpsplit.aggregation.masking import sum_masks, unmask_sum
 from dpsplit.aggregation_helper import witness
 from dpsplit.aggregation_helper.server import open_helper_store, run_aggregation_helper
 from dpsplit.aggregation_helper.witness import AnswerWitness
-from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError
+from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import (
     GET_ANSWERED_ROUND,
-    GET_HELPER_EPOCH,
+    GET_HELPER_STATE,
     GET_MASK_SUM,
     GET_VERIFIER_SHARES,
     HeaderList,
@@ -75,7 +75,7 @@ async def test_store_that_lost_its_answer_repeats_the_same_bytes(client, deploym
     answers = []
     for _ in range(2):
         async with client.serve_helper():
-            assert await client.call_method(GET_ANSWERED_ROUND, Empty()) == 0
+            assert (await client.call_method(GET_HELPER_STATE, Empty())).answered_round == 0
             answers.append(await client.call_method(GET_MASK_SUM, request))
         await client.runtime.client.close()
         shutil.rmtree(data_directory)
@@ -108,7 +108,7 @@ async def test_round_with_the_highest_number_does_not_block_later_rounds(client)
         with pytest.raises(PermissionDeniedError, match="above round 0"):
             await client.call_method(GET_MASK_SUM, client.build_request(round_number=2**63 - 1))
         await client.call_method(GET_MASK_SUM, client.build_request(round_number=2))
-        assert await client.call_method(GET_ANSWERED_ROUND, Empty()) == 2
+        assert (await client.call_method(GET_HELPER_STATE, Empty())).answered_round == 2
 
 
 async def test_199_real_devices_cannot_be_padded_to_200(client):
@@ -134,9 +134,9 @@ async def test_199_real_devices_cannot_be_padded_to_200(client):
         for padding in ([], headers[:1], [factory.build_upload(verified_round, headers[0].device_id).header]):
             with pytest.raises(ConflictError, match="of 199 devices"):
                 await client.call_method(GET_MASK_SUM, replace(request, headers=headers + padding))
-        assert await client.call_method(GET_ANSWERED_ROUND, Empty()) == 0
+        assert (await client.call_method(GET_HELPER_STATE, Empty())).answered_round == 0
         await client.call_method(GET_MASK_SUM, request)
-        assert await client.call_method(GET_ANSWERED_ROUND, Empty()) == 1
+        assert (await client.call_method(GET_HELPER_STATE, Empty())).answered_round == 1
 
 
 async def test_hostile_operator_gets_one_verifier_share_of_an_upload(client):
@@ -204,7 +204,7 @@ async def test_store_that_lost_its_answer_answers_no_second_set_of_devices(
         with contextlib.suppress(ConflictError):
             answers.append(await client.call_method(GET_MASK_SUM, replace(request, headers=request.headers[1:])))
         assert len(answers) == 1
-        client.factory.helper_epoch = await client.call_method(GET_HELPER_EPOCH, Empty())
+        client.factory.helper_epoch = (await client.call_method(GET_HELPER_STATE, Empty())).epoch
         await client.call_method(GET_MASK_SUM, client.build_request(round_number=2))
 
 
@@ -216,6 +216,13 @@ async def test_stored_answer_is_repeated_after_a_reboot(client, tmp_path, monkey
     monkeypatch.setattr(witness, "MEMORY_DIRECTORY", tmp_path)
     async with client.serve_helper():
         assert await client.call_method(GET_MASK_SUM, request) == answer
+
+
+async def test_coordinator_of_release_0_3_is_refused_before_it_opens_a_round(client, deployment):
+    async with client.serve_helper():
+        with pytest.raises(UnavailableError, match="upgrade dpsplit on coordinator-0"):
+            await client.call_method(GET_ANSWERED_ROUND, Empty())
+        assert await client.call_method(GET_ANSWERED_ROUND, Empty(), deployment.build_runtime(Role.MONITOR)) == 0
 
 
 def test_two_processes_with_one_key_record_one_manifest(tmp_path, monkeypatch):

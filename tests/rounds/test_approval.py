@@ -576,6 +576,19 @@ async def test_only_a_named_version_gets_withdrawn_weights_signed_while_the_stat
     assert (await judge_model(near_copy, max_norm=250)).serial == 6
 
 
+async def test_withdrawn_base_weights_are_signed_again_only_if_their_version_is_named(cluster):
+    approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), cluster.deployment.directory / "approval")
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
+    await cluster.registry.commit_model(content=(imported := build_permuted_model()).content)
+    assert (await approver.approve_version(0, inspector, expected_model=imported)).serial == 1
+    await cluster.registry.commit_model(content=PACKAGED.content)
+    assert (await approver.approve_version(0, inspector, withdraws_earlier=True)).serial == 2
+    for model in (imported, imported.replace_trainable_vector(TRAINED.get_trainable_vector())):
+        statement = await cluster.registry.commit_model(content=model.content)
+        assert "withdrawn approval 1" in "".join((await approver.approve_version(0, inspector)).faults)
+    assert (await approver.approve_version(statement.version, inspector)).serial == 3
+
+
 @pytest.mark.parametrize(("state_serial", "cause"), [(2, "predates the withdrawal"), (3, "withdrawn approval 2")])
 async def test_watch_signs_no_withdrawn_weights_that_a_restore_brings_back(cluster, state_serial, cause):
     await serve_model(cluster.deployment, TRAINED.content)

@@ -123,3 +123,16 @@ def test_strict_devices_are_left_out_unless_the_round_needs_them(device_count, i
     cost = compute_update_cost(noise_multiplier=plan.noise_multiplier)
     assert len(plan.invited_ids) == invited_count
     assert all(cost <= limits.get(device_id, MAX_UPDATE_COST) for device_id in plan.invited_ids)
+
+
+@pytest.mark.parametrize(("strict_count", "invited_count"), [(0, 250), (1, 249), (12, 238), (13, 250)])
+def test_a_few_strict_devices_raise_no_other_devices_noise(strict_count, invited_count):
+    plan = plan_round(
+        dict.fromkeys(list_device_ids(250), DEFAULT_TRAINING_BUDGET),
+        settings=RoundSettings(planned_round_count=32),
+        finished_round_count=0,
+        max_update_cost=MAX_UPDATE_COST,
+        update_limits=dict.fromkeys(list_device_ids(strict_count), get_profile("strict").max_update_cost),
+    )
+    assert len(plan.invited_ids) == invited_count
+    assert (plan.noise_multiplier == pytest.approx(2**0.5)) == (strict_count < 13)

@@ -23,9 +23,9 @@ from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDe
 from dpsplit.common.events import Ready
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.identity import Identity
+from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import MAX_ROUND_INCREMENT, Empty
-from dpsplit.protocol.round_messages import MAX_ROUND_DEVICE_COUNT, HeaderList, UploadHeader
+from dpsplit.protocol.round_messages import MAX_ROUND_DEVICE_COUNT, HeaderList, HelperState, UploadHeader
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.client import StoreClient
@@ -128,7 +128,7 @@ class _AggregationHelper:
         self._lock = asyncio.Lock()
         self.handlers: Handlers = {
             round_messages.GET_ANSWERED_ROUND: self._get_answered_round,
-            round_messages.GET_HELPER_EPOCH: self._get_epoch,
+            round_messages.GET_HELPER_STATE: self._get_state,
             round_messages.GET_VERIFIER_SHARES: self._get_verifier_shares,
             round_messages.GET_MASK_SUM: self._get_mask_sum,
         }
@@ -138,12 +138,15 @@ class _AggregationHelper:
         await self._store.commit_transaction(Transaction({}, {_PROBE_KEY: b"1"}))
 
     async def _get_answered_round(self, caller: Identity, request: Empty) -> int:
+        """A coordinator of release 0.3 calls this before it opens a round, which would be charged and then refused."""
+        if caller.role is Role.COORDINATOR:
+            raise UnavailableError(f"this helper answers no round of release 0.3; upgrade dpsplit on {caller.name}")
+        return (await self._get_state(caller, request)).answered_round
+
+    async def _get_state(self, caller: Identity, request: Empty) -> HelperState:
         await self.check_store()
         record, _ = await read_record(self._store, ANSWER_KEY, AnswerRecord)
-        return record.round_number if record else 0
-
-    async def _get_epoch(self, caller: Identity, request: Empty) -> bytes:
-        return self._witness.epoch
+        return HelperState(self._witness.epoch, record.round_number if record else 0)
 
     async def _get_verifier_shares(self, caller: Identity, request: HeaderList) -> list[bytes]:
         async with self._lock:

@@ -42,6 +42,8 @@ class SignedModels:
             return None
         distances = np.linalg.norm(records["sketch"] - sketch, axis=1)
         max_distance = _MAX_COPY_DISTANCE_RATIO * np.linalg.norm(self._compute_sketch(reference) - sketch)
+        if reference.build_base_model() != model.build_base_model():  # Its coefficients are not comparable.
+            max_distance = np.inf
         return int(records["serial"][distances.argmin()]) if distances.min() < max_distance else None
 
     def _read_records(self) -> NDArray[np.void]:

@@ -47,8 +47,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, RoundParameters
 from dpsplit.protocol.round_messages import (
-    GET_ANSWERED_ROUND,
-    GET_HELPER_EPOCH,
+    GET_HELPER_STATE,
     GET_MASK_SUM,
     MAX_LISTED_REJECTION_COUNT,
     HeaderList,
@@ -195,14 +194,15 @@ class Leader:
             raise UnavailableError(error_text)
         if self._runtime.fleet.statement.is_training_paused:
             return "an operator has paused the rounds"
-        answered_round = await self._runtime.client.call_method(self._helpers[0], GET_ANSWERED_ROUND, Empty())
+        helper = await self._runtime.client.call_method(self._helpers[0], GET_HELPER_STATE, Empty())
         wall_time_s = self._runtime.get_wall_time_s()
         closes_at_s = compute_closing_time(wall_time_s, interval_s)
         if closes_at_s is None or closes_at_s == self._refused_close_s or (previous is None and wall_time_s < 0):
             return self._backoff_reason or "the next round opens at the next multiple of rounds.interval_s"
-        helper_epoch = await self._runtime.client.call_method(self._helpers[0], GET_HELPER_EPOCH, Empty())
         finished_round_count = previous.record.ordinal if previous else 0
-        round_number = max(min_round_number, answered_round + 1, previous.record.round_number + 1 if previous else 1)
+        round_number = max(
+            min_round_number, helper.answered_round + 1, previous.record.round_number + 1 if previous else 1
+        )
         budgets = await self._read_budgets()
         absences = await self._log.read_absences(previous.record) if previous else {}
         update_limits = self._districts.get_update_limits()
@@ -234,7 +234,7 @@ class Leader:
             clip_norm=self._settings.clip_norm,
             noise_multiplier=plan.noise_multiplier,
             planned_count=len(plan.invited_ids),
-            helper_epoch=helper_epoch,
+            helper_epoch=helper.epoch,
         )
         record = round_state.RoundRecord(
             round_number=parameters.round_number,

@@ -13,6 +13,7 @@ MAX_NOISE_MULTIPLIER = 64.0
 MIN_UPDATE_COST = compute_update_cost(noise_multiplier=MAX_NOISE_MULTIPLIER)
 _SAFE_INVITED_COUNT = 3 * MIN_CONTRIBUTOR_COUNT // 2  # commits at 33% dropout
 _RETRY_FRACTION = 0.25  # of the invitations beyond MIN_CONTRIBUTOR_COUNT, for devices that missed their last round
+_OMITTED_FRACTION = 0.25  # of the margin for dropout, before stricter profiles lower the charge of all devices
 _FIRST_HORIZON_UPLOAD_COUNT = 128
 _MIN_DURATION_FRACTION = 0.4
 _SUFFICIENT_DURATION_S = 60
@@ -107,8 +108,9 @@ def plan_round(
     present_ids = [device_id for device_id in ranked_ids if device_id not in absences]
     payer_ids = present_ids if len(present_ids) >= MIN_CONTRIBUTOR_COUNT else ranked_ids
     payer_costs = sorted((max_costs[device_id] for device_id in payer_ids), reverse=True)
-    affordable_cost = payer_costs[min(len(payer_ids), settings.max_invited_count, _SAFE_INVITED_COUNT) - 1]
-    affordable_cost = min(affordable_cost, max_update_cost)
+    safe_count = min(len(payer_ids), settings.max_invited_count, _SAFE_INVITED_COUNT)
+    min_count = safe_count - int(_OMITTED_FRACTION * (safe_count - MIN_CONTRIBUTOR_COUNT))
+    affordable_cost = min(payer_costs[min_count - 1], budgets[payer_ids[safe_count - 1]], max_update_cost)
     payer_ids = [name for name in payer_ids if update_limits.get(name, affordable_cost) >= affordable_cost]
     invited_count = min(len(payer_ids), settings.max_invited_count)
     upload_count = estimate_remaining_uploads(settings, finished_round_count, invited_count / len(payer_ids))

@@ -10,7 +10,7 @@ from dpsplit.protocol.fleet_statement import GET_STATEMENT, StatementRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
-from dpsplit.protocol.round_messages import GET_ANSWERED_ROUND
+from dpsplit.protocol.round_messages import GET_HELPER_STATE
 from dpsplit.transport.runtime import Runtime
 
 PROBE_INTERVAL_S = 2.0
@@ -39,7 +39,7 @@ class Reachability:
                 edges, helpers = fleet.get_endpoints(Role.EDGE), fleet.get_endpoints(Role.AGGREGATION_HELPER)
                 penalties = await asyncio.gather(
                     *(self._probe_server(edge, GET_STATEMENT, StatementRequest(2**63 - 1), 1) for edge in edges),
-                    *(self._probe_server(helper, GET_ANSWERED_ROUND, Empty(), len(edges)) for helper in helpers),
+                    *(self._probe_server(helper, GET_HELPER_STATE, Empty(), len(edges)) for helper in helpers),
                 )
                 self._penalties.append(sum(penalties) + len(edges) * bool(fleet.source_error))
 

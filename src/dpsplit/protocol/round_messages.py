@@ -128,6 +128,11 @@ class HeaderList(Struct, frozen=True):
     headers: list[UploadHeader]
 
 
+class HelperState(Struct, frozen=True):
+    epoch: bytes
+    answered_round: Count
+
+
 class RoundOutcome(Struct, frozen=True):
     """`version` is 0 for an aborted round. `step_fraction` is the part of the optimiser's step that was applied.
 
@@ -223,7 +228,7 @@ SUM_UPLOADS = Method("sum_uploads", SumUploadsRequest, bytes, [Role.COORDINATOR]
 
 # Served by the aggregation helper. The verifier share of an invalid header is empty.
 GET_ANSWERED_ROUND = Method("get_answered_round", Empty, int, [Role.COORDINATOR, Role.OPERATOR, Role.MONITOR])
-GET_HELPER_EPOCH = Method("get_helper_epoch", Empty, bytes, [Role.COORDINATOR])
+GET_HELPER_STATE = Method("get_helper_state", Empty, HelperState, [Role.COORDINATOR])
 GET_VERIFIER_SHARES = Method(
     "get_verifier_shares",
     HeaderList,
