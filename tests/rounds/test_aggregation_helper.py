@@ -248,3 +248,27 @@ def test_upload_has_the_charged_noise_for_a_party_that_holds_an_edge_and_the_hel
     assert 0 < noise.std() < 2 * FULL_SIGMA_STEPS
     with expect_open_bug():
         assert noise.std() > 0.9 * FULL_SIGMA_STEPS
+
+
+@pytest.mark.xfail(reason="bug 515: a snapshot with the machine's memory forgets an answer", raises=OpenBugError)
+async def test_snapshot_with_memory_answers_no_second_set_of_devices(client, deployment, tmp_path, monkeypatch):
+    (memory_directory := tmp_path / "memory").mkdir()
+    monkeypatch.setattr(witness, "MEMORY_DIRECTORY", memory_directory)
+    runtime = deployment.build_runtime(Role.AGGREGATION_HELPER)
+    client.factory.helper_epoch = AnswerWitness(runtime.credentials.role_key).epoch
+    request = client.build_request(201)
+    copies = {
+        path: shutil.copytree(path, tmp_path / f"{path.name}-copy")
+        for path in (memory_directory, runtime.data_directory)
+    }
+    async with client.serve_helper():
+        answers = [await client.call_method(GET_MASK_SUM, request)]
+    await client.runtime.client.close()
+    for path, copy_path in copies.items():
+        shutil.rmtree(path)
+        shutil.copytree(copy_path, path)
+    async with client.serve_helper():
+        with contextlib.suppress(ConflictError):
+            answers.append(await client.call_method(GET_MASK_SUM, replace(request, headers=request.headers[1:])))
+    with expect_open_bug():
+        assert len(answers) == 1

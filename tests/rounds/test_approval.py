@@ -39,7 +39,7 @@ from dpsplit.device.models import HeldModel, ModelUpdater, load_first_model
 from dpsplit.pki.approval_key import find_key_directory, format_public_key, load_approval_key
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.protocol.approval import Approval, sign_approval
-from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.fleet_statement import FleetStatement, sign_fleet_statement
 from dpsplit.protocol.health_messages import GET_HEALTH
@@ -611,3 +611,39 @@ async def test_camera_with_an_empty_disk_loads_no_withdrawn_weights_from_hostile
     await wait_until(lambda: edge.loaded_digests or "is refused" in caplog.text)
     with expect_open_bug():
         assert edge.loaded_digests == []
+
+
+@pytest.mark.xfail(
+    reason="bug 780: a withdrawal under a key of release 0.3 has too low a serial number", raises=OpenBugError
+)
+async def test_withdrawal_reaches_a_camera_that_has_the_table_of_a_replaced_key(deployment, edge, caplog):
+    edge.runtime.fleet.report_approval_serial(2)  # release 0.3 began the next key's serial numbers at 1
+    assert edge.runtime.fleet.min_approval_serial == 2
+    edge.offer_model(TRAINED, 2, sign_model(deployment, TRAINED.digest, 300))
+    await wait_until(lambda: edge.loaded_digests or "is refused" in caplog.text)
+    with expect_open_bug():
+        assert edge.loaded_digests == []
+
+
+@pytest.mark.xfail(reason="bug 521: an approval is published before its log entry", raises=OpenBugError)
+async def test_watch_that_is_killed_leaves_no_unlogged_approval(cluster, tmp_path):
+    write_configuration(cluster, tmp_path)
+    data_path = write_synthetic_yolo_dataset(tmp_path / "set", clip_count=2, frame_count=4)
+    await cluster.registry.commit_model(content=TRAINED.content)
+    script = (
+        "import os, runpy; from dpsplit.administration import model_changes; "
+        "model_changes.log_serving_version = lambda _: os.kill(os.getpid(), 9); "
+        "runpy.run_module('dpsplit', run_name='__main__')"
+    )
+    options = "--watch", "--max-loss", "1", "--data", data_path, "--config", tmp_path
+    process = await asyncio.create_subprocess_exec(sys.executable, "-c", script, "models", "approve", *options)
+    try:
+        assert await process.wait() == -9
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+    serving = decode_message((await cluster.store.get_entry(SERVING_VERSION_KEY)).value, ServingVersion)
+    async with open_operator(cluster.deployment) as operator:
+        is_logged = "approve_model" in [item.action for item in await operator.read_actions()]
+    with expect_open_bug():
+        assert is_logged or serving.version != 2
