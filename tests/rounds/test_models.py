@@ -235,3 +235,13 @@ async def test_edge_offers_the_coordinators_new_signature_during_a_rotation(clus
     )
     response = await poll_until(lambda: models.get_model(None, GetModelRequest(1)), lambda item: item.version != signed)
     assert response.version == renewed
+
+
+async def test_withdrawal_that_another_approval_overtakes_says_that_nothing_was_withdrawn(cluster, tmp_path):
+    table = cluster.deployment.configuration.model_dump(mode="json", exclude_unset=True)
+    (tmp_path / "dpsplit.toml").write_text(tomli_w.dumps(table))
+    await serve_model(cluster.deployment, build_trained_model().content)
+    data_path = write_synthetic_yolo_dataset(tmp_path / "set", clip_count=2, frame_count=4)
+    options = "--withdraw-earlier", "--max-loss", "1", "--data", data_path, "--config", tmp_path
+    output = await run_command_async(None, "models", "approve", 1, *options, expected_status=2)
+    assert "versions only grow" in output and "no approval was withdrawn" in output

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.common.errors import DpsplitError, NotFoundError
-from dpsplit.coordinator.registry import VERSION_PREFIX, Candidate, Registry
+from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol.codec import encode_message
@@ -19,7 +19,7 @@ from dpsplit.protocol.round_messages import Contribution, Manifest
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import delete_keys
 from dpsplit.store.interface import Transaction
-from dpsplit.store.records import RESTORE_KEY, RestoreMarker, build_key
+from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from tests.support.approval import build_trained_model
 from tests.support.deployment import run_role, wait_until
 from tests.support.open_bugs import OpenBugError, expect_open_bug
@@ -81,12 +81,10 @@ async def test_weights_stay_across_the_gap_of_a_restore(registry, store):
 
 async def test_weights_that_an_earlier_release_deleted_are_listed_so_and_cannot_serve(registry, store):
     for version in range(1, 25):
-        record = await registry.commit_version(build_candidate(version), 0)
-        value = encode_message(replace(record, is_permanent=False))
-        await store.commit_transaction(Transaction({}, {build_key(VERSION_PREFIX, version): value}))
+        await registry.commit_version(build_candidate(version), 0)
         if version == 3:
             await registry.replace_serving_version(ServingVersion(0), ServingVersion(3))
-    await delete_keys(store, "models/blobs/deltas/000000000005/", lambda key: True)
+    await delete_keys(store, "models/blobs/", lambda key: key.count("/") > 2 and key.split("/")[3] == "000000000005")
     assert await registry.read_content((await registry.read_version(3)).statement) == b"weights 003"
     with pytest.raises(NotFoundError, match="weights of version 5"):
         await registry.replace_serving_version(ServingVersion(3), ServingVersion(5))

@@ -320,16 +320,21 @@ def approve_version(
         print_note(f"signing changes in the trainable basis, up to a norm of {max_norm:g}")
         check_reason(reason)
         run_calls(runtime, watch_versions())  # It waits for a store that is down.
-    verdict = _run_with_registry(
-        runtime,
-        lambda _: approver.approve_version(
-            version or 0, inspector, expected_model=model, withdraws_earlier=withdraws_earlier
-        ),
-        reason,
-    )
-    _describe_verdict(verdict).print_output(as_json=as_json)
-    if verdict.faults:
-        raise typer.Exit(1)
+    try:
+        verdict = _run_with_registry(
+            runtime,
+            lambda _: approver.approve_version(
+                version or 0, inspector, expected_model=model, withdraws_earlier=withdraws_earlier
+            ),
+            reason,
+        )
+        _describe_verdict(verdict).print_output(as_json=as_json)
+        if verdict.faults:
+            raise typer.Exit(1)
+    except (DpsplitError, typer.Exit):
+        if withdraws_earlier:
+            print_note("no approval was withdrawn; stop any `approve --watch` before you repeat this command")
+        raise
     run_with_client(runtime, lambda client: log_approval(client, verdict))
 
 

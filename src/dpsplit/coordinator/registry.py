@@ -40,6 +40,8 @@ VERSION_PREFIX = "models/versions/"
 BLOB_PREFIX = "models/blobs/"
 # This sorts after every whole file, so a backup that misses a deleted file finds its delta.
 _DELTA_PREFIX = f"{BLOB_PREFIX}deltas/"
+# An empty value for each complete delta, since a coordinator of release 0.3 deletes a file without writing one.
+_DELTA_INDEX_PREFIX = f"{BLOB_PREFIX}index/"
 _PAGE_VERSION_COUNT = 1000
 _CONCURRENT_SCAN_COUNT = 8
 
@@ -55,7 +57,6 @@ class VersionRecord(Struct, frozen=True):
     manifest_version: int
     source_version: int
     format_version: Literal[1, 2] = 2
-    is_permanent: bool = False  # earlier releases deleted the weights at their expiry
 
     @property
     def statement(self) -> ModelVersion:
@@ -113,8 +114,7 @@ class Registry:
     async def replace_serving_version(self, previous: ServingVersion, serving: ServingVersion) -> None:
         """Raise ConflictError if `previous` no longer serves, or NotFoundError if the new weights are missing."""
         current, revision = await read_serving_entry(self._store)
-        if not (record := await self.read_version(serving.version)).is_permanent:
-            await self.read_content(record.statement)
+        await self.read_content((await self.read_version(serving.version)).statement)
         transaction = Transaction({SERVING_VERSION_KEY: revision}, {SERVING_VERSION_KEY: encode_message(serving)})
         if current != previous or await self._store.commit_transaction(transaction) is None:
             raise ConflictError(f"the registry changed while version {serving.version} was approved")
@@ -147,12 +147,15 @@ class Registry:
         deleted_versions = self._deleted_versions.setdefault(
             (await read_restore_marker(self._store)).min_version, set()
         )
+        first_key = build_key(_DELTA_INDEX_PREFIX, first_version).rstrip("/")
+        delta_index, _ = await self._store.read_page(_DELTA_INDEX_PREFIX, first_key)
         scan_semaphore = asyncio.Semaphore(_CONCURRENT_SCAN_COUNT)
 
         async def build_summary(record: VersionRecord) -> VersionSummary:
             statement = record.statement
             expiry_version = compute_expiry_version(statement.version)
-            has_content = record.is_permanent or statement.origin == "base" or latest_version < expiry_version
+            has_delta = build_key(_DELTA_INDEX_PREFIX, statement.version) in delta_index
+            has_content = has_delta or statement.origin == "base" or latest_version < expiry_version
             if not has_content and statement.version not in deleted_versions:  # it may have outlasted its expiry
                 try:
                     async with scan_semaphore:
@@ -257,9 +260,7 @@ class Registry:
             provenance = source.round_number, source.manifest_digest, source.contributor_count
         statement = ModelVersion(version, digest, candidate.parent_version, candidate.origin, *provenance)
         signed_statement, base_version = self._signer.sign_statement(statement), candidate.base_version or version
-        return VersionRecord(
-            signed_statement, committed_at_s, base_version, manifest_version, source_version, is_permanent=True
-        )
+        return VersionRecord(signed_statement, committed_at_s, base_version, manifest_version, source_version)
 
     async def _delete_obsolete_blobs(self, latest: VersionRecord) -> None:
         """Delete what the commit of `latest` made obsolete. This precedes the next commit, so a crash skips nothing."""
@@ -282,6 +283,9 @@ class Registry:
         try:
             content, base_content = await self.read_content(statement), await self._read_base_content(record)
             await put_blob(self._store, prefix, await asyncio.to_thread(encode_delta, base_content, content))
+            await self._store.commit_transaction(
+                Transaction({}, {build_key(_DELTA_INDEX_PREFIX, statement.version): b""})
+            )
             await delete_blob(self._store, build_key(BLOB_PREFIX, statement.version), statement.digest)
         except UnavailableError:
             raise
