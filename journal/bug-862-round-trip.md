@@ -27,10 +27,12 @@ A first version predicted a late reply only from accepted ones. After the round 
 
 A tester then found that a frame whose time ended in the queue lost its release. It now gets its result, and keeps its observation for the next tick. Its result names no release, so `--feed-output` omits it. With frames in bursts of 15, the crossings rose from 33 to 121 (release 0.3: 96). A board at the limit of its CPU still counts less: with 0.12 and 0.11 of a core, 153 and 99 crossings against release 0.3's 202 and 179, and in another run 80 and 28 against 135 and 64. Those counts are flagged, and their observed time is lower. The cause was not isolated; more CPU per frame and the edge's handling of gaps (bug 207) are the candidates.
 
+Below 3 frames/s such a frame was still dropped, so 2 s of a slow CPU stopped the releases for 20 s, as the same tester found. It now keeps its tick at every rate, and the allowance for a slow detection decays by time.
+
 An unlimited skip cost a board that needs 90 ms per frame 7% of its releases.
 
 ## Test
 
-`test_camera_offloads_despite_a_long_round_trip_or_drift`, `test_jitter_of_40_ms_costs_few_releases`, `test_queued_frame_whose_time_has_ended_is_still_released` and `test_arrival_times_do_not_move_the_ticks`. The expected failure is `test_camera_offloads_at_every_phase_of_its_drift`.
+`test_camera_offloads_despite_a_long_round_trip_or_drift`, `test_jitter_of_40_ms_costs_few_releases`, `test_queued_frame_whose_time_has_ended_is_still_released`, `test_slow_source_keeps_its_releases_after_a_slow_detection` and `test_arrival_times_do_not_move_the_ticks`. The expected failure is `test_camera_offloads_at_every_phase_of_its_drift`.
 
 Left to try: a profile of a board at its limit, a phase that the camera steers through a noised cell of its releases, and an alert for a camera whose replies are late.

@@ -201,6 +201,14 @@ def test_queued_frame_whose_time_has_ended_is_still_released(camera):
     assert answer.clean_cells is not None and len(camera.results) == 1
 
 
+@pytest.mark.parametrize("fps", [1, 2, 3, 5])
+def test_slow_source_keeps_its_releases_after_a_slow_detection(camera, fps):
+    camera.machine._allowance_s = 0.1
+    is_offloaded = run_source(camera, np.arange(20 * fps) / fps, fps=fps)
+    assert len(camera.list_answers()) >= 20 * fps - 2
+    assert is_offloaded[10 * fps :].all()
+
+
 def test_arrival_times_do_not_move_the_ticks(camera):
     run_source(camera, np.arange(150) / 5 + 0.07 * (np.arange(150) > 50), fps=5)
     assert sum(not isinstance(message, FrameEncoded) for message in camera.messages) == 1

@@ -38,7 +38,7 @@ _MAX_HOLD_S = 30.0  # covers a reconnection and the wait for its keyframe
 _MIN_OVERLOAD_SHARE = 0.3
 _MIN_STALL_SHARE = 0.6  # a stall of this share of the period lowers it too, which anticipates a CPU quota
 _NETWORK_FRACTION_INCREASE_PER_S = 0.01
-_ALLOWANCE_DECAY_FACTOR = 0.95  # per detection
+_ALLOWANCE_DECAY_FACTOR = 0.95  # per detection at the full rate
 # A stall moves all later frames to later ticks. A frame whose reply would be late is skipped if it was ready for
 # the preceding tick, with a lead that is at most this much below the planned one.
 _LEAD_TOLERANCE_S, _RESPONSE_MARGIN_S = 0.02, 0.005
@@ -129,18 +129,15 @@ class CameraStateMachine:
     def expire_frames(self, until_s: float) -> None:
         """Give a local result to each frame whose time ends by `until_s`. A camera's frame is still released."""
         while self.timer_s <= until_s:
-            self._outcome_at_s, pacing = self._get_time_s(), self._pacing
+            self._outcome_at_s = self._get_time_s()
             if self._pending:
                 self._response_s = max(self._response_s, self._outcome_at_s - self._pending[0].frame.captured_at_s)
                 self._pending[0].outcome = self._pending[0].timeout_outcome
                 self._deliver_results()
             elif self._source_kind is not SourceKind.LIVE:
                 self._skip_frame(self._frames.popleft())
-            elif pacing.period_s <= pacing.request_lead_s + _MAX_QUEUE_DELAY_S:
-                self._expired.append(self._deliver_without_tick(self._frames[len(self._expired)]))
             else:
-                self._skip_frame(frame := self._frames.popleft())
-                self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
+                self._expired.append(self._deliver_without_tick(self._frames[len(self._expired)]))
 
     def submit_frame(self, frame: Frame) -> None:
         """Queue a frame, whose `captured_at_s` is the present time."""
@@ -238,13 +235,22 @@ class CameraStateMachine:
                 self._observe_overload()
                 self._is_ticking &= not self._is_single_tick
             elif requests and not is_overtaken and not self._decide_skip(requests[0], frames[0]):
-                self._encode_frame(requests.popleft(), frames.popleft())
+                self._encode_frame(requests.popleft(), frame := frames.popleft())
+                self._follow_drift(frame)
             elif requests or is_overtaken or self.is_link_silent:
                 self._skip_frame(frames.popleft())
             else:
                 if not self._is_ticking:
                     self._send_schedule(self._pacing.restart_ticks(now_s))
                 return
+
+    def _follow_drift(self, frame: Frame) -> None:
+        """At a shorter period, a drift ends when a frame is overtaken."""
+        pacing = self._pacing
+        is_slow_source = pacing.period_s > pacing.request_lead_s + _MAX_QUEUE_DELAY_S
+        has_drifted = self._get_time_s() > frame.captured_at_s + _MAX_QUEUE_DELAY_S and not self._frames
+        if self._source_kind is SourceKind.LIVE and is_slow_source and has_drifted:
+            self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
 
     def _decide_skip(self, request: EncodeFrame, frame: Frame) -> bool:
         """Return whether `frame` leaves the request's tick to the next frame."""
@@ -337,7 +343,8 @@ class CameraStateMachine:
         return pending
 
     def _record_duration(self, duration_s: float) -> None:
-        allowance_s = max(duration_s, _ALLOWANCE_DECAY_FACTOR * self._allowance_s)
+        decay_factor = _ALLOWANCE_DECAY_FACTOR ** max(1, self._pacing.period_s * FULL_RATE_FPS)
+        allowance_s = max(duration_s, decay_factor * self._allowance_s)
         self._allowance_s = min(allowance_s, self._pacing.request_lead_s / 2)
         self._min_duration_s = min(self._min_duration_s, duration_s)
         if duration_s > self._min_duration_s + _MIN_STALL_SHARE * self._pacing.period_s:
