@@ -71,6 +71,14 @@ def test_people_who_keep_overlapping_are_flagged(offset, box_options, is_expecte
     assert is_flagged[20 * FPS :].mean() == pytest.approx(float(is_expected), abs=0.1)
 
 
+def test_people_who_pass_parked_vans_are_counted_without_a_flag():
+    vans = [build_trajectory((0, x, 85), (60, x, 85), class_index=2, size=(48, 32)) for x in (55, 128, 200)]
+    people = [build_trajectory((start_s, 20, 90), (start_s + 6, 230, 90)) for start_s in range(0, 54, 6)]
+    counts, is_flagged = count_session(observe_trajectories([*vans, *people], 60))
+    assert len(counts.crossings) == 9
+    assert is_flagged[20 * FPS :].mean() < 0.1
+
+
 def count_doubled_companions(session_count):
     segments = [(0, 20, 90), (10, 220, 90)], [(0, 45, 80), (3, 85, 88)], [(4.5, 95, 150), (10, 205, 150)]
     observations = observe_trajectories([build_trajectory(*segment) for segment in segments], 11)

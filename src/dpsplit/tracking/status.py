@@ -136,13 +136,21 @@ def _compute_speed(track: Record) -> float:
 
 
 @compile_inline
+def _is_upright(box: Array) -> bool:
+    return bool(box[3] - box[1] > MIN_UPRIGHT_ASPECT * (box[2] - box[0]))
+
+
+@compile_inline
 def _is_overlapping(track: Record, tracks: Array) -> bool:
+    """A parked vehicle does not count, because the detector does not merge its box with a person's."""
     box = track.box
     for other in tracks:
         width = min(box[2], other.box[2]) - max(box[0], other.box[0])
         if width > 0 and other.slot != track.slot and other.score >= MIN_COUNTED_SCORE:
             height = min(box[3], other.box[3]) - max(box[1], other.box[1])
-            if width * height > _MIN_OVERLAP * min(_compute_area(box), _compute_area(other.box)):
+            if width * height > _MIN_OVERLAP * min(_compute_area(box), _compute_area(other.box)) and (
+                other.class_index == track.class_index or _is_upright(other.box) or _compute_speed(other) > 0
+            ):
                 return True
     return False
 
@@ -161,7 +169,7 @@ def observe_frame(session: Record, tracks: Array, frame: Record) -> None:
             continue
         speed = _compute_speed(track)
         weak_count += speed == 0 and track.score < _MAX_WEAK_SCORE
-        if speed > 0 and track.box[3] - track.box[1] > MIN_UPRIGHT_ASPECT * (track.box[2] - track.box[0]):
+        if speed > 0 and _is_upright(track.box):
             travel = speed * frame.interval_s / math.sqrt(_compute_area(track.box))
             session.travel += travel
             session.overlapping_travel += travel * _is_overlapping(track, tracks)
