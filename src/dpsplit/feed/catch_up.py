@@ -31,12 +31,12 @@ from dpsplit.protocol.count_messages import (
     READ_REPORTS,
     Coverage,
     CoverageRequest,
-    CoverageResponse,
     HourPage,
     NumberedReport,
     ReadReportsRequest,
 )
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.store.batching import Batcher
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.runtime import Runtime
@@ -46,7 +46,8 @@ _GROUP_COMMIT_INTERVAL_S = 0.05
 _TARGET_COMMIT_BYTES = 2**19
 _MAX_QUERY_DELAY_S = 0.5
 _MAX_COPY_DELAY_S = 2  # a client turns to the peer before this has passed
-_MAX_START_WAIT_S = DEFAULT_TIMEOUT_S + 0.5
+_TIMEOUT_MARGIN_S = 0.5
+_MAX_START_WAIT_S = DEFAULT_TIMEOUT_S + _TIMEOUT_MARGIN_S
 _MAX_EDGE_WAIT_S = 2 * DEFAULT_TIMEOUT_S + 0.5  # a slow edge's running poll, and one that begins after the query
 # The size and timeout of a read. A large one hides an edge's delay; a short one soon shows that an edge is down.
 _POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
@@ -218,7 +219,7 @@ class CatchUp:
             progress.is_queried.clear()
             pause_s, poll_start_s = _POLL_INTERVAL_S, time.monotonic()
             try:
-                response = await self._read_coverage(peer, request)
+                response = await self._call_peer(peer, READ_COVERAGE, request)
                 progress.is_reachable = True
                 if response.instance_id != request.instance_id:
                     offered, incident_id = {}, 0
@@ -247,15 +248,21 @@ class CatchUp:
             await asyncio.sleep(min(pause_s, _POLL_INTERVAL_S))
             await wait_with_timeout(progress.is_queried.wait(), pause_s + _PEER_INTERVAL_S)
 
-    async def _read_coverage(self, peer: Endpoint, request: CoverageRequest) -> CoverageResponse:
+    async def _call_peer(
+        self,
+        peer: Endpoint,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> ResponseT:
         """A failure long after the timeout shows a pause of this process, and says nothing of the peer."""
         start_s = time.monotonic()
         try:
-            return await self._runtime.client.call_method(peer, READ_COVERAGE, request)
+            return await self._runtime.client.call_method(peer, method, request, timeout_s=timeout_s)
         except UnavailableError:
-            if time.monotonic() < start_s + _MAX_START_WAIT_S:
+            if time.monotonic() < start_s + timeout_s + _TIMEOUT_MARGIN_S:
                 raise
-        return await self._runtime.client.call_method(peer, READ_COVERAGE, request)
+        return await self._runtime.client.call_method(peer, method, request, timeout_s=timeout_s)
 
     async def _fetch_reports(self, peer: Endpoint, items: list[Coverage]) -> list[Coverage]:
         """Store the reports of `items` that the edges or the peer still have, and return the items that lack others.
@@ -277,7 +284,7 @@ class CatchUp:
             numbers = await self._thread.run_function(functools.partial(state.read_run_numbers, run_ids))
             reports = []
             with contextlib.suppress(DpsplitError):  # a peer of release 0.3 relays nothing
-                reports = await self._runtime.client.call_method(peer, READ_RELAYED_REPORTS, numbers)
+                reports = await self._call_peer(peer, READ_RELAYED_REPORTS, numbers)
             batches = [
                 self._submit_reports(edge_name, [report for _, report in group])
                 for edge_name, group in itertools.groupby(reports, lambda item: item[0])
@@ -290,14 +297,14 @@ class CatchUp:
     async def _copy_hours(self, peer: Endpoint, hours: dict[int, list[Coverage]]) -> None:
         if hours and not self._has_started:
             _logger.info("copying %d hours of counts from %s", len(hours), peer.name)
-        read_page = functools.partial(self._runtime.client.call_method, peer, READ_HOUR, timeout_s=_PAGE_TIMEOUT_S)
+        read_page = functools.partial(self._call_peer, peer, READ_HOUR, timeout_s=_PAGE_TIMEOUT_S)
         for hour in sorted(hours, reverse=True):
             async for page in fetch_hour(read_page, hour, hours[hour]):
                 await self.merge_hour(page)
 
     async def _copy_incidents(self, peer: Endpoint, after_id: int) -> int:
         """Copy one page, so that a long list does not delay the start. Return the identifier to continue from."""
-        page = await self._runtime.client.call_method(peer, READ_INCIDENTS, after_id)
+        page = await self._call_peer(peer, READ_INCIDENTS, after_id)
         if not page.incidents:
             return after_id
         await self.merge_hour(page)
