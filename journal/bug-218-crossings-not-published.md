@@ -8,10 +8,12 @@
 
 A tester found three further losses in that version. A service that got a report from its peer's relay dropped the edge's later offer (3 of 278 events). Reports that an unready service had left to a ready one were never offered again if that one restarted (13 of 158). An edge forgot the offers of a read that ended after its timeout (50 of 305). A late offer is now queued, such reports are granted to the ready service at once, and every read's offers are recorded.
 
-Events are still lost if their service loses its disk or never returns. Those of a report that is granted but not yet queued are lost if the edge restarts, or if the service restarts after it has stored that report from the relay.
+A second tester restarted the edge while a report was granted to a stopped service, and 14 and 20 of about 220 events were lost. The edge now saves up to 1,000 grants with each report, in an optional field of its context. That script then lost 0 of 221, in one run. `test_a_report_stays_granted_to_a_stopped_publisher_across_restarts` in `tests/edge/test_feed_time.py` fails without it.
+
+Events are still lost if their service loses its disk or never returns. Those of a report that is granted but not yet queued are lost if the edge stops within a second of the grant or holds more than it saves, or if the service restarts after it has stored that report from the relay.
 
 **Test.** `tests/feed/test_crossing_events.py`.
 
 **Open.** Those losses break the promise that each stored crossing is published. The expected failure in `tests/feed/test_crossing_events.py` shows the lost disk.
 
-**Left to try:** an edge that stores its grants, and ends one only when the service reports the broker's acknowledgement.
+**Left to try:** an edge that stores each grant at once, and ends it only when the service reports the broker's acknowledgement.

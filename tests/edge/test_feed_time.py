@@ -6,7 +6,7 @@ import pytest
 
 from dpsplit.edge.reporting import edge_feed
 from dpsplit.edge.reporting.exchange import FeedOutput
-from dpsplit.protocol.count_messages import NumberedReport, compress_report, list_moves
+from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, compress_report, list_moves
 from dpsplit.protocol.feed_messages import LivenessResponse
 from tests.feed.test_state import CLASS_NAMES, SHAPE_NAMES, START_MINUTE, open_service
 from tests.support.open_bugs import OpenBugError, expect_open_bug
@@ -115,3 +115,21 @@ async def test_an_edge_that_reboots_with_a_reset_clock_keeps_the_feed_s_time(edg
     await edge.feed._load_saved_state()
     with expect_open_bug():
         assert edge.feed._build_command(needs_snapshot=False).clock_offset_s == pytest.approx(START_S, abs=60)
+
+
+async def test_a_report_stays_granted_to_a_stopped_publisher_across_restarts(edge):
+    async def read_grants(publisher_id, *, is_ready=True, stored_numbers=None):
+        request = ReadReportsRequest(0, 0, True, 2**16, stored_numbers or {}, publisher_id, is_ready)
+        return [report.should_publish for report in (await edge.feed._outbox.read_reports(request)).reports]
+
+    edge.add_seconds(START_S, 1)
+    run_id = edge.feed._outbox.run_id
+    await edge.feed._outbox.add_report(edge.reports[0], edge.feed._builder.take_report())
+    assert await read_grants(1) == [True]
+    for _ in range(2):
+        await edge.restart()
+    assert await read_grants(2, is_ready=False) == [False]
+    assert await read_grants(1) == [True]
+    await read_grants(1, stored_numbers={run_id: 1})
+    await edge.restart()
+    assert await read_grants(1) == [False]

@@ -116,6 +116,7 @@ class EdgeFeed:
             context = decode_message(content, SavedContext)
             self._moved_ids, self._has_saved_context = set(context.moved_device_ids), True
             self._time_spans = TimeSpans(context.time_spans)
+            self._outbox.restore_grants(context.grants)
             self._clock_offset_s = context.compute_feed_time(self._runtime.get_wall_time_s()) - time.monotonic()
 
     def _encode_context(self) -> bytes:
@@ -123,7 +124,9 @@ class EdgeFeed:
             return b""
         feed_time_s = time.monotonic() + self._clock_offset_s
         wall_time_s = self._runtime.get_wall_time_s()
-        return encode_message(build_context(self._moved_ids, feed_time_s, wall_time_s, self._time_spans.spans))
+        context = build_context(self._moved_ids, feed_time_s, wall_time_s, self._time_spans.spans)
+        context.grants = self._outbox.list_grants()
+        return encode_message(context)
 
     def _mark_move(self, summary: StreamSummary) -> None:
         device_id = summary.device_id

@@ -1,11 +1,15 @@
 """Which feed service publishes the crossings of each of an edge's reports."""
 
+import itertools
 import time
 from collections.abc import Iterable
 
 from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest
 
 _READY_DURATION_S = 2  # after a poll
+_MAX_SAVED_GRANT_COUNT = 1000  # each report's write includes them
+
+Grant = tuple[int, int, int]  # a publisher, and a report's run and number
 
 
 class PublicationRights:
@@ -15,6 +19,15 @@ class PublicationRights:
         self._granted_numbers: dict[int, int] = {}  # by run
         self._unstored_reports: dict[int, set[tuple[int, int]]] = {}  # the runs and numbers, by publisher
         self._ready_at_s: dict[int, float] = {}  # by publisher
+
+    def list_grants(self) -> list[Grant]:
+        """Return the grants that the next process needs."""
+        grants = ((publisher_id, *key) for publisher_id, keys in self._unstored_reports.items() for key in keys)
+        return list(itertools.islice(grants, _MAX_SAVED_GRANT_COUNT))
+
+    def restore_grants(self, grants: Iterable[Grant]) -> None:
+        for publisher_id, run_id, number in grants:
+            self._unstored_reports.setdefault(publisher_id, set()).add((run_id, number))
 
     def record_poll(self, request: ReadReportsRequest) -> None:
         if request.can_publish and request.is_publisher_ready and request.publisher_id:

@@ -6,7 +6,7 @@ import itertools
 import logging
 import secrets
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent import futures
 from pathlib import Path
 from typing import TypeVar
@@ -14,7 +14,7 @@ from typing import TypeVar
 from msgspec import structs
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
-from dpsplit.edge.reporting.publication_rights import PublicationRights
+from dpsplit.edge.reporting.publication_rights import Grant, PublicationRights
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.protocol.count_messages import (
     CountReport,
@@ -63,6 +63,12 @@ class ReportOutbox:
     async def read_saved_state(self) -> tuple[dict[int, bytes], bytes]:
         """Return the layout buckets and the context that the previous process wrote."""
         return await self._use_log(lambda log: (log.layout_buckets, log.context), _OPEN_TIMEOUT_S) or ({}, b"")
+
+    def list_grants(self) -> list[Grant]:
+        return self._rights.list_grants()
+
+    def restore_grants(self, grants: Iterable[Grant]) -> None:
+        self._rights.restore_grants(grants)
 
     def add_layout_buckets(self, buckets: Mapping[int, bytes]) -> None:
         self._unwritten_buckets |= buckets

@@ -7,6 +7,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from dpsplit.edge.reporting.publication_rights import Grant
+
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -16,6 +18,7 @@ class SavedContext(Struct):
     boot_offset_s: float  # the feed's time minus CLOCK_BOOTTIME
     wall_offset_s: float  # the feed's time minus this machine's wall time
     time_spans: list[tuple[float, float]] = []  # `TimeSpans.spans`
+    grants: list[Grant] = []  # rights to publish reports that their publishers have not stored yet
 
     def compute_feed_time(self, wall_time_s: float) -> float:
         """Until the machine reboots, a step of its wall clock has no effect."""
