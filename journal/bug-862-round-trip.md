@@ -25,7 +25,7 @@ The middle column shifted the ticks when the frames' median arrival was 8 ms out
 
 A first version predicted a late reply only from accepted ones. After the round trip rose from 10 to 70 ms, none was accepted, and three cameras offloaded nothing for 40 s. A timeout now raises the prediction, and the same script gives 100%.
 
-A tester then found that a frame whose time ended in the queue lost its release. It now gets its result, and keeps its observation for the next tick. Its result names no release, so `--feed-output` omits it. With frames in bursts of 15, the crossings rose from 33 to 121 (release 0.3: 96). A board at the limit of its CPU still counts less: with 0.12 and 0.11 of a core, 153 and 99 crossings against release 0.3's 202 and 179, and in another run 80 and 28 against 135 and 64. Those counts are flagged, and their observed time is lower. The cause was not isolated; more CPU per frame and the edge's handling of gaps (bug 207) are the candidates.
+A tester then found that a frame whose time ended in the queue lost its release. It now gets its result, and keeps its observation for the next tick. Its result names no release, so `--feed-output` omits it. With frames in bursts of 15, the crossings rose from 33 to 121 (release 0.3: 96). A board at the limit of its CPU still counts less: with 0.12 and 0.11 of a core, 153 and 99 crossings against release 0.3's 202 and 179, and in another run 80 and 28 against 135 and 64. Those counts are flagged, and their observed time is lower. That is [bug 863](bug-863-slow-board-counts.md).
 
 Below 3 frames/s such a frame was still dropped, so 2 s of a slow CPU stopped the releases for 20 s, as the same tester found. It now keeps its tick at every rate, and the allowance for a slow detection decays by time.
 

@@ -1,0 +1,46 @@
+# Bug 863: a board at the limit of its CPU counts less than release 0.3 (open)
+
+## How it showed
+
+A tester found it in the fix of bug 318. With 0.12 of a core, a camera counted 80 crossings against release 0.3's 135, with the flag `low_frame_rate`.
+
+## Cause
+
+The lost time is missing, and not miscounted. These are the means of eight RTSP cameras per release, with 0.108 of a core each, one stream of 15 frames/s, one edge and feed of the new code, and 30 s:
+
+| Camera | Missed ticks | Crossings | `observed_s` | Crossings per observed second |
+| --- | --- | --- | --- | --- |
+| Release 0.3 | 30% | 132 | 30 | 4.4 |
+| New | 43% | 97 | 19.5 | 5.0 |
+
+**The edge's rule for gaps ([bug 207](bug-207-gaps-count-as-observed.md)) is one cause.** It takes four missed ticks of nine for a gap, also if they alternate with frames that the tracker can follow. With 0.11 of a core, two new cameras counted 50 and 65 crossings, two that left out the reserved cell 87 and 79, and two of release 0.3 94 and 79. The test counts 5 of 5 walks without that cell, and none with it.
+
+**The new camera also misses more ticks, and the reason is not isolated.** The deadline of bug 318 does not explain it. Each row has the means of four cameras with 0.108 of a core. The host was busy, and cameras of one row differed by up to 27 percentage points.
+
+| Run | Camera | Missed ticks | Crossings |
+| --- | --- | --- | --- |
+| 1 | Release 0.3 | 24% | 142 |
+| 1 | New | 37% | 108 |
+| 1 | No `expire_frames`, no skips, and a lead of 40 ms | 44% | 78 |
+| 1 | An expired frame needs no allowance before its tick, and is not skipped | 37% | 114 |
+| 1 | The same, and a slow board queues frames for up to 350 ms | 27% | 115 |
+| 2 | Release 0.3 | 35% | 123 |
+| 2 | New | 50% | 86 |
+| 2 | No file for the frames' history | 45% | 84 |
+| 2 | Release 0.3's `ViewMonitor` | 45% | 83 |
+| 2 | Both, with no `expire_frames`, no skips, and a lead of 40 ms | 44% | 97 |
+
+Missed ticks were counted in `create_release`. The results' reasons overstate them, since a frame that expires in the queue says `device_overloaded` and is still released.
+
+## Attempts
+
+None was kept.
+
+- The two changes to the queue gained fewer crossings than the noise. With the longer queue, only 5 to 21% of the results were `offloaded` or `timeout`, against 24 to 56%. A frame that expires in the queue names no release, so `--feed-output` omits it.
+- Without the reserved cell, two cameras that missed 91% and 81% of their ticks reported 2 and 10 crossings in 25 observed seconds, without a flag. A fast camera counts about 110. That is a wrong answer, so the rule must stay for long gaps.
+
+## Test
+
+The expected failure is `test_crossings_are_counted_when_every_second_tick_is_missed`.
+
+Left to try: a gap that needs a run of consecutive missed ticks, with only a flag for scattered ones, checked against the standing people of bug 207 and a dropout of 20%; and a profile of each thread's CPU time per frame against release 0.3.
