@@ -1,0 +1,17 @@
+# What the fixes cost on the frame path
+
+Release 0.3 (bbe796b) and a later commit ran alternately, three times each, on an idle machine with 32 AMD EPYC cores. Cells give the median and the range.
+
+| Measurement | Commit | Release 0.3 | With the fixes |
+| --- | --- | --- | --- |
+| `benchmarks/edge_stages.py`, µs per frame | 89024f1 | 15.2 (14.3 to 15.5) | 14.6 (14.2 to 16.0) |
+| Of that, counts and reports | 89024f1 | 1.82 (1.65 to 1.83) | 1.92 (1.91 to 2.27) |
+| `benchmarks.device_cost`, 30 s, camera process, ms per frame | 4d1c588 | 15.7 (14.7 to 15.8) | 15.3 (13.5 to 17.9) |
+| Link process, ms per frame | 4d1c588 | 1.75 (1.47 to 1.91) | 1.69 (1.51 to 2.26) |
+| Camera process, MiB | 4d1c588 | 174 (173 to 176) | 180 (177 to 181) |
+
+Only the counts' stage and the camera's memory lie outside the release's range. Every run offloaded all 450 frames.
+
+The edge's rows precede the changes to the tracker (bugs 222 to 225 and 845). A repeat on 4d1c588 gave no figure, because its limit of 200 s was shorter than the benchmark's set-up.
+
+The larger costs are not CPU time: see [bug 862](bug-862-round-trip.md) and [bug 863](bug-863-slow-board-counts.md).
