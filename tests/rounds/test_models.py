@@ -139,12 +139,6 @@ async def test_configured_model_is_version_1_and_is_served_without_rounds(tmp_pa
         await deployment.close()
 
 
-async def test_status_names_a_serving_model_whose_classes_share_a_name(cluster):
-    assert (await cluster.registry.get_status()).warnings == ()
-    await serve_model(cluster.deployment, rename_classes(load_packaged_model(), ("car", "car", "bus")).content)
-    assert "version 2 has several classes named car" in (await cluster.registry.get_status()).warnings[0]
-
-
 def rename_classes(model, class_names):
     spec = replace(model.spec, class_names=class_names, priority_class=None, log_aspects=(0.0,) * len(class_names))
     return build_model(model.weights, spec, model.metadata)

@@ -22,7 +22,6 @@ from dpsplit.coordinator.registry import RECENT_VERSION_COUNT, Candidate, Regist
 from dpsplit.coordinator.round_backoff import MIN_ABORT_COUNT
 from dpsplit.coordinator.round_log import RoundLog, describe_outcome_faults
 from dpsplit.coordinator.serving import Serving
-from dpsplit.detector.spec import list_duplicate_classes
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
@@ -191,12 +190,6 @@ class _Coordinator:
         elif configuration.rounds.enabled and configuration.aggregation_helper and configuration.rounds_disabled_reason:
             warnings.append(idle_reason)
         serving_version = (await self._registry.read_serving_version()).version
-        with contextlib.suppress(DpsplitError):  # The health check names a version that cannot run.
-            if names := list_duplicate_classes((await self._models.load_model(serving_version)).class_names):
-                warnings.append(
-                    f"version {serving_version} has several classes named {', '.join(names)}, so a zone's maximum "
-                    "occupancy can be too low; train it again, which merges them"
-                )
         return CoordinatorStatus(
             leader is not None, latest_version, open_round, idle_reason, outcomes, tuple(warnings), serving_version
         )

@@ -1,9 +1,11 @@
 """An edge worker's head, and what the feed takes from it: tracked frames, crossings and occupancy."""
 
+import functools
 import itertools
 import math
 import time
 from collections.abc import Callable, Sequence
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +31,12 @@ TAKEOVER_DELAY_S = 0.25
 _MAX_LAYOUT_COUNT = 400  # per exchange
 _MAX_VERSION_COUNT = 64
 _NO_SEQUENCE = 2**63 - 1
+
+
+@functools.lru_cache(maxsize=_MAX_VERSION_COUNT)
+def _find_first_indexes(class_names: tuple[str, ...]) -> NDArray[np.intp]:
+    """Return the first index of each class's name. Classes with one name share a zone's maximum occupancy."""
+    return np.array([class_names.index(name) for name in class_names], np.intp)
 
 
 class WorkerFeed:
@@ -94,7 +102,9 @@ class WorkerFeed:
         self._table.add_releases(releases)
         self._gaps.add_releases(releases, spec.layout)
         self._watched.add_releases(releases, spec, replies, sizes)
-        self._add_frames(tracked, is_current=True)
+        occupants = self._add_frames(tracked, is_current=True)
+        occupants["class_index"] = _find_first_indexes(spec.class_names)[occupants["class_index"]]
+        self._table.add_occupants(tracked.frames["session_id"], occupants)
         return replies, sizes
 
     def add_reordered_releases(self, releases: Releases) -> None:
@@ -180,7 +190,8 @@ class WorkerFeed:
             self._has_waiting_frames[session_ids] = False
             self._add_frames(self._head.flush_sessions(session_ids), is_current=False)
 
-    def _add_frames(self, tracked: TrackedFrames, *, is_current: bool) -> None:
+    def _add_frames(self, tracked: TrackedFrames, *, is_current: bool) -> NDArray[np.void]:
+        """Return the zones' occupants."""
         frames = tracked.frames
         is_counted = frames["sequence"] >= self._first_counted_sequences[frames["session_id"]]
         is_owned = frames["sequence"] >= self._first_sequences[frames["session_id"]]
@@ -190,10 +201,9 @@ class WorkerFeed:
             self._table.mark_gaps(frames["session_id"][is_in_gap])
         self._table.add_frames(tracked, is_owned, is_counted & is_current)
         crossings, occupants = self._counter.count_frames(tracked, is_counted)
-        if is_current:
-            self._table.add_occupants(frames["session_id"], occupants)
         if len(crossings):
             self._add_crossings(crossings)
+        return cast(NDArray[np.void], occupants)
 
     def _add_crossings(self, crossings: NDArray[np.void]) -> None:
         session_ids, table = crossings["session_id"], self._table
