@@ -8,12 +8,8 @@
 
 **Fix:** A coordinator with the new key renews them every 2 s, from the last record that it has seen. One that still has the previous key renews nothing, because it would undo that work at its restart.
 
-**Limits:** `rotate finish --force` before any coordinator has run with the credentials of `switch` still invalidates the versions. Its prompt names those coordinators.
+**Second fix:** That left `rotate finish --force` before any coordinator had run with the credentials of `switch`. The command holds both keys, so it now signs the versions again itself, after it has published the step and before the authority forgets the previous key. The lagging coordinator keeps running until the store restarts, and could commit after that pass. So the command first writes a record that retires the key, and each commit compares that record. A coordinator of release 0.3 does not, so upgrade it or stop it before a forced step.
 
-**Cost:** Two small reads every 2 s during a rotation.
+**Cost:** Two small reads every 2 s during a rotation, one read per commit, and one empty record per rotation. `rotate finish` reads every version's record once.
 
-**Tests:** The last two in `tests/rounds/test_registry.py`.
-
-**Open.** That forced step breaks the promise that versions stay valid. The expected failure in `tests/rounds/test_registry.py` shows it.
-
-**Left to try:** `rotate finish` signs the versions again itself, before it retires the key.
+**Tests:** The last three in `tests/rounds/test_registry.py`, and `test_version_stays_valid_if_no_coordinator_has_run_between_switch_and_finish` in `tests/pki/test_rotation_checks.py`. That one replaces an expected failure which simulated the command.

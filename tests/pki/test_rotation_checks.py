@@ -3,6 +3,7 @@
 import pytest
 
 from dpsplit.common.errors import PermissionDeniedError
+from dpsplit.coordinator.registry import Registry
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.certificate_requests import renew_local_credentials
 from dpsplit.pki.rotation import advance_rotation, list_lagging_hosts
@@ -47,6 +48,16 @@ async def test_finish_fails_while_a_revoked_server_holds_the_new_signing_key(fle
         assert (await run_step("finish", expected_status=1))["revoked_key_holders"] == ["accountant late"]
     for step in "start", "switch", "finish":
         assert not (await run_step(step))["revoked_key_holders"]
+
+
+async def test_version_stays_valid_if_no_coordinator_has_run_between_switch_and_finish(fleet):
+    for step in "start", "switch", "finish":
+        await fleet.run_command("rotate", step, "--force", "--yes")
+        await restart_store(fleet)
+    credentials = fleet.build_runtime(fleet.directory, Role.COORDINATOR, "coordinator-0").credentials
+    async with open_client(fleet) as client:
+        (summary,) = await Registry(client.store, credentials).list_versions(1)
+    assert summary.is_verified
 
 
 async def test_revoked_device_is_not_renewed(fleet):

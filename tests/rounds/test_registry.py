@@ -8,8 +8,8 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from dpsplit.common.errors import DpsplitError, NotFoundError
-from dpsplit.coordinator.registry import Candidate, Registry
+from dpsplit.common.errors import DpsplitError, NotFoundError, UnavailableError
+from dpsplit.coordinator.registry import Candidate, Registry, SigningKeys
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol.codec import encode_message
@@ -22,7 +22,6 @@ from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from tests.support.approval import build_trained_model
 from tests.support.deployment import run_role, wait_until
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store, serve_store
 
 
@@ -156,17 +155,18 @@ async def test_running_coordinator_keeps_renewing_signatures(deployment, store, 
         await wait_until(lambda: renew_signatures.await_count > 1)
 
 
-@pytest.mark.xfail(
-    reason="bug 785: a forced finish retires the key of versions that were not signed again", raises=OpenBugError
-)
-async def test_version_stays_valid_if_no_coordinator_has_run_between_switch_and_finish(deployment, store):
-    credentials = deployment.build_runtime(Role.COORDINATOR).credentials
-    await Registry(store, credentials).commit_version(build_candidate(1), 0)
-    next_key = Ed25519PrivateKey.generate()
-    next_keys = credentials.trust.public_keys | {Role.COORDINATOR: next_key.public_key().public_bytes_raw()}
-    trust = replace(credentials.trust, public_keys=next_keys, number=4)
-    finished = Registry(store, types.SimpleNamespace(role_key=next_key.private_bytes_raw(), trust=trust))
-    await finished.renew_signatures()
-    (summary,) = await finished.list_versions(1)
-    with expect_open_bug():
-        assert summary.is_verified
+async def test_commit_in_progress_fails_once_its_key_is_retired(deployment, store, registry, monkeypatch):
+    next_key, trust = Ed25519PrivateKey.generate(), deployment.build_runtime(Role.COORDINATOR).credentials.trust
+    next_keys = trust.public_keys | {Role.COORDINATOR: next_key.public_key().public_bytes_raw()}
+    trust = replace(trust, public_keys=next_keys, rotation_keys=trust.public_keys, number=3)
+    switched = Registry(store, SigningKeys(next_key.private_bytes_raw(), trust))
+
+    async def read_next_version(parent_version):
+        await switched.retire_previous_key()
+        return parent_version + 1
+
+    monkeypatch.setattr(registry, "read_next_version", read_next_version)
+    assert await registry.commit_version(build_candidate(1), 0) is None
+    with pytest.raises(UnavailableError, match="retired"):
+        await registry.commit_version(build_candidate(1), 0)
+    assert await switched.commit_version(build_candidate(1), 0)

@@ -11,7 +11,7 @@ import contextlib
 import hashlib
 import logging
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.protocol.round_messages import Manifest, VersionSummary
-from dpsplit.protocol.signatures import Signed, Signer, verify_statement
+from dpsplit.protocol.signatures import Signed, Signer, Trust, verify_statement
 from dpsplit.store.blobs import delete_blob, delete_keys, get_blob, get_blob_prefix, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Store, Transaction
 from dpsplit.store.records import (
@@ -42,6 +42,8 @@ BLOB_PREFIX = "models/blobs/"
 _DELTA_PREFIX = f"{BLOB_PREFIX}deltas/"
 # An empty value for each complete delta, since a coordinator of release 0.3 deletes a file without writing one.
 _DELTA_INDEX_PREFIX = f"{BLOB_PREFIX}index/"
+# An empty value for each public key with which no further version may be committed.
+_RETIRED_KEY_PREFIX = "models/retired-keys-1/"  # the number is the format's version
 _PAGE_VERSION_COUNT = 1000
 _CONCURRENT_SCAN_COUNT = 8
 
@@ -76,6 +78,13 @@ class Candidate:
     source: VersionRecord | None = None
 
 
+class SigningKeys(NamedTuple):
+    """The part of a coordinator's credentials that the authority holds too."""
+
+    role_key: bytes
+    trust: Trust
+
+
 def compute_expiry_version(version: int) -> int:
     """A version's whole file stays for 16 times the largest power of two that divides its number."""
     return version + RECENT_VERSION_COUNT * (version & -version)
@@ -87,7 +96,7 @@ class Registry:
     Whoever can write to the store can write a record, so a record counts only with a coordinator's signature.
     """
 
-    def __init__(self, store: Store, credentials: Credentials) -> None:
+    def __init__(self, store: Store, credentials: Credentials | SigningKeys) -> None:
         self._store = store
         self._signer, self._trust = Signer(credentials), credentials.trust
         self._deleted_versions: dict[int, set[int]] = {}  # by the last restore, which can bring weights back
@@ -137,6 +146,12 @@ class Registry:
                             Transaction({key: entry.revision}, {key: encode_message(renewed)})
                         )
                 self._renewed_keys[restore_version] = key
+
+    async def retire_previous_key(self) -> None:
+        """After `rotate switch`: refuse further commits with the previous key, then sign its versions again."""
+        key = _RETIRED_KEY_PREFIX + self._trust.rotation_keys[Role.COORDINATOR].hex()
+        await self._store.commit_transaction(Transaction({}, {key: b""}))
+        await self.renew_signatures()
 
     async def list_versions(self, first_version: int) -> list[VersionSummary]:
         """Return one page. One scan crosses the numbers that a restore has skipped."""
@@ -207,13 +222,21 @@ class Registry:
         latest_version, latest_revision = await read_latest_entry(self._store)
         if candidate.parent_version != latest_version:
             return None
+        retirement_key = _RETIRED_KEY_PREFIX + self._trust.public_keys[Role.COORDINATOR].hex()
+        if await self._store.get_entry(retirement_key):
+            raise UnavailableError("`dpsplit rotate finish` has retired this coordinator's key; install its bundle")
         if latest_version:
             await self._delete_obsolete_blobs(await self.read_unverified_version(latest_version))
         version = await self.read_next_version(latest_version)
         record = await self._write_blobs(candidate, version, committed_at_s)
         key, companion = build_key(VERSION_PREFIX, version), companion or Transaction({})
         transaction = Transaction(
-            {LATEST_VERSION_KEY: latest_revision, key: ABSENT_REVISION, **companion.expected_revisions},
+            {
+                LATEST_VERSION_KEY: latest_revision,
+                key: ABSENT_REVISION,
+                retirement_key: ABSENT_REVISION,
+                **companion.expected_revisions,
+            },
             {
                 LATEST_VERSION_KEY: encode_message(record.signed_statement),
                 key: encode_message(record),

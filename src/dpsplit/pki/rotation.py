@@ -8,14 +8,20 @@ import asyncio
 import time
 from collections.abc import Callable
 
+import msgspec
+
 from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.administration.statement_publisher import list_servers
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.coordinator.registry import Registry, SigningKeys
 from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation, Step, get_step
 from dpsplit.pki.authority_checks import check_authority, check_authority_keys, check_authority_number
 from dpsplit.protocol.health_messages import GET_HEALTH
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.signatures import Trust
+from dpsplit.transport.rpc_client import retry_unavailable
 
 _MAX_NAMED_HOST_COUNT = 10
 
@@ -49,6 +55,8 @@ async def advance_rotation(
             confirm_lagging_hosts(names)
         # At `finish`, this signs the statement with a certificate of the new authority, before the old one goes.
         key_set_id = await _publish_step(client, authority, step, reason, is_forced=confirm_lagging_hosts is not None)
+        if step == "finish":
+            await _retire_coordinator_key(client, authority)
         # A certificate's times are whole seconds, and must tell on which side of the step it was issued.
         started_at_s = int(time.time()) + 1
         await asyncio.sleep(1)
@@ -85,6 +93,14 @@ async def _publish_step(
         action, credential_number=number, key_set_id=key_set_id, check_previous=check_keys, is_forced=True
     )
     return key_set_id
+
+
+async def _retire_coordinator_key(client: OperatorClient, authority: Authority) -> None:
+    """Keep the stored versions valid, even if no coordinator has run with the credentials of `switch`."""
+    role_key = authority.get_role_key(Role.COORDINATOR)
+    assert role_key is not None
+    registry = Registry(client.store, SigningKeys(role_key, msgspec.json.decode(authority.trust_json, type=Trust)))
+    await retry_unavailable(registry.retire_previous_key)
 
 
 async def list_lagging_hosts(client: OperatorClient, rotation: Rotation) -> list[str]:
