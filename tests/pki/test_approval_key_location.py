@@ -1,6 +1,5 @@
 """Where the approval key is, and what the privacy report says about it."""
 
-import contextlib
 import errno
 import json
 import os
@@ -16,7 +15,6 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.launcher import initialization
 from dpsplit.pki.approval_key import format_public_key, get_user_key_directory, load_approval_key
 from tests.support.command import run_command
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 async def test_privacy_report_names_an_approval_key_in_the_deployments_directory(fleet, tmp_path):
@@ -51,27 +49,61 @@ def test_init_refuses_a_default_key_directory_inside_the_deployment(tmp_path):
 
 
 def test_init_can_be_repeated_after_a_disk_error(tmp_path):
-    table = initialization.build_deployment_table()
     error = OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
     with (
-        mock.patch.object(initialization, "write_file_atomically", side_effect=error),
+        mock.patch.object(initialization, "initialize_store", side_effect=error),
         pytest.raises(OSError, match="No space"),
     ):
-        initialization.initialize_deployment(tmp_path, table)
-    shutil.rmtree(tmp_path / "approval")  # which the command does not create
-    run_command("init", tmp_path)
-
-
-@pytest.mark.xfail(reason="bug 768: a killed init leaves directories that block its repeat", raises=OpenBugError)
-def test_init_can_be_repeated_after_a_kill(tmp_path):
-    script = (
-        "import os, sys; from pathlib import Path; from dpsplit.launcher import initialization as module; "
-        "module.write_file_atomically = lambda *_: os.kill(os.getpid(), 9); "
-        "module.initialize_deployment(Path(sys.argv[1]), module.build_deployment_table())"
-    )
-    assert subprocess.run([sys.executable, "-c", script, tmp_path], check=False).returncode == -9
-    shutil.rmtree(tmp_path / "approval")  # which the command does not create
-    with contextlib.suppress(InvalidInputError):
         initialization.initialize_deployment(tmp_path, initialization.build_deployment_table())
-    with expect_open_bug():
-        assert (tmp_path / "dpsplit.toml").exists()
+    assert not (tmp_path / "authority").exists()
+    run_command("init", tmp_path, "--key-directory", tmp_path / "approval")
+
+
+# Kills a child at the nth change of the file system, for each n, and repeats its call in the same directory.
+KILL_SCRIPT = """
+import itertools, os, sys
+from pathlib import Path
+from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
+from dpsplit.pki.approval_key import format_public_key, load_approval_key
+
+def kill_at_change(event, _):
+    if event in ("os.mkdir", "os.rename", "os.remove", "os.rmdir", "os.symlink") and next(change_indexes) == index:
+        os.kill(os.getpid(), 9)
+
+table = build_deployment_table()
+for index in itertools.count():
+    directory, change_indexes, statuses = Path(sys.argv[1], str(index)), itertools.count(), []
+    while len(statuses) < 2 and not (directory / "dpsplit.toml").exists():  # the second is killed in its clean-up
+        if not (process_id := os.fork()):
+            sys.addaudithook(kill_at_change)
+            initialize_deployment(directory, table)
+            os._exit(0)
+        statuses.append(os.waitpid(process_id, 0)[1])
+    assert set(statuses) <= {0, 9}, statuses
+    if not (directory / "dpsplit.toml").exists():
+        initialize_deployment(directory, table)
+    assert format_public_key(load_approval_key(directory / "approval")) in (directory / "dpsplit.toml").read_text()
+    assert len(list(directory.glob("authority/certified-1/operator/operator/*"))) == 1
+    if statuses == [0]:
+        print(index)
+        break
+"""
+
+
+@pytest.mark.slow
+def test_init_can_be_repeated_after_a_kill(tmp_path):
+    result = subprocess.run([sys.executable, "-c", KILL_SCRIPT, tmp_path], capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stderr
+    assert int(result.stdout) > 50
+
+
+def test_repeated_init_deletes_no_store_of_another_deployment(tmp_path):
+    table = initialization.build_deployment_table() | {"data_directory": str(tmp_path / "data")}
+    with mock.patch.object(initialization, "initialize_store", side_effect=OSError), pytest.raises(OSError):
+        initialization.initialize_deployment(tmp_path / "interrupted", table)
+    initialization.initialize_deployment(tmp_path / "complete", table)
+    (tmp_path / "complete/dpsplit.toml").unlink()
+    for name in "interrupted", "complete":
+        with pytest.raises(InvalidInputError, match="never replaces"):
+            initialization.initialize_deployment(tmp_path / name, table)
+    assert list((tmp_path / "data/store/store-0").iterdir())

@@ -32,24 +32,18 @@ def create_deployment(
     ] = None,
 ) -> Result:
     """Create a deployment's configuration, certificate authority, server credentials, store and approval key."""
-    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
     from dpsplit.common.parallel import count_cores
     from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, load_configuration
     from dpsplit.configuration.settings import read_toml_file
     from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
-    from dpsplit.pki.approval_key import create_approval_key, create_user_approval_key
+    from dpsplit.pki.approval_key import choose_user_key_directory
 
     file_content, key_path = None, None
 
-    def create_key() -> Ed25519PrivateKey:
+    def get_key_directory(public_key: str) -> Path:
         nonlocal key_path
-        if key_directory:
-            key_path = str(key_directory)
-            return create_approval_key(key_directory)
-        key, default_directory = create_user_approval_key(directory)
-        key_path = str(default_directory)
-        return key
+        key_path = str(key_directory or choose_user_key_directory(directory, public_key))
+        return Path(key_path)
 
     if template_path is None:
         table = build_deployment_table(
@@ -67,7 +61,11 @@ def create_deployment(
         file_content = template_path.read_bytes()
         table = read_toml_file(template_path)
     initialize_deployment(
-        directory, table, file_content=file_content, copies_model=template_path is None, create_key=create_key
+        directory,
+        table,
+        file_content=file_content,
+        copies_model=template_path is None,
+        get_key_directory=get_key_directory,
     )
     configuration_path = directory / CONFIGURATION_FILE_NAME
     hint = "docs/deployment.md says what each host gets" if template_path else f"next: dpsplit up {directory}"

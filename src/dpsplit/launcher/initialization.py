@@ -1,17 +1,16 @@
 """Creates a deployment's directory: its configuration file, authority, approval key, credentials and empty store."""
 
-import shutil
+import contextlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pydantic
 import tomli_w
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from dpsplit.administration.statement_publisher import write_initial_addresses
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.common.files import create_private_directory, write_file_atomically
+from dpsplit.common.files import create_private_directory, lock_directory, write_file_atomically
 from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, Configuration, load_configuration
 from dpsplit.configuration.privacy import FleetSettings
 from dpsplit.configuration.rounds import RoundSettings
@@ -20,7 +19,14 @@ from dpsplit.detector.model import load_model
 from dpsplit.detector.spec import list_duplicate_classes
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
-from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, create_approval_key, format_approval_table
+from dpsplit.launcher.staged_configuration import StagedConfiguration
+from dpsplit.pki.approval_key import (
+    APPROVAL_DIRECTORY_NAME,
+    choose_approval_key,
+    format_approval_table,
+    format_public_key,
+    save_approval_key,
+)
 from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.pki.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
@@ -98,45 +104,50 @@ def initialize_deployment(
     *,
     file_content: bytes | None = None,
     copies_model: bool = False,
-    create_key: Callable[[], Ed25519PrivateKey] | None = None,
+    get_key_directory: Callable[[str], Path] | None = None,
 ) -> Configuration:
     """Create the deployment of `table` in `directory`, and return its configuration. Nothing is overwritten.
 
-    The configuration file gets `file_content`, by default `table` with comments. It is written last, so a directory
-    that has one is complete. With `copies_model`, `model.path` names a copy, which no later training overwrites.
-    `create_key` creates the approval key if `table` names none. Without it, the key is in `directory`, which suits only
-    a temporary deployment.
+    The configuration file gets `file_content`, by default `table` with comments. It appears last, so a directory
+    that has one is complete, and an interrupted call can be repeated. With `copies_model`, `model.path` names a copy,
+    which no later training overwrites. If `table` names no approval key, `get_key_directory` takes the new public key.
+    Without it, the key is in `directory`, which suits only a temporary deployment.
     """
     try:
         configuration = parse_table(table, directory)
     except pydantic.ValidationError as error:
         raise InvalidInputError(describe_validation_error(error)) from error
     configuration_path, authority_directory = directory / CONFIGURATION_FILE_NAME, directory / AUTHORITY_DIRECTORY_NAME
-    store_directory = configuration.data_directory / Role.STORE
-    new_directories = authority_directory, configuration.credentials_directory, store_directory
-    for path in (configuration_path, *new_directories):
-        if path.exists():
-            raise InvalidInputError(f"{path} exists; a new deployment never replaces an existing one")
-    approval_table = ""
-    if configuration.approval is None:
-        key = create_key() if create_key else create_approval_key(directory / APPROVAL_DIRECTORY_NAME)
-        approval_table = format_approval_table(key)
+    new_directories = (
+        authority_directory,
+        configuration.credentials_directory,
+        configuration.data_directory / Role.STORE,
+    )
+    staged = StagedConfiguration(configuration_path, new_directories)
+    get_key_directory = get_key_directory or (lambda _: directory / APPROVAL_DIRECTORY_NAME)
+    model = load_model(configuration.model.path) if copies_model and configuration.model.path else None
+    if model:
+        model_path = directory.resolve() / f"model-{model.digest.hex()[:12]}.safetensors"
+        table = table | {"model": table["model"] | {"path": str(model_path)}}
+    file_content = file_content or format_configuration(table).encode()
+    staged.check_paths()
+    key = None if configuration.approval else choose_approval_key(get_key_directory, staged.read_public_key())
     create_private_directory(directory)
-    authority_directory.mkdir(mode=0o700)  # of two concurrent commands, one fails here
-    try:
-        _create_credentials_and_store(configuration, Authority.create(authority_directory))
-        if copies_model and configuration.model.path:
-            model = load_model(configuration.model.path)
-            model_path = directory.resolve() / f"model-{model.digest.hex()[:12]}.safetensors"
-            write_file_atomically(model_path, model.content)
-            table = table | {"model": table["model"] | {"path": str(model_path)}}
-        file_content = file_content or format_configuration(table).encode()
-        write_file_atomically(configuration_path, file_content + approval_table.encode())
-    except BaseException:  # so that the command can be repeated
-        if not configuration_path.exists():
-            for path in new_directories:
-                shutil.rmtree(path, ignore_errors=True)
-        raise
+    with lock_directory(directory, "another `dpsplit init`"):
+        staged.check_paths()
+        staged.write_content(file_content + (format_approval_table(key).encode() if key else b""))
+        try:
+            staged.create_directories()
+            if key:
+                save_approval_key(key, get_key_directory(format_public_key(key)))
+            _create_credentials_and_store(configuration, Authority.create(authority_directory))
+            if model:
+                write_file_atomically(model_path, model.content)
+        except BaseException:
+            with contextlib.suppress(OSError):
+                staged.delete_leftovers()
+            raise
+        staged.commit_content()
     return load_configuration(configuration_path)
 
 

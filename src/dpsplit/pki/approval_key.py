@@ -1,6 +1,7 @@
 """The approval key. It stays on its holder's machine, and only its public half is in the configuration."""
 
 import contextlib
+from collections.abc import Callable
 from pathlib import Path
 
 from cryptography.hazmat.primitives import serialization
@@ -12,27 +13,57 @@ from dpsplit.configuration.deployment import Configuration
 
 APPROVAL_DIRECTORY_NAME = "approval"
 KEY_FILE_NAME = "key.pem"
+_HINT = "pass --key-directory, or set XDG_STATE_HOME"
 
 
 def create_approval_key(directory: Path) -> Ed25519PrivateKey:
-    if (path := directory / KEY_FILE_NAME).exists():
-        raise InvalidInputError(f"{path} exists; a new approval key never replaces an existing one")
-    _write_key(path, key := Ed25519PrivateKey.generate())
+    _check_key_absent(directory)
+    _write_key(directory / KEY_FILE_NAME, key := Ed25519PrivateKey.generate())
     return key
 
 
 def create_user_approval_key(deployment_directory: Path) -> tuple[Ed25519PrivateKey, Path]:
-    """Return a new key and its directory, which is not copied, shared or backed up with the servers' files."""
+    """Return a new key and its directory."""
     key = Ed25519PrivateKey.generate()
-    directory = get_user_key_directory(format_public_key(key))
-    hint = "pass --key-directory, or set XDG_STATE_HOME"
+    save_approval_key(key, directory := choose_user_key_directory(deployment_directory, format_public_key(key)))
+    return key, directory
+
+
+def choose_user_key_directory(deployment_directory: Path, public_key: str) -> Path:
+    """Return a directory that is not copied, shared or backed up with the servers' files."""
+    directory = get_user_key_directory(public_key)
     if directory.resolve().is_relative_to(deployment_directory.resolve()):
-        raise InvalidInputError(f"the approval key would be in {directory.parent}, among the servers' files; {hint}")
+        raise InvalidInputError(f"the approval key would be in {directory.parent}, among the servers' files; {_HINT}")
+    return directory
+
+
+def choose_approval_key(get_directory: Callable[[str], Path], unused_public_key: str | None) -> Ed25519PrivateKey:
+    """Return the key of `unused_public_key` if its directory holds it, or else a new one, which is not saved yet."""
+    with contextlib.suppress(InvalidInputError):
+        if unused_public_key:
+            key = load_approval_key(get_directory(unused_public_key))
+            if format_public_key(key) == unused_public_key:
+                return key
+    key = Ed25519PrivateKey.generate()
+    _check_key_absent(get_directory(format_public_key(key)))
+    return key
+
+
+def save_approval_key(key: Ed25519PrivateKey, directory: Path) -> None:
+    with contextlib.suppress(InvalidInputError):
+        if format_public_key(load_approval_key(directory)) == format_public_key(key):
+            return
+    _check_key_absent(directory)
     try:
         _write_key(directory / KEY_FILE_NAME, key)
     except OSError as error:
-        raise InvalidInputError(f"{directory.parent}: cannot write the approval key: {error}; {hint}") from error
-    return key, directory
+        raise InvalidInputError(f"{directory}: cannot write the approval key: {error}; {_HINT}") from error
+
+
+def _check_key_absent(directory: Path) -> None:
+    with contextlib.suppress(PermissionError):  # which the write reports
+        if (path := directory / KEY_FILE_NAME).exists():
+            raise InvalidInputError(f"{path} exists; a new approval key never replaces an existing one")
 
 
 def get_user_key_directory(public_key: str) -> Path:
