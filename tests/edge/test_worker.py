@@ -78,3 +78,23 @@ async def test_worker_asks_its_devices_to_move_while_the_control_process_sends_n
                 await asyncio.sleep(0.1)
             await run_command(worker_messages.RequestMoves(CAMERA.fps))
             assert not is_move_requested()
+
+
+def test_worker_closes_the_sessions_that_stay_while_the_control_process_hangs(deployment):
+    worker = Worker(worker_messages.Start("127.0.0.1", 0, deployment.build_runtime(Role.EDGE).credentials.trust))
+    client = Client(worker.sockets[0].getsockname(), 0, bytes(32))
+
+    def count_served_windows(max_count):
+        for index in range(max_count):
+            client.send_release(0, b"", kind=Kind.HEARTBEAT)
+            if not worker.service.serve_batch():
+                return index
+            worker._end_rate_window(time.monotonic())
+        return max_count
+
+    with worker.sockets[0], client.socket:
+        worker.run_command(worker_messages.AddSession(0, bytes(32), "camera", 1, 1, CAMERA, False, 0))
+        assert count_served_windows(15) == 15
+        assert worker.run_command(worker_messages.CollectReport()).closed_session_ids == []
+        assert count_served_windows(30) == 16
+        assert worker.run_command(worker_messages.CollectReport()).closed_session_ids == [0]

@@ -24,6 +24,9 @@ _POLL_TIMEOUT_S = 0.02
 _MAX_COMMAND_COUNT = 256
 # A running control process collects a report twice a second. A hung one applies no policy and delivers no feed.
 _COMMAND_TIMEOUT_S = 6.0
+# A worker learns of no stop or revocation then, so it closes the sessions that have not moved. This counts rate
+# windows, so that a pause of the whole machine closes none.
+_MAX_SILENT_WINDOW_COUNT = 15
 _ANSWER_BUFFER_BYTES = 2**22  # a larger answer blocks the worker until the control process reads it
 
 
@@ -36,6 +39,7 @@ class Worker:
         self.service.load.set_head_duration(measure_head_duration_s())
         self._closed_session_ids: list[int] = []
         self._unreached_session_count = 0
+        self._silent_window_count = 0  # that have ended since the last command
         self._window_start_s = self._last_command_s = time.monotonic()
         self.sockets = self._socket.sockets
 
@@ -71,6 +75,9 @@ class Worker:
         self._close_sessions(self._table.list_expired_ids(now_s).tolist())
         if now_s - self._last_command_s > _COMMAND_TIMEOUT_S:
             self._table.request_moves(1, now_s)
+        self._silent_window_count += 1
+        if self._silent_window_count > _MAX_SILENT_WINDOW_COUNT:
+            self._close_sessions(self._table.list_session_ids().tolist())
 
     def _compute_frame_rate(self, now_s: float) -> float:
         return max(self.service.load.frame_rate, self._table.compute_reserved_frame_rate(now_s))
@@ -89,7 +96,7 @@ class Worker:
             self._socket.remove_key(session_id)
 
     def run_command(self, command: worker_messages.Start | worker_messages.Command) -> object:
-        self._last_command_s = time.monotonic()
+        self._last_command_s, self._silent_window_count = time.monotonic(), 0
         match command:
             case worker_messages.AddSession():
                 self._table.add_session(command)
