@@ -10,6 +10,6 @@
 
 **A host with one file system.** Another tester filled the temporary directory too. The copy now goes to `/dev/shm` if neither disk has room, and the next inspection removes a copy that a killed supervisor left there. `test_two_members_restart_beside_a_host_that_is_full` shows it. Its mock had failed every copy, and now fails every copy outside `/dev/shm`.
 
-**Open.** A host with neither disk space nor memory for one copy still counts as down, and `status` names the cause. An expected failure shows it. Left to try: another member inspects that disk through `READ_DISK`.
+**A host without memory either.** If its own inspection fails and it is short of space, the member lets another one download and inspect each of its two data directories, in that one's `discarded/`. It holds its lock meanwhile, so the data cannot change. Such a disk is not hashed for [bug 803](bug-803-damaged-disk-wins-restart.md). `test_two_members_restart_beside_a_host_without_room_for_a_copy` was an expected failure.
 
-**Test.** `test_two_members_restart_from_the_disk_of_a_third_that_is_full` in `tests/store/test_etcd_recovery.py` times out at bbe796b. Both of the testers' scripts, which fill a real file system, pass.
+**Test.** `test_two_members_restart_from_the_disk_of_a_third_that_is_full` in `tests/store/test_etcd_recovery.py` times out at bbe796b, and its second case, in which that host has the only current disk, timed out before the last change. Both of the testers' scripts, which fill a real file system, pass.

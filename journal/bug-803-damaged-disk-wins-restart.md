@@ -14,6 +14,8 @@ etcd's `HashKV` was rejected: its value depends on each member's compaction, so 
 
 **Tests.** `test_damaged_value_does_not_outlast_a_restart` in `tests/store/test_etcd_recovery.py` was an expected failure, and `tests/store/test_restart_plan.py` has the votes.
 
-**Open.** A damaged source that cannot be compared is copied to the other two members. The expected failure in `tests/store/test_restart_plan.py` shows it.
+**Checksums.** Accounts, lines and zones, the operators' log and the rounds' records now end with a CRC-32, as one more field of their map, which release 0.3 ignores. A damaged one is an error that names its key, on SQLite too, and a backup refuses it. Models, versions and the fleet statement already had digests or signatures. It costs 15 bytes per record. A wrapper around every value was rejected, because members and clients of 0.3 could not read it during an upgrade. `tests/store/test_record_checksums.py` flips every bit of an account.
 
-**Left to try:** a checksum in each stored value, which needs no second disk.
+**Open.** A damaged source that cannot be compared is still copied to the other two members, and then needs a restore. Damage goes unnoticed in a key, a revision, the store's own counters, and a record that 0.3 wrote and nobody has written since. Expected failures in `tests/store/test_restart_plan.py` and `tests/store/test_record_checksums.py` show both.
+
+No fix is left to try. The lagging disks lack the intact value, and etcd offers no checksum of its database's pages.

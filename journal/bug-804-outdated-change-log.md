@@ -4,6 +4,8 @@
 
 **What covers it.** The servers keep the latest fleet statement, and so its revocations and switches. A camera that is enrolled or opened again brings its own record of its spend (bug 113), which `test_device_that_is_enrolled_again_keeps_its_spend` shows.
 
-**Open.** The lost enrolments and raises must be repeated by hand, and nothing names them. A prefix of a log is itself a valid log, so no check of the file can tell. Left to try: a signed, recent end mark from each operator's machine, which would be a new command.
+**Open.** The lost enrolments and raises must be repeated by hand, and nothing names them. A prefix of a log is itself a valid log, so no check of the file can tell. Every input of the restore then equals that of a fleet in which the lost action never happened, so no fix is possible with these files.
+
+A signed, recent end mark from each operator's machine was rejected. A machine that can sign one can also hand over its current log. The copies exist for the machine that is lost, and the mark would make a restore refuse exactly those.
 
 **Test.** An expected failure in `tests/administration/test_restore_bounds.py`.

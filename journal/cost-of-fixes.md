@@ -6,12 +6,14 @@ Release 0.3 (bbe796b) and a later commit ran alternately, three times each, on a
 | --- | --- | --- | --- |
 | `benchmarks/edge_stages.py`, µs per frame | 89024f1 | 15.2 (14.3 to 15.5) | 14.6 (14.2 to 16.0) |
 | Of that, counts and reports | 89024f1 | 1.82 (1.65 to 1.83) | 1.92 (1.91 to 2.27) |
+| `benchmarks/edge_stages.py`, µs per frame | 7213ceb | 13.3 (13.2 to 13.5) | 12.7 (12.5 to 13.2) |
+| Of that, counts and reports | 7213ceb | 1.49 (1.49 to 1.76) | 1.66 (1.58 to 1.92) |
 | `benchmarks.device_cost`, 30 s, camera process, ms per frame | 4d1c588 | 15.7 (14.7 to 15.8) | 15.3 (13.5 to 17.9) |
 | Link process, ms per frame | 4d1c588 | 1.75 (1.47 to 1.91) | 1.69 (1.51 to 2.26) |
 | Camera process, MiB | 4d1c588 | 174 (173 to 176) | 180 (177 to 181) |
 
 Only the counts' stage and the camera's memory lie outside the release's range. Every run offloaded all 450 frames.
 
-The edge's rows precede the changes to the tracker (bugs 222 to 225 and 845). A repeat on 4d1c588 gave no figure, because its limit of 200 s was shorter than the benchmark's set-up.
+The first two rows precede the changes to the tracker (bugs 222 to 225 and 845). A repeat on 4d1c588 gave no figure, because it was pinned to one core, on which the benchmark's parallel set-up exceeded its limit of 200 s.
 
 The larger costs are not CPU time: see [bug 862](bug-862-round-trip.md) and [bug 863](bug-863-slow-board-counts.md).

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import os
 import shutil
 import signal
 import subprocess
@@ -32,9 +33,9 @@ from tests.support.faulty_members import (
     run_member_with_full_host,
     run_member_with_full_host_and_memory,
     run_member_with_little_space,
+    run_member_with_slow_copy,
     run_member_with_switchable_latency,
 )
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
 
@@ -152,13 +153,14 @@ async def test_learner_that_does_not_catch_up_is_replaced(members, store):
     assert await read_value(store, "accounts/0") == b"2"
 
 
-async def test_two_members_restart_from_the_disk_of_a_third_that_is_full(deployment, members, store):
+@pytest.mark.parametrize("run_member", [run_member_with_full_disk, run_member_with_full_host_and_memory])
+async def test_two_members_restart_from_the_disk_of_a_third_that_is_full(deployment, members, store, run_member):
     await start_members(members)
     await members[1].kill()
     await write_values(store, {"accounts/0": b"1"})
     await kill_members(members)
     members[0].replace_disk()
-    members[2].run_member = run_member_with_full_disk
+    members[2].run_member = run_member
     members[2].start()
     await start_members(members[:2])
     assert await read_value(store, "accounts/0") == b"1"
@@ -310,8 +312,17 @@ async def test_two_members_restart_beside_a_host_that_is_full(members):
     assert members[0].is_ready()
 
 
-@pytest.mark.xfail(reason="bug 117: a host without room on disk or in memory blocks a restart", raises=OpenBugError)
 async def test_two_members_restart_beside_a_host_without_room_for_a_copy(members):
     await restart_beside_faulty_member(members, run_member_with_full_host_and_memory)
-    with expect_open_bug():
-        assert members[0].is_ready()
+    assert members[0].is_ready()
+
+
+async def test_large_store_restarts_from_slow_disks(members):
+    await start_members(members)
+    await kill_members(members)
+    for member in members:
+        (MemberDirectory(member.directory).etcd_path / "padding").write_bytes(os.urandom(2**20) * 200)
+        member.run_member = run_member_with_slow_copy
+        member.start()
+    await wait_until(lambda: members[0].is_ready() or members[0].get_events().count("member_stopped") > 2, 120)
+    assert members[0].is_ready()

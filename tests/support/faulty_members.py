@@ -6,7 +6,7 @@ import os
 import shutil
 from unittest import mock
 
-from dpsplit.store.etcd import inspection, supervisor
+from dpsplit.store.etcd import inspection, process, supervisor
 from dpsplit.store.etcd.directory import MemberDirectory
 from tests.support.store_cluster import MemberProcess
 
@@ -47,6 +47,21 @@ def run_member_with_full_host(*arguments):
 def run_member_with_full_host_and_memory(*arguments):
     with mock.patch.object(inspection, "_copy_data", side_effect=OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))):
         run_member_with_full_disk(*arguments)
+
+
+def run_member_with_slow_copy(*arguments):
+    """`cp` takes 6 s, and the timeouts for an empty store are 5 s."""
+    build_child_command = process.build_child_command
+
+    def build_slow_command(*command):
+        prefix = ("sh", "-c", 'sleep 6 && exec "$@"', "sh") if command[0] == "cp" else ()
+        return build_child_command(*prefix, *command)
+
+    with (
+        mock.patch.multiple(process, build_child_command=build_slow_command, _PROGRAM_TIMEOUT_S=5),
+        mock.patch.object(supervisor, "START_TIMEOUT_S", 5),
+    ):
+        MemberProcess.run_member(*arguments)
 
 
 def run_member_with_switchable_latency(*arguments):

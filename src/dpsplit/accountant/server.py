@@ -29,7 +29,7 @@ from dpsplit.common.events import Event, Ready
 from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.account_messages import GET_FLEET_SUMMARY, LIST_DEVICES
-from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LIST_EDGES
 from dpsplit.protocol.fleet_statement import CERTIFICATE_ERRORS, is_certified
 from dpsplit.protocol.identity import Identity, read_identity
@@ -37,6 +37,7 @@ from dpsplit.protocol.signatures import Signed, Signer, StatementT, verify_state
 from dpsplit.store.batching import Batcher
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
+from dpsplit.store.records import encode_record
 from dpsplit.store.rollback import describe_rollback
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
@@ -266,7 +267,7 @@ class _Accountant:
             if new_account == account and not renews_lease:
                 return account, is_lease_expired
             if await self._store.commit_transaction(
-                Transaction({key: entry.revision}, {key: encode_message(new_account)})
+                Transaction({key: entry.revision}, {key: encode_record(new_account)})
             ):
                 self._report_charge(account, new_account)
                 return new_account, is_lease_expired

@@ -16,7 +16,7 @@ from dpsplit.administration.round_restoration import advance_number
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
-from dpsplit.protocol.codec import encode_message
+from dpsplit.store.records import encode_record
 from dpsplit.store.statement_records import list_statements, select_highest_statement
 
 # A restore's first version grows by at least 1 a second. This is several times the rate at which one account commits.
@@ -90,7 +90,7 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
                 earlier, later = (records.decode_record(key, item, Account) for item in (merged[key], value))
                 if is_enrollment:  # by a store that lacked the account; only a raise increases a budget
                     later = replace(later, usage=None, **dict.fromkeys(ledger.PLAN_TOTAL_NAMES, 0))
-                value = encode_message(_merge_accounts(earlier, later, revoked_device_keys))
+                value = encode_record(_merge_accounts(earlier, later, revoked_device_keys))
             if key.startswith(records.MODEL_ACTION_PREFIX) or not key.startswith("models/"):
                 merged[key] = value
     return merged | select_highest_statement(statements)

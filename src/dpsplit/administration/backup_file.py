@@ -29,7 +29,14 @@ from dpsplit.store.interface import (
     Entry,
     Store,
 )
-from dpsplit.store.records import build_key, decode_record, iterate_current_pages, read_record, read_serving_entry
+from dpsplit.store.records import (
+    build_key,
+    decode_record,
+    iterate_current_pages,
+    read_record,
+    read_serving_entry,
+    verify_checksum,
+)
 from dpsplit.transport.runtime import Runtime
 
 FORMAT_VERSION = 2  # version 1 has no counts
@@ -113,12 +120,19 @@ async def _iterate_pages(store: Store) -> AsyncIterator[dict[str, Entry]]:
     async for entries in store.iterate_pages("", excluded_prefixes=(ACCOUNT_PREFIX, MODEL_BLOB_PREFIX)):
         if entry := entries.get(SERVING_VERSION_KEY):
             serving_version = decode_record(SERVING_VERSION_KEY, entry.value, ServingVersion).version
-        yield entries
+        yield _verify_records(entries)
     async for entries in iterate_current_pages(store, MODEL_BLOB_PREFIX):
         yield entries
     await _check_serving_weights(store, serving_version)
     async for entries in iterate_current_pages(store, ACCOUNT_PREFIX):
-        yield entries
+        yield _verify_records(entries)
+
+
+def _verify_records(entries: dict[str, Entry]) -> dict[str, Entry]:
+    """Raise for a damaged record, which no restore could read."""
+    for key, entry in entries.items():
+        verify_checksum(key, entry.value)
+    return entries
 
 
 async def _check_serving_weights(store: Store, version: int) -> None:

@@ -38,7 +38,6 @@ from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
-from dpsplit.protocol.codec import encode_message
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import (
     ABSENT_REVISION,
@@ -49,6 +48,7 @@ from dpsplit.store.interface import (
     Store,
     Transaction,
 )
+from dpsplit.store.records import encode_record
 from dpsplit.store.rollback import describe_rollback
 from dpsplit.store.statement_records import HEADER_KEY, encode_statement
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -339,7 +339,7 @@ class OperatorClient:
 
 def build_log_put(action: OperatorAction) -> dict[str, bytes]:
     """Return the write that appends `action` to the log, for the transaction that makes its change."""
-    return {f"{records.ACTION_PREFIX}{action.action_id}/{min(action.changes, default='')}": encode_message(action)}
+    return {f"{records.ACTION_PREFIX}{action.action_id}/{min(action.changes, default='')}": encode_record(action)}
 
 
 def _build_plan_transition(
@@ -369,7 +369,7 @@ def _build_transaction(
         if new_account == account:
             continue
         key = records.get_account_key(device_id)
-        expected_revisions[key], puts[key] = records.get_revision(entry), encode_message(new_account)
+        expected_revisions[key], puts[key] = records.get_revision(entry), encode_record(new_account)
         changes[device_id] = {
             name: value.hex() if isinstance(value, bytes) else value
             for name in _LOGGED_FIELDS

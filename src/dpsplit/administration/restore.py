@@ -42,9 +42,8 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
-from dpsplit.protocol.codec import encode_message
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
-from dpsplit.store.records import iterate_current_pages, read_latest_entry, read_serving_entry
+from dpsplit.store.records import encode_record, iterate_current_pages, read_latest_entry, read_serving_entry
 from dpsplit.store.service import STATE_LIFETIME_S
 from dpsplit.store.statement_records import HEADER_KEY, decode_statement, list_statements
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -195,7 +194,7 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         covered_period = build_period(min(change.time_s, end_s))
         snapshots += decode_snapshots(change.puts, covered_period)
     accounts = restore_accounts(earlier_accounts, snapshots, period := build_period(end_s), configuration.privacy)
-    values |= {records.get_account_key(account.device_id): encode_message(account) for account in accounts}
+    values |= {records.get_account_key(account.device_id): encode_record(account) for account in accounts}
     await writer.write_values(values | marker_values)
 
     latest_version, _ = await read_latest_entry(store)

@@ -14,7 +14,7 @@ from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import MAX_LISTED_REJECTION_COUNT, MAX_PAGE_SIZE, RoundOutcome
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, ROUND_KEY, Store, Transaction
-from dpsplit.store.records import build_key, delete_earlier_blobs, read_record
+from dpsplit.store.records import build_key, delete_earlier_blobs, encode_record, read_record
 
 RETAINED_OUTCOME_COUNT = 1024
 _OUTCOME_PREFIX = "rounds/outcomes/"
@@ -34,9 +34,9 @@ class StoredRound:
 
 def build_transition(current: StoredRound | None, record: RoundRecord, outcome: RoundOutcome | None) -> Transaction:
     """Return the transaction that replaces `current` with `record`. Outcomes overwrite a fixed number of keys."""
-    puts = {ROUND_KEY: encode_message(record)}
+    puts = {ROUND_KEY: encode_record(record)}
     if outcome:
-        puts[_build_outcome_key(outcome.round_number)] = encode_message(outcome)
+        puts[_build_outcome_key(outcome.round_number)] = encode_record(outcome)
     return Transaction({ROUND_KEY: current.revision if current else ABSENT_REVISION}, puts)
 
 

@@ -12,10 +12,9 @@ from dpsplit.common.errors import ConflictError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.protocol.camera_layout import CameraLayout
-from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import AlertKind, ChangeRequest
 from dpsplit.store.interface import ABSENT_REVISION, MAX_VALUE_BYTES, Entry, Store, Transaction
-from dpsplit.store.records import decode_record, read_record
+from dpsplit.store.records import decode_record, encode_record, read_record
 
 CAMERA_PREFIX = "feed/cameras/"
 _ACTION_PREFIX = "feed/actions/"
@@ -41,7 +40,7 @@ def build_action_put(operator: str, name: str, reason: str, changes: dict[str, A
     action = OperatorAction(
         action_id=secrets.token_hex(8), time_s=now_s, operator=operator, action=name, reason=reason, changes=changes
     )
-    return {build_action_key(action): encode_message(action)}
+    return {build_action_key(action): encode_record(action)}
 
 
 async def list_actions(store: Store) -> list[OperatorAction]:
@@ -66,7 +65,7 @@ async def read_revisions(store: Store, device_ids: Sequence[str]) -> dict[str, i
 async def record_move(store: Store, device_id: str, moved_at_s: float) -> bool:
     """Set `moved_at_s` in the device's setup. Return False if a concurrent change prevented that."""
     setup, revision = await read_record(store, key := CAMERA_PREFIX + device_id, CameraSetup)
-    content = encode_message(msgspec.structs.replace(setup or CameraSetup(), moved_at_s=moved_at_s))
+    content = encode_record(msgspec.structs.replace(setup or CameraSetup(), moved_at_s=moved_at_s))
     return (
         await store.commit_transaction(Transaction({key: revision}, {key: content} | _build_change_put())) is not None
     )
@@ -98,9 +97,9 @@ async def change_cameras(
                     raise ConflictError(f"another request has changed {device_id} meanwhile; repeat the change")
                 times_s = setup.acknowledged_at_s | dict.fromkeys(kinds, now_s)
                 changed_at_s = max(now_s, setup.changed_at_s + 0.001)
-                puts[key] = encode_message(CameraSetup(layout, times_s, changed_at_s, moved_at_s=setup.moved_at_s))
+                puts[key] = encode_record(CameraSetup(layout, times_s, changed_at_s, moved_at_s=setup.moved_at_s))
             elif device_id in request.layouts and not is_stale:
-                puts[key] = encode_message(setup)  # the new revision invalidates earlier requests that are in transit
+                puts[key] = encode_record(setup)  # the new revision invalidates earlier requests that are in transit
         for name, changes in (("set_lines_and_zones", layout_changes), ("acknowledge_alerts", alert_changes)):
             if changes:
                 puts |= build_action_put(operator, name, request.reason, changes, now_s)
@@ -140,7 +139,7 @@ def _split_large_action(key: str, content: bytes) -> dict[str, bytes]:
     action, size = decode_record(key, content, OperatorAction), _TRANSACTION_CAMERA_COUNT
     changes = list(action.changes.items())
     return {
-        f"{key}-{start:06d}": encode_message(
+        f"{key}-{start:06d}": encode_record(
             msgspec.structs.replace(action, changes=dict(changes[start : start + size]))
         )
         for start in range(0, len(changes), size)

@@ -1,18 +1,22 @@
 """Typed records in a store. An unknown format is an error, never a default value."""
 
+import zlib
 from collections.abc import AsyncIterator
 from typing import Literal, TypeVar
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import delete_keys
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Entry, Store
 
 RESTORE_KEY = "rounds/restore"
+_CHECKSUM_BYTES = 4
+_CHECKSUM_FIELD = {"checksum": bytes(_CHECKSUM_BYTES)}
+_CHECKSUM_HEADER = encode_message(_CHECKSUM_FIELD)[1:-_CHECKSUM_BYTES]
 
 RecordT = TypeVar("RecordT")
 
@@ -25,7 +29,25 @@ class RestoreMarker(Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+def encode_record(record: Struct) -> bytes:
+    """Encode `record` as a map whose last field is the CRC-32 of the preceding bytes. Release 0.3 ignores the field."""
+    fields = decode_message(encode_message(record), dict[str, Raw])
+    return _append_checksum(encode_message(fields | _CHECKSUM_FIELD)[:-_CHECKSUM_BYTES])
+
+
+def verify_checksum(key: str, value: bytes) -> None:
+    """Raise if `value` has a checksum that does not match. Neither etcd nor SQLite checks its database's pages."""
+    content = value[:-_CHECKSUM_BYTES]
+    if content.endswith(_CHECKSUM_HEADER) and value != _append_checksum(content):
+        raise DpsplitError(f"the store's key {key} is damaged, since its checksum differs; run `dpsplit restore`")
+
+
+def _append_checksum(content: bytes) -> bytes:
+    return content + zlib.crc32(content).to_bytes(_CHECKSUM_BYTES)
+
+
 def decode_record(key: str, value: bytes, record_type: type[RecordT]) -> RecordT:
+    verify_checksum(key, value)
     try:
         return decode_message(value, record_type)
     except InvalidInputError as error:

@@ -17,6 +17,7 @@ from dpsplit.store.etcd.versions import Version
 FORMAT_VERSION = 2
 REPLACED_PREFIX = "replaced-"
 _LOG_FILE_BYTES = 64 * 10**6  # which etcd preallocates at its start
+_MIN_READ_RATE_BYTES_PER_S = 5 * 10**6
 
 
 class MemberState(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,12 +36,22 @@ def create_replaced_directory(directory: Path) -> Path:
     return Path(tempfile.mkdtemp(prefix=time.strftime(f"{REPLACED_PREFIX}%Y%m%d-%H%M%S-"), dir=directory))
 
 
+def compute_read_timeout_s(*paths: Path) -> float:
+    """Return the time to add to the timeout of a step that copies or opens the data in `paths`."""
+    return sum(map(_compute_size_bytes, paths)) / _MIN_READ_RATE_BYTES_PER_S
+
+
+def _compute_size_bytes(path: Path) -> int:
+    return sum(512 * file_path.stat().st_blocks for file_path in path.rglob("*"))
+
+
 class MemberDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.etcd_path = path / "etcd"
         # The earlier data of a member that joins a single voter. Until that is done, it may be the second copy.
         self.kept_path = path / "etcd-kept"
+        self.discarded_path = path / "discarded"  # whatever a crash leaves here is deleted with the next data
         self._state_path = path / "member.json"
 
     def hold_lock(self) -> AbstractContextManager[int]:
@@ -77,10 +88,7 @@ class MemberDirectory:
         self.discard_etcd_data()
 
     def has_space_for_copy(self, target_path: Path) -> bool:
-        size_bytes = max(
-            sum(512 * file_path.stat().st_blocks for file_path in path.rglob("*"))
-            for path in (self.etcd_path, self.kept_path)
-        )
+        size_bytes = max(map(_compute_size_bytes, (self.etcd_path, self.kept_path)))
         return shutil.disk_usage(target_path).free > size_bytes + _LOG_FILE_BYTES
 
     def set_etcd_data_aside(self) -> Path:
@@ -107,9 +115,8 @@ class MemberDirectory:
 
     def _discard_data(self, path: Path) -> None:
         """A crash leaves all of the data or none."""
-        discarded_path = self.path / "discarded"
-        shutil.rmtree(discarded_path, ignore_errors=True)
+        shutil.rmtree(self.discarded_path, ignore_errors=True)
         if path.exists():
-            path.rename(discarded_path)
+            path.rename(self.discarded_path)
             synchronize_directory(self.path)
-            shutil.rmtree(discarded_path)
+            shutil.rmtree(self.discarded_path)

@@ -8,16 +8,17 @@ import re
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import IO, Any, NamedTuple
+from typing import IO, Any
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import lock_directory
 from dpsplit.protocol.codec import encode_message
 from dpsplit.store.etcd.backend import EPOCH_KEY, EtcdBackend, read_through_log
-from dpsplit.store.etcd.directory import MemberDirectory
-from dpsplit.store.etcd.messages import Lineage, Position
+from dpsplit.store.etcd.directory import MemberDirectory, compute_read_timeout_s
+from dpsplit.store.etcd.disk_copy import download_disk
+from dpsplit.store.etcd.messages import DiskContent, DiskPart, Lineage, Position
 from dpsplit.store.etcd.process import PEER_SOCKET_NAME, EtcdProcess, Options, run_program
 from dpsplit.store.interface import COMPLETE_KEY, MIN_VERSION_KEY
 from dpsplit.store.records import decode_record
@@ -39,18 +40,37 @@ _LEARNER_MESSAGE = b"removed all voters"
 _CAUSE_PATTERN = re.compile(rb'^panic: .*|(?<="level":"fatal",).*', re.MULTILINE)
 
 
-class DiskContent(NamedTuple):
-    position: Position
-    lineage: Lineage
+InspectData = Callable[[Path], Awaitable[DiskContent | None]]
 
 
 async def inspect_disk(
     directory: MemberDirectory, lock_descriptor: int, *, is_writable: bool = True
 ) -> DiskContent | None:
-    """Make the member's most recent data its etcd directory, and describe it. Return None without such data."""
     with _open_copy_directory(directory, lock_descriptor, is_writable=is_writable) as target:
-        content = await _inspect_data(directory.etcd_path, *target)
-        kept_content = await _inspect_data(directory.kept_path, *target)
+        return await select_recent_data(directory, lambda path: _inspect_data(path, *target))
+
+
+async def inspect_remote_disk(
+    directory: MemberDirectory, lock_descriptor: int, fetch_part: Callable[[int, int], Awaitable[DiskPart | None]]
+) -> DiskContent | None:
+    """Describe another member's data, from a download that is deleted afterwards."""
+    path = directory.discarded_path / "etcd"
+    try:
+        await asyncio.to_thread(shutil.rmtree, path.parent, ignore_errors=True)
+        path.parent.mkdir(mode=0o700)
+        await download_disk(fetch_part, path)
+        with _open_copy_directory(directory, lock_descriptor, is_writable=True) as target:
+            return await _inspect_data(path, *target)
+    finally:
+        await asyncio.to_thread(shutil.rmtree, path.parent, ignore_errors=True)
+
+
+async def select_recent_data(directory: MemberDirectory, inspect_data: InspectData) -> DiskContent | None:
+    """Make the member's most recent data its etcd directory, and describe it. Return None without such data."""
+    content, kept_content = [
+        await inspect_data(path) if (path / "member" / "wal").exists() else None
+        for path in (directory.etcd_path, directory.kept_path)
+    ]
     if kept_content and (content is None or kept_content.position > content.position):
         await asyncio.to_thread(directory.restore_kept_data)
         return kept_content
@@ -83,7 +103,8 @@ async def wait_for_position(process: EtcdProcess) -> Position:
     A killed etcd's database can be ahead of the commit index at which `--force-new-cluster` cuts the log. etcd skips
     each new entry up to the database's index without a reply, so no request here waits for an earlier one.
     """
-    deadline_s = time.monotonic() + START_TIMEOUT_S
+    timeout_s = START_TIMEOUT_S + process.read_timeout_s
+    deadline_s = time.monotonic() + timeout_s
     requests: set[asyncio.Task[Any]] = set()
     try:
         while (exit_status := process.get_exit_status()) is None:
@@ -97,7 +118,7 @@ async def wait_for_position(process: EtcdProcess) -> Position:
                     items = response.responses[0].response_range.kvs
                     return Position(int(items[0].value) if items else 0, response.header.revision)
             if time.monotonic() > deadline_s:
-                raise UnavailableError(f"etcd did not start within {START_TIMEOUT_S:g} s")
+                raise UnavailableError(f"etcd did not start within {timeout_s:.0f} s")
     finally:
         for request in requests:
             request.cancel()
@@ -152,8 +173,6 @@ async def _run_copy(
 
 
 async def _inspect_data(path: Path, copy_directory: Path, lock_descriptor: int) -> DiskContent | None:
-    if not (path / "member" / "wal").exists():
-        return None
     async with _run_copy(path, copy_directory, lock_descriptor) as (process, log_file):
         try:
             position = await wait_for_position(process)
@@ -175,6 +194,7 @@ async def _inspect_data(path: Path, copy_directory: Path, lock_descriptor: int) 
 def _copy_data(path: Path, copy_path: Path) -> None:
     """`cp` skips the 64 MB that etcd preallocates for each log file."""
     shutil.rmtree(copy_path, ignore_errors=True)
-    result = run_program("cp", "--recursive", "--sparse=always", "--", str(path), str(copy_path))
+    command = "cp", "--recursive", "--sparse=always", "--", str(path), str(copy_path)
+    result = run_program(*command, extra_timeout_s=compute_read_timeout_s(path))
     if result.returncode:
         raise UnavailableError(f"cannot copy {path}: {result.stderr[:500]}")

@@ -6,20 +6,30 @@ import logging
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from aetcd import rpc
 from msgspec.structs import replace
 
-from dpsplit.common.errors import ConflictError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import ConflictError, DpsplitError, PermissionDeniedError, UnavailableError
+from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.etcd import events, messages
 from dpsplit.store.etcd.backend import EPOCH_KEY, PROBE_KEY, announce_promotion, read_through_log
-from dpsplit.store.etcd.directory import MemberDirectory, MemberState
+from dpsplit.store.etcd.directory import MemberDirectory, MemberState, compute_read_timeout_s
 from dpsplit.store.etcd.disk_copy import download_disk, read_disk_part
-from dpsplit.store.etcd.inspection import compute_disk_digest, inspect_disk, wait_for_position
+from dpsplit.store.etcd.inspection import (
+    START_TIMEOUT_S,
+    compute_disk_digest,
+    inspect_disk,
+    inspect_remote_disk,
+    select_recent_data,
+    wait_for_position,
+)
 from dpsplit.store.etcd.messages import Member, MemberStatus, list_voter_urls
 from dpsplit.store.etcd.process import (
     EtcdProcess,
@@ -63,6 +73,7 @@ class LocalMember:
         self._is_serving = False
         self._admission_ends_at_s = 0.0
         self._exit_message = ""
+        self._shared_path: Path | None = None  # the data that another member inspects, while this one holds its lock
         self._certificate_problem = describe_certificate_problem(runtime)
         self.recovery_state = "the member is starting"
         self.run_id = secrets.randbits(63)
@@ -128,7 +139,8 @@ class LocalMember:
         async with self._transition_lock:
             await self.stop_process()
             self._runtime.emit_event(events.MemberStopped())
-            return messages.StopResponse(self.run_id, self._directory.read_state().epoch)
+            read_timeout_s = compute_read_timeout_s(self._directory.etcd_path, self._directory.kept_path)
+            return messages.StopResponse(self.run_id, self._directory.read_state().epoch, read_timeout_s)
 
     async def inspect_member(self, caller: Identity, request: messages.InspectRequest) -> messages.DiskReport:
         async with self._lock_stopped_member(request.run_id):
@@ -137,7 +149,7 @@ class LocalMember:
             is_writable = await self._try_write_state(state)
             has_ample_space = is_writable and self._directory.has_space_for_copy(self._directory.path)
             try:
-                content = await inspect_disk(self._directory, self._lock_descriptor, is_writable=is_writable)
+                content = await self._inspect_disk(is_writable=is_writable, has_ample_space=has_ample_space)
             except (UnavailableError, OSError) as error:
                 self._exit_message = f"; {error}"  # `dpsplit status` shows it
                 raise UnavailableError(f"{self._runtime.name}: {error}") from error
@@ -146,6 +158,11 @@ class LocalMember:
             return messages.DiskReport(
                 state.phase, position, self.etcd_version, lineage, state.awaits_restore, is_writable, has_ample_space
             )
+
+    async def inspect_caller_disk(self, caller: Identity, run_id: int) -> messages.DiskContent | None:
+        async with self._lock_stopped_member(self.run_id):
+            fetch_part = self._build_disk_reader(caller.name, run_id)
+            return await inspect_remote_disk(self._directory, self._lock_descriptor, fetch_part)
 
     async def compute_disk_digest(self, caller: Identity, request: messages.DiskDigestRequest) -> bytes:
         async with self._lock_stopped_member(request.run_id):
@@ -165,27 +182,21 @@ class LocalMember:
         return Empty()
 
     async def read_disk(self, caller: Identity, request: messages.DiskPartRequest) -> messages.DiskPart | None:
-        async with self._lock_stopped_member(request.run_id):
-            path = self._directory.etcd_path
+        shared_path = self._shared_path if request.run_id == self.run_id else None
+        async with contextlib.nullcontext() if shared_path else self._lock_stopped_member(request.run_id):
+            path = shared_path or self._directory.etcd_path
             return await asyncio.to_thread(read_disk_part, path, request.file_index, request.offset_bytes)
 
     async def copy_disk(self, caller: Identity, request: messages.CopyRequest) -> Empty:
         """Replace this member's data by the source's, if this member's etcd can read that and finds it more recent."""
-        source = self._runtime.configuration.get_endpoint(Role.STORE, request.source_name)
-
-        async def fetch_part(file_index: int, offset_bytes: int) -> messages.DiskPart | None:
-            part_request = messages.DiskPartRequest(request.source_run_id, file_index, offset_bytes)
-            return await self._runtime.client.call_method(
-                source, messages.READ_DISK, part_request, timeout_s=_DISK_PART_TIMEOUT_S
-            )
-
+        name = request.source_name
         async with self._lock_stopped_member(request.run_id):
             try:
-                await download_disk(fetch_part, self._directory.kept_path)
+                await download_disk(self._build_disk_reader(name, request.source_run_id), self._directory.kept_path)
                 await inspect_disk(self._directory, self._lock_descriptor)
             except UnavailableError as error:
                 await asyncio.to_thread(self._directory.discard_kept_data)
-                self._exit_message = f"; it cannot take over the data of {source.name}, whose etcd is newer: upgrade it"
+                self._exit_message = f"; it cannot take over the data of {name}, whose etcd is newer: upgrade it"
                 raise UnavailableError(f"{self._runtime.name}{self._exit_message} ({error})") from error
         return Empty()
 
@@ -319,6 +330,39 @@ class LocalMember:
         self.run_id, self.learner_id, self._is_serving = secrets.randbits(63), None, False
         if process is not None:
             await process.stop()
+
+    async def _inspect_disk(self, *, is_writable: bool, has_ample_space: bool) -> messages.DiskContent | None:
+        try:
+            return await inspect_disk(self._directory, self._lock_descriptor, is_writable=is_writable)
+        except (UnavailableError, OSError):
+            for endpoint in () if has_ample_space else messages.get_member_endpoints(self._runtime):
+                if endpoint.name != self._runtime.name:
+                    try:
+                        return await select_recent_data(self._directory, partial(self._request_inspection, endpoint))
+                    except DpsplitError as error:
+                        _logger.warning("%s cannot inspect this member's disk: %s", endpoint.name, error)
+            raise
+
+    async def _request_inspection(self, endpoint: StoreEndpoint, path: Path) -> messages.DiskContent | None:
+        self._shared_path = path
+        try:
+            return await self._runtime.client.call_method(
+                endpoint,
+                messages.INSPECT_CALLER_DISK,
+                self.run_id,
+                timeout_s=START_TIMEOUT_S + compute_read_timeout_s(path),
+            )
+        finally:
+            self._shared_path = None
+
+    def _build_disk_reader(self, name: str, run_id: int) -> Callable[[int, int], Awaitable[messages.DiskPart | None]]:
+        endpoint = next(item for item in messages.get_member_endpoints(self._runtime) if item.name == name)
+        return lambda file_index, offset_bytes: self._runtime.client.call_method(
+            endpoint,
+            messages.READ_DISK,
+            messages.DiskPartRequest(run_id, file_index, offset_bytes),
+            timeout_s=_DISK_PART_TIMEOUT_S,
+        )
 
     def _check_current_host(self, name: str, peer_url: str) -> None:
         """The earlier host of a moved member must not replace its successor."""

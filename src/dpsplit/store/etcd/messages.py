@@ -58,6 +58,7 @@ class MemberStatus(Struct, frozen=True):
 class StopResponse(Struct, frozen=True):
     run_id: int
     epoch: int
+    read_timeout_s: float = 0  # grows with the size of the member's data
 
 
 class InspectRequest(Struct, frozen=True):
@@ -78,6 +79,11 @@ class Lineage(Struct, frozen=True):
     is_complete: bool  # False until its restore has ended
     has_served: bool
     restore_version: int  # the first model version after its latest restore, or 0
+
+
+class DiskContent(NamedTuple):
+    position: Position
+    lineage: Lineage
 
 
 class DiskReport(Struct, frozen=True):
@@ -162,6 +168,10 @@ PING_MEMBER = Method("ping_member", Empty, Empty, [Role.STORE])
 SET_DISK_ASIDE = Method("set_disk_aside", int, Empty, [Role.STORE])  # takes the run identifier
 COMPUTE_DIGEST = Method("compute_digest", DigestRequest, bytes, [Role.STORE])
 COMPUTE_DISK_DIGEST = Method("compute_disk_digest", DiskDigestRequest, bytes, [Role.STORE])
+# Takes the run identifier of the caller, which has no space for a copy of its own disk.
+INSPECT_CALLER_DISK: Method[int, DiskContent | None] = Method(
+    "inspect_caller_disk", int, cast(Any, DiskContent | None), [Role.STORE]
+)
 COPY_DISK = Method("copy_disk", CopyRequest, Empty, [Role.STORE])
 READ_DISK: Method[DiskPartRequest, DiskPart | None] = Method(
     "read_disk", DiskPartRequest, cast(Any, DiskPart | None), [Role.STORE], max_response_bytes=2 * DISK_PART_BYTES

@@ -20,6 +20,7 @@ from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
+from dpsplit.store.etcd.directory import compute_read_timeout_s
 from dpsplit.store.etcd.messages import Member, get_peer_url
 from dpsplit.store.etcd.versions import Version, format_version
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT
@@ -68,14 +69,14 @@ _CALL_TIMEOUT_S = 10.0
 _MEMBER_LIST_TIMEOUT_S = 1.0
 
 
-def run_program(*command: str) -> subprocess.CompletedProcess[str]:
+def run_program(*command: str, extra_timeout_s: float = 0) -> subprocess.CompletedProcess[str]:
     try:
         return subprocess.run(
             build_child_command(*command),
             env=_build_environment(),
             capture_output=True,
             text=True,
-            timeout=_PROGRAM_TIMEOUT_S,
+            timeout=_PROGRAM_TIMEOUT_S + extra_timeout_s,
         )
     except subprocess.TimeoutExpired as error:
         raise UnavailableError(str(error)) from error
@@ -105,6 +106,7 @@ class EtcdProcess:
         self, data_path: Path, lock_descriptor: int, options: Options, log_file: IO[bytes] | None = None
     ) -> None:
         """`lock_descriptor` is of the directory that holds `data_path`."""
+        self.read_timeout_s = compute_read_timeout_s(data_path)
         options = _FIXED_OPTIONS | options | {"data-dir": data_path.name}
         for socket_name in _CLIENT_SOCKET_NAME, PEER_SOCKET_NAME:
             data_path.with_name(socket_name).unlink(missing_ok=True)

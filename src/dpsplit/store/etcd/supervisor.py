@@ -61,6 +61,7 @@ async def run_supervisor(runtime: Runtime) -> None:
             messages.PING_MEMBER: answer_ping,
             messages.STOP_MEMBER: member.stop_member,
             messages.INSPECT_MEMBER: member.inspect_member,
+            messages.INSPECT_CALLER_DISK: member.inspect_caller_disk,
             messages.SET_DISK_ASIDE: member.set_disk_aside,
             messages.COMPUTE_DIGEST: agreement.compute_digest,
             messages.COMPUTE_DISK_DIGEST: member.compute_disk_digest,
@@ -257,10 +258,11 @@ class _Supervisor:
             for endpoint in self._endpoints
         }
         epoch = 1 + max(stop.epoch for stop in stops.values())
+        timeout_s = START_TIMEOUT_S + max(stop.read_timeout_s for stop in stops.values())
 
         async def inspect_member(endpoint: StoreEndpoint) -> messages.DiskReport:
             request = messages.InspectRequest(stops[endpoint.name].run_id, epoch)
-            return await call_method(endpoint, messages.INSPECT_MEMBER, request, timeout_s=START_TIMEOUT_S)
+            return await call_method(endpoint, messages.INSPECT_MEMBER, request, timeout_s=timeout_s)
 
         reports = dict(zip(stops, await asyncio.gather(*map(inspect_member, self._endpoints)), strict=True))
 
@@ -268,7 +270,7 @@ class _Supervisor:
             endpoint = next(endpoint for endpoint in self._endpoints if endpoint.name == name)
             request = messages.DiskDigestRequest(stops[name].run_id, revision, reports[name].is_writable)
             try:
-                return await call_method(endpoint, messages.COMPUTE_DISK_DIGEST, request, timeout_s=_COPY_TIMEOUT_S)
+                return await call_method(endpoint, messages.COMPUTE_DISK_DIGEST, request, timeout_s=timeout_s)
             except ConflictError:  # its supervisor has restarted
                 raise
             except DpsplitError as error:  # the revision is compacted, or its release lacks the method
@@ -287,11 +289,11 @@ class _Supervisor:
         if name != source_name:
             self._log_state(f"{name} restarts from a copy of the disk of {source_name}")
             copy_request = messages.CopyRequest(stops[name].run_id, source_name, stops[source_name].run_id)
-            await call_method(endpoint, messages.COPY_DISK, copy_request, timeout_s=_COPY_TIMEOUT_S)
+            await call_method(endpoint, messages.COPY_DISK, copy_request, timeout_s=max(timeout_s, _COPY_TIMEOUT_S))
         awaits_restore = any(report.awaits_restore for report in reports.values())
         position = reports[source_name].position
         request = messages.StartRequest(stops[name].run_id, epoch, position, awaits_restore, self._disagreement)
-        await call_method(endpoint, messages.START_MEMBER, request, timeout_s=START_TIMEOUT_S)
+        await call_method(endpoint, messages.START_MEMBER, request, timeout_s=timeout_s)
         self._disagreement = ""
         self._progressed_at_s = time.monotonic()
         self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
