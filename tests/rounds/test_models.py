@@ -16,7 +16,7 @@ from dpsplit.clients.model_file import MODEL_FILE_NAME
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.coordinator.model_builder import ModelBuilder
-from dpsplit.coordinator.registry import Candidate, Registry
+from dpsplit.coordinator.registry import RECENT_VERSION_COUNT, Candidate, Registry
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.datasets.dataset import load_dataset
 from dpsplit.datasets.labelled_images import LabelledImage
@@ -239,3 +239,16 @@ async def test_withdrawal_that_another_approval_overtakes_says_that_nothing_was_
     options = "--withdraw-earlier", "--max-loss", "1", "--data", data_path, "--config", tmp_path
     output = await run_command_async(None, "models", "approve", 1, *options, expected_status=2)
     assert "versions only grow" in output and "no approval was withdrawn" in output
+
+
+async def test_restarted_edge_loads_the_version_that_served_before_a_late_approval(cluster):
+    first, trained = await cluster.registry.get_version(), build_trained_model()
+    for _ in range(RECENT_VERSION_COUNT):
+        await cluster.registry.commit_model(content=trained.content)
+    version = (await serve_model(cluster.deployment, trained.content)).version
+    await cluster.stop_role(Role.EDGE)
+    cluster.loaded_versions.clear()
+    await cluster.start_role(Role.EDGE)
+    assert await cluster.registry.get_signed_version(version, get_digest_prefix(first.digest))
+    cluster.edges[0].models.request_model(get_digest_prefix(first.digest))
+    await wait_until(lambda: cluster.loaded_versions[0] == [version, 1])

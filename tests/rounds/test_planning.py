@@ -4,7 +4,14 @@ from hypothesis import strategies as st
 
 from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.coordinator.absences import update_absences
-from dpsplit.coordinator.planning import MIN_UPDATE_COST, compute_closing_time, count_replacements, plan_round
+from dpsplit.coordinator.planning import (
+    MIN_UPDATE_COST,
+    compute_closing_time,
+    compute_grace_period,
+    count_replacements,
+    plan_round,
+)
+from dpsplit.device.trainer import _MAX_SPREAD_S
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, PROFILE_EPSILONS, get_profile
 from tests.support.rounds import list_device_ids
@@ -136,3 +143,9 @@ def test_a_few_strict_devices_raise_no_other_devices_noise(strict_count, invited
     )
     assert len(plan.invited_ids) == invited_count
     assert (plan.noise_multiplier == pytest.approx(2**0.5)) == (strict_count < 13)
+
+
+@pytest.mark.parametrize("interval_s", [30, 60, 100, 600, 3600])
+def test_close_waits_for_the_last_resend_after_a_failover(interval_s):
+    resend_spread_s, failover_s = min(interval_s / 10, _MAX_SPREAD_S), 3
+    assert compute_grace_period(interval_s) > resend_spread_s + failover_s

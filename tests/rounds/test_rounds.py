@@ -8,6 +8,7 @@ import pytest
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.coordinator import leader, model_builder, round_backoff
+from dpsplit.coordinator.replacement_log import ReplacementLog
 from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.detector.model import parse_model
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
@@ -155,6 +156,33 @@ async def test_spare_devices_replace_invited_ones_that_go_offline_within_the_lim
         assert (outcome.state, outcome.invited_count) == ("committed", 260)
 
 
+async def test_new_leader_keeps_the_replacements_and_adds_others_within_the_limit(tmp_path, monkeypatch):
+    async with run_round_cluster(tmp_path, monkeypatch, max_invited_count=260) as cluster:
+        device_ids = await cluster.connect_devices(330)
+        cluster.online_ids, edge = device_ids[:200], cluster.edges[0]
+        await cluster.wait_for_round(1)
+        cluster.online_ids = device_ids[20:220]
+        await wait_until(lambda: all(map(edge.get_invited_round, device_ids[:220])))
+        await cluster.stop_role(Role.COORDINATOR)
+        cluster.online_ids = device_ids[60:]
+        await cluster.start_role(Role.COORDINATOR, 1)
+        await wait_until(lambda: sum(map(edge.get_invited_round, cluster.online_ids)) >= 200)
+        await cluster.fill_round(1, list(filter(edge.get_invited_round, cluster.online_ids)))
+        assert sum(map(edge.get_invited_round, device_ids)) == 260
+        outcome = await cluster.close_round(1)
+        assert (outcome.state, outcome.invited_count) == ("committed", 260)
+        await cluster.wait_for_round(2)
+        assert all("/000000000002/" in key for key in await cluster.store.scan_prefix("rounds/replacements/"))
+
+
+async def test_two_leaders_invite_the_same_replacements(cluster):
+    first, second = ReplacementLog(cluster.store), ReplacementLog(cluster.store)
+    assert await first.append_devices(7, 200, ["a", "b"]) == ["a", "b"]
+    assert await first.append_devices(7, 202, ["c"]) == ["c"]
+    assert await second.append_devices(7, 200, ["d"]) == ["a", "b", "c"]
+    assert await second.read_devices(7, 202) == ["c"]
+
+
 async def test_devices_that_did_not_upload_lose_their_invitations_even_under_a_new_leader(tmp_path, monkeypatch):
     async with run_round_cluster(tmp_path, monkeypatch, max_invited_count=200) as cluster:
         cluster.wall_time_s = -5.0
@@ -261,6 +289,22 @@ async def test_delay_after_aborts_is_unhealthy_and_ends_with_a_resume(tmp_path, 
             assert "rounds resume" in health.problem
             await operator.set_training_paused(False)
         await cluster.wait_for_round(4)
+
+
+async def test_delay_is_no_longer_reported_between_a_resume_and_the_next_round(cluster, monkeypatch):
+    monkeypatch.setattr(round_backoff, "time", types.SimpleNamespace(monotonic=lambda: 0))
+    await cluster.connect_devices(200)
+    for round_number in (1, 2, 3):
+        await cluster.wait_for_round(round_number)
+        await cluster.close_round(round_number)
+    await wait_for_idle_reason(cluster, "the last 3 rounds aborted")
+    monkeypatch.setattr(leader, "compute_closing_time", lambda wall_time_s, interval_s: None)
+    async with open_operator(cluster.deployment) as operator:
+        await operator.set_training_paused(False)
+        await wait_for_idle_reason(cluster, "the next multiple")
+        coordinator = cluster.deployment.configuration.coordinators[0]
+        health = await operator.runtime.client.call_method(coordinator, GET_HEALTH, Empty(), timeout_s=60)
+        assert "rounds resume" not in health.problem
 
 
 @pytest.mark.parametrize(

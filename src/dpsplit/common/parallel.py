@@ -4,10 +4,13 @@ import contextlib
 import math
 import multiprocessing
 import os
+import signal
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeAlias, TypeVar
+
+from dpsplit.common.child_process import set_parent_death_signal
 
 JobT = TypeVar("JobT")
 ResultT = TypeVar("ResultT")
@@ -41,7 +44,10 @@ def read_cpu_quota(root: Path = Path("/")) -> float:
     return min(quotas)
 
 
-def _initialize_worker(function: Callable[[Any], Any], jobs: Sequence[Any]) -> None:
+def _initialize_worker(function: Callable[[Any], Any], jobs: Sequence[Any], parent_id: int) -> None:
+    set_parent_death_signal(signal.SIGKILL)
+    if os.getppid() != parent_id:  # The parent ended before the signal was requested.
+        os._exit(1)
     _worker_state.update(function=function, jobs=jobs)
 
 
@@ -52,10 +58,12 @@ def _run_job(index: int) -> Any:
 def map_in_processes(
     function: Callable[[JobT], ResultT], jobs: Sequence[JobT], on_progress: ProgressCallback | None = None
 ) -> Iterator[ResultT]:
-    """Yield `function(job)` in the order of `jobs`. Workers are forked, so only the results are serialised."""
-    executor = ProcessPoolExecutor(
-        max(1, min(count_cores(), len(jobs))), multiprocessing.get_context("fork"), _initialize_worker, (function, jobs)
-    )
+    """Yield `function(job)` in the order of `jobs`. Workers are forked, so only the results are serialised.
+
+    The workers are killed when the thread that requested the first result ends.
+    """
+    worker_count, context = max(1, min(count_cores(), len(jobs))), multiprocessing.get_context("fork")
+    executor = ProcessPoolExecutor(worker_count, context, _initialize_worker, (function, jobs, os.getpid()))
     try:
         for finished_count, result in enumerate(executor.map(_run_job, range(len(jobs))), start=1):
             if on_progress is not None:

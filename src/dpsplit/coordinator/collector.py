@@ -14,6 +14,7 @@ from dpsplit.aggregation.round_state import FixedSum
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.coordinator.districts import Districts, OpenRound
 from dpsplit.coordinator.planning import compute_grace_period, compute_poll_interval, count_replacements, rank_devices
+from dpsplit.coordinator.replacement_log import ReplacementLog
 from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.identity import Role
@@ -35,7 +36,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Collector:
-    """Its state is in memory only. A new leader rebuilds it from the edges. Every method can be called again."""
+    """Its state is in memory only. A new leader rebuilds it from the edges and the store. Methods can be repeated."""
 
     def __init__(
         self,
@@ -43,10 +44,10 @@ class Collector:
         districts: Districts,
         open_round: OpenRound,
         read_budgets: Callable[[], Awaitable[dict[str, int]]],
-        absent_ids: Collection[str] | None,
+        absent_ids: Collection[str],
+        replacements: ReplacementLog,
     ) -> None:
-        """`absent_ids` is None after a takeover. The earlier replacements are then unknown, so none is added."""
-        self._absent_ids = absent_ids
+        self._absent_ids, self._replacements = absent_ids, replacements
         self.open_round = open_round
         self._runtime = runtime
         self._districts = districts
@@ -135,7 +136,9 @@ class Collector:
         self._masked_sum = (self._masked_sum + district_sum) % PRIME
 
     async def _invite_replacements(self) -> None:
-        if self._absent_ids is None or self.open_round.remaining_s < _MIN_REPLACEMENT_TIME_FRACTION * self._interval_s:
+        if self.open_round.remaining_s < _MIN_REPLACEMENT_TIME_FRACTION * self._interval_s:
+            return
+        if not self._districts.has_called_every_edge():  # After a takeover, the other edges' devices seem offline.
             return
         cost = compute_update_cost(noise_multiplier=self._round.parameters.noise_multiplier)
         online_ids = {device_id for device_id, limit in self._districts.get_update_limits().items() if limit >= cost}
@@ -153,4 +156,7 @@ class Collector:
             self._budgets = self._budgets or await self._read_budgets()
             budgets = {device_id: self._budgets.get(device_id, 0) for device_id in spare_ids}
             ranked_ids = sorted(rank_devices(budgets, cost), key=self._absent_ids.__contains__)
-            self.open_round.invited_ids += ranked_ids[:replacement_count]
+            if ranked_ids:
+                self.open_round.invited_ids += await self._replacements.append_devices(
+                    self._round.round_number, len(self.open_round.invited_ids), ranked_ids[:replacement_count]
+                )

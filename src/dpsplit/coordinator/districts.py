@@ -82,6 +82,9 @@ class Districts:
     def list_unreachable_edges(self) -> list[str]:
         return sorted(self._failed_names & self._expected_names)
 
+    def has_called_every_edge(self) -> bool:
+        return self._expected_names <= self._online_ids.keys() | self._failed_names
+
     def get_online_ids(self) -> set[str]:
         return set().union(*self._online_ids.values())
 

@@ -38,6 +38,7 @@ from dpsplit.coordinator.planning import (
     plan_round,
 )
 from dpsplit.coordinator.registry import Candidate, Registry
+from dpsplit.coordinator.replacement_log import ReplacementLog
 from dpsplit.coordinator.round_backoff import RoundBackoff
 from dpsplit.coordinator.round_log import RoundLog, StoredRound, build_transition
 from dpsplit.coordinator.store_space import StoreSpace
@@ -78,6 +79,7 @@ class Leader:
         self._signer = Signer(runtime.credentials)
         self._registry = Registry(store, runtime.credentials)
         self._log = RoundLog(store)
+        self._replacements = ReplacementLog(store)
         self._read_budgets = functools.partial(read_training_budgets, store)
         self._helpers = runtime.fleet.get_endpoints(Role.AGGREGATION_HELPER)
         self._districts = Districts(runtime)
@@ -179,6 +181,7 @@ class Leader:
         interval_s, online_ids = self._settings.interval_s, self._districts.get_online_ids()
         if previous and previous.record.round_number != self._cleaned_round:
             await self._log.delete_blobs(previous.record)
+            await self._replacements.delete_rounds(previous.record.round_number)
             self._cleaned_round = previous.record.round_number
         if self._space.problem:
             return self._space.problem
@@ -198,6 +201,9 @@ class Leader:
         wall_time_s = self._runtime.get_wall_time_s()
         closes_at_s = compute_closing_time(wall_time_s, interval_s)
         if closes_at_s is None or closes_at_s == self._refused_close_s or (previous is None and wall_time_s < 0):
+            if self._backoff_reason:  # The delay may have ended since the last plan.
+                number = self._runtime.fleet.statement.number
+                self._backoff_reason = self._backoff.describe_delay(present_count=0, statement_number=number)
             return self._backoff_reason or "the next round opens at the next multiple of rounds.interval_s"
         finished_round_count = previous.record.ordinal if previous else 0
         round_number = max(
@@ -264,14 +270,17 @@ class Leader:
                 await self._abort_round(current, f"it cannot be verified, as after a rotation of the keys: {error}")
                 return
             is_own_round = record.parameters == self._planned_parameters
-            absences = await self._log.read_absences(record) if is_own_round else None
+            absences = await self._log.read_absences(record)
+            invited_ids += await self._replacements.read_devices(record.round_number, len(invited_ids))
             if is_own_round and self._runtime.fleet.statement.is_training_paused:  # No edge knows of the round yet.
                 await self._abort_round(current, f"{OPERATOR_ABORT_PREFIX} paused the rounds before it was announced")
                 return
             # From here on the monotonic clock times the round, so a step of the wall clock cannot prolong it.
             remaining_s = min(record.closes_at_s - self._runtime.get_wall_time_s(), self._settings.interval_s)
             open_round = OpenRound(verified_round, time.monotonic() + remaining_s, invited_ids)
-            self._collector = Collector(self._runtime, self._districts, open_round, self._read_budgets, absences)
+            self._collector = Collector(
+                self._runtime, self._districts, open_round, self._read_budgets, absences, self._replacements
+            )
             self._opened_rounds.put_nowait(current)
         collector, self.idle_reason = self._collector, ""
         self._districts.announce_state(current.parameters.parent_version, record.round_number, collector.open_round)

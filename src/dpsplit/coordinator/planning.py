@@ -40,8 +40,11 @@ def compute_poll_interval(interval_s: float) -> float:
 
 
 def compute_grace_period(interval_s: float) -> float:
-    """Return the most seconds for which a close waits for resent or late uploads."""
-    return min(5.0, interval_s / 4)
+    """Return the most seconds for which a close waits for resent or late uploads.
+
+    After a failover, devices spread their resends over a tenth of the interval, and at most 10 s.
+    """
+    return min(15.0, interval_s / 4)
 
 
 def compute_max_helper_outage(interval_s: float) -> float:

@@ -44,6 +44,7 @@ _DELTA_PREFIX = f"{BLOB_PREFIX}deltas/"
 _DELTA_INDEX_PREFIX = f"{BLOB_PREFIX}index/"
 # An empty value for each public key with which no further version may be committed.
 _RETIRED_KEY_PREFIX = "models/retired-keys-1/"  # the number is the format's version
+_PREVIOUS_SERVING_KEY = "models/previous_serving"
 _PAGE_VERSION_COUNT = 1000
 _CONCURRENT_SCAN_COUNT = 8
 
@@ -120,11 +121,25 @@ class Registry:
     async def read_serving_version(self) -> ServingVersion:
         return (await read_serving_entry(self._store))[0]
 
+    async def list_recent_versions(self, version: int) -> list[VersionRecord]:
+        """Return the unverified records up to `version` that devices may still detect with, the latest first.
+
+        Many versions can have been committed between two approvals.
+        """
+        previous, _ = await read_record(self._store, _PREVIOUS_SERVING_KEY, ServingVersion)
+        versions = list(range(version, version - RECENT_VERSION_COUNT, -1))
+        if previous and previous.version < versions[-1]:
+            versions.append(previous.version)
+        return await self.read_unverified_versions(versions)
+
     async def replace_serving_version(self, previous: ServingVersion, serving: ServingVersion) -> None:
         """Raise ConflictError if `previous` no longer serves, or NotFoundError if the new weights are missing."""
         current, revision = await read_serving_entry(self._store)
         await self.read_content((await self.read_version(serving.version)).statement)
-        transaction = Transaction({SERVING_VERSION_KEY: revision}, {SERVING_VERSION_KEY: encode_message(serving)})
+        puts = {SERVING_VERSION_KEY: encode_message(serving)}
+        if serving.version != previous.version:
+            puts[_PREVIOUS_SERVING_KEY] = encode_message(previous)
+        transaction = Transaction({SERVING_VERSION_KEY: revision}, puts)
         if current != previous or await self._store.commit_transaction(transaction) is None:
             raise ConflictError(f"the registry changed while version {serving.version} was approved")
 

@@ -18,7 +18,7 @@ from dpsplit.coordinator.leader import OPERATOR_ABORT_PREFIX, Leader
 from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.model_cache import ModelCache
 from dpsplit.coordinator.reachability import Reachability
-from dpsplit.coordinator.registry import RECENT_VERSION_COUNT, Candidate, Registry
+from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.coordinator.round_backoff import MIN_ABORT_COUNT
 from dpsplit.coordinator.round_log import RoundLog, describe_outcome_faults
 from dpsplit.coordinator.serving import Serving
@@ -202,7 +202,7 @@ class _Coordinator:
         version = request.version or await self._registry.read_latest_version()
         if request.digest_prefix is None:
             return (await self._registry.read_version(version)).signed_statement
-        for record in await self._registry.read_unverified_versions(range(version, version - RECENT_VERSION_COUNT, -1)):
+        for record in await self._registry.list_recent_versions(version):
             if get_digest_prefix(record.statement.digest) == request.digest_prefix:
                 return (await self._registry.read_version(record.statement.version)).signed_statement
         raise NotFoundError(f"no recent version has the digest prefix {request.digest_prefix:#x}")
