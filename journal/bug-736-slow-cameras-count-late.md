@@ -4,8 +4,8 @@
 
 **Cause.** Tracks wait for up to eight frames or 1 s. A crossing then waits up to 0.25 s for the exchange with its worker, and 1 s for the next report.
 
-**Open.** No fix was tried.
+**Fix.** Half a second after each report, an edge writes another if a waiting crossing would be over 1.8 s old at the next one.
 
-**Test.** The expected failure in `tests/edge/test_crossing_delay.py`.
+**Cost.** An edge with such crossings makes up to two `fsync` calls per second. One with cameras at 15 frames/s makes one, as before.
 
-**Left to try.** A report every 0.5 s, which doubles an edge's `fsync` calls; or a shorter lag, at a cost in accuracy.
+**Test.** `tests/edge/test_crossing_delay.py` passes crossings to the edge's report loop at every phase of a second. It fails without the fix at 5 and 10 frames/s.

@@ -4,8 +4,8 @@
 
 **Cause.** An incident counts as recorded if it overlaps one of the service's own, and an open one overlaps all later ones.
 
-**Open.** Comparing the starts was rejected on paper: a service that starts during an incident dates it later, so each would list it twice. The peer still has the right list.
+**Fix.** A service records the times in which it was stopped or paused. If a peer's incident has ended in such a time, the service's own record takes that end, so later ones no longer overlap it. The same applies to a server's restart, which the service had listed as lasting for its whole outage.
 
-**Test.** The expected failure in `tests/feed/test_incidents.py`.
+Comparing the starts was rejected on paper: a service that starts during an incident dates it later, so each would list it twice. So was ending every open incident at a start, which splits each in two if there is no peer.
 
-**Left to try.** End a starting service's open incidents at its last running time, and let the peer's record extend them.
+**Test.** The last two tests in `tests/feed/test_incidents.py`.

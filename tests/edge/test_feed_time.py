@@ -6,7 +6,14 @@ import pytest
 
 from dpsplit.edge.reporting import edge_feed
 from dpsplit.edge.reporting.exchange import FeedOutput
-from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, compress_report, list_moves
+from dpsplit.protocol.count_messages import (
+    TEMPORARY_FLAGS,
+    NumberedReport,
+    ReadReportsRequest,
+    compress_report,
+    list_flag_ends,
+    list_moves,
+)
 from dpsplit.protocol.feed_messages import LivenessResponse
 from tests.feed.test_state import CLASS_NAMES, SHAPE_NAMES, START_MINUTE, open_service
 from tests.support.open_bugs import OpenBugError, expect_open_bug
@@ -43,13 +50,16 @@ class Edge:
             self.set_time(time_s + 1)
             crossing = build_crossing(self.monotonic_time_s, minute=time_s // 60, time_s=time_s)
             summary = build_summary(time_s, **fields)
-            self.feed._add_output(FeedOutput([], CLASS_NAMES, [crossing], [summary], [], [], []))
+            crossings = [crossing] if summary.layout_id else []
+            self.feed._add_output(FeedOutput([], CLASS_NAMES, crossings, [summary], [], [], []))
             self.reports.append(self.feed._builder.take_report())
+
+    def list_numbered_reports(self):
+        return [NumberedReport(1, number, compress_report(report)) for number, report in enumerate(self.reports, 1)]
 
     def query_minutes(self):
         with open_service() as service:
-            contents = map(compress_report, self.reports)
-            service.store_reports([NumberedReport(1, number, content) for number, content in enumerate(contents, 1)])
+            service.store_reports(self.list_numbered_reports())
             return service.query_gate(0, 1, 2, 3)
 
 
@@ -95,13 +105,52 @@ async def test_a_state_moved_that_outlasts_one_turn_is_a_further_move(edge, dura
     assert sum(len(list_moves(report)) for report in edge.reports) == expected_move_count
 
 
-@pytest.mark.xfail(reason="bug 208: the move of a camera without lines or zones is in no report", raises=OpenBugError)
 async def test_a_move_of_a_camera_without_a_layout_outlasts_an_outage_of_the_services(edge):
     edge.feed._add_output(
         FeedOutput([], CLASS_NAMES, [], [build_summary(START_S, view_state="moved", layout_id=0)], [], [], [])
     )
-    with expect_open_bug():
-        assert len(list_moves(edge.feed._builder.take_report())) == 1
+    report = edge.feed._builder.take_report()
+    assert len(list_moves(report)) == 1
+    with open_service() as service:
+        service.store_reports([NumberedReport(1, 1, compress_report(report))])
+        service.pass_seconds(1)
+        assert "moved" in service.get_status()
+        assert not service.query_series(0, 1)
+
+
+@pytest.mark.parametrize("layout_id", [0, 1])
+@pytest.mark.parametrize("is_backlog_first", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("clear_duration_s", "expected_alerts"), [(0, ()), (20, ()), (40, ("covered",))])
+async def test_a_cover_that_ends_and_recurs_during_the_only_services_outage_is_a_new_alert(
+    edge, clear_duration_s, expected_alerts, is_restarted, is_backlog_first, layout_id
+):
+    with open_service() as service:
+        service.report_liveness(view_state="covered")
+        service.acknowledge_alerts()
+        acknowledgements = {"camera": service.state.table.cameras["camera"].acknowledged_at_s}
+        for view_state, duration_s in ("covered", 20), ("clear", clear_duration_s), ("covered", 50):
+            if is_restarted:
+                await edge.restart()
+            edge.add_seconds(int(service.time_s), duration_s, view_state=view_state, layout_id=layout_id)
+            service.time_s += duration_s
+        service.restart()
+        service.state.table.set_acknowledgements(acknowledgements)
+        if not is_backlog_first:
+            service.report_liveness(view_state="covered")
+        service.store_reports(edge.list_numbered_reports())
+        service.report_liveness(view_state="covered")
+        assert service.get_status() == ("offloading", *expected_alerts)
+
+
+async def test_time_at_another_edge_ends_no_flag_and_an_end_flags_no_second(edge):
+    edge.add_seconds(START_S, 20)
+    edge.add_seconds(START_S + 60, 20)
+    assert not any(map(list_flag_ends, edge.reports))
+    edge.add_seconds(START_S + 80, 100)
+    ends = [item for report in edge.reports for item in list_flag_ends(report)]
+    assert ends == [("camera", flag, START_S + 90) for flag in TEMPORARY_FLAGS]
+    assert not edge.query_minutes().flagged_s and edge.query_minutes().observed_s == [20, 60, 60]
 
 
 @pytest.mark.xfail(

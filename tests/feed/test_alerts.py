@@ -25,7 +25,6 @@ from tests.feed.test_state import open_service
 from tests.support.control_room import poll_until
 from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 def report_move(worker):
@@ -207,30 +206,51 @@ def test_a_start_with_a_slow_clock_hides_no_alert_behind_an_older_acknowledgemen
         assert release_time_s == service.release_time_s or wrong_duration_s > 20
 
 
-@pytest.mark.xfail(reason="bug 722: an only service misses the end of a flag during its outage", raises=OpenBugError)
-def test_a_cover_that_ends_and_recurs_during_the_only_services_outage_is_a_new_alert():
-    with open_service() as service:
-        service.report_liveness(view_state="covered")
-        service.acknowledge_alerts()
-        acknowledgements = {"camera": service.state.table.cameras["camera"].acknowledged_at_s}
-        service.time_s += 3600  # the camera is cleaned and covered again, and the edge keeps no earlier liveness
-        service.restart()
-        service.state.table.set_acknowledgements(acknowledgements)
-        service.report_liveness(view_state="covered")
-        with expect_open_bug():
-            assert service.get_status() == ("offloading", "covered")
-
-
-@pytest.mark.xfail(reason="bug 734: a slow clock moves the time of a dead camera's last release", raises=OpenBugError)
-def test_a_clock_that_stays_slow_keeps_the_time_of_the_last_release():
+@pytest.mark.parametrize("wrong_duration_s", [40, 700])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_clock_that_stays_slow_keeps_the_time_of_the_last_release(wrong_duration_s, is_restarted):
     with open_service() as service:
         service.report_liveness()
         service.time_s -= 600
         service.restart()
-        service.pass_seconds(40)
-        service.advance_time(600, 1)
-        with expect_open_bug():
-            assert service.state.table.cameras["camera"].record.last_release_time_s == service.release_time_s
+        service.pass_seconds(wrong_duration_s)
+        service.time_s += 600
+        if is_restarted:
+            service.restart()
+        service.advance_time(0, 1)
+        assert service.state.table.cameras["camera"].record.last_release_time_s == service.release_time_s
+
+
+def test_a_restart_restores_no_release_time_of_a_fast_clock():
+    with open_service() as service:
+        service.report_liveness()
+        service.advance_time(-600, 1)
+        service.pass_seconds(700)
+        service.acknowledge_alerts()
+        acknowledgements = {"camera": service.state.table.cameras["camera"].acknowledged_at_s}
+        service.time_s += 60
+        service.restart()
+        service.state.table.set_acknowledgements(acknowledgements)
+        service.pass_seconds(30)
+        assert service.get_status() == ("silent",)
+        assert service.state.table.cameras["camera"].record.last_release_time_s < service.release_time_s - 590
+
+
+@pytest.mark.parametrize(("kind", "report_count"), [("silent", 16), ("silent", 19), ("covered", 19)])
+def test_an_alert_that_begins_just_before_the_time_of_an_acknowledgement_from_before_a_step_back(kind, report_count):
+    view_state = "covered" if kind == "covered" else "clear"
+    with open_service() as service:
+        service.report_liveness(view_state=view_state)
+        service.pass_seconds(25)
+        service.acknowledge_alerts()
+        for _ in range(8):
+            service.report_liveness()
+        service.advance_time(-143, 1)
+        for _ in range(report_count):
+            service.report_liveness()
+        service.report_liveness(view_state=view_state)
+        service.pass_seconds(25)
+        assert kind in service.get_status()[1:]
 
 
 async def test_a_move_that_the_store_refuses_keeps_no_line_from_the_edges(room, monkeypatch):

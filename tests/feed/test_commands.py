@@ -115,9 +115,9 @@ async def test_a_copy_of_the_database_replaces_a_lost_one(room, tmp_path):
         assert "exists" in await room.run_command("feed", "restore", "counts #1.backup", expected_status=2)
         shutil.rmtree(tmp_path / "data" / "feed")
         sqlite3.connect(shutil.copy(tmp_path / "counts #1.backup", tmp_path / "newer")).execute(
-            "PRAGMA user_version = 3"
+            "PRAGMA user_version = 4"
         )
-        assert "got format version 3" in await room.run_command("feed", "restore", "newer", expected_status=2)
+        assert "got format version 4" in await room.run_command("feed", "restore", "newer", expected_status=2)
         await room.run_command("feed", "restore", "counts #1.backup")
         worker.add_frames(WALK)
         await room.start_server()

@@ -4,7 +4,7 @@ from dpsplit.feed import database
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.protocol.health_messages import ServerHealth
 from dpsplit.protocol.identity import Role
-from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.feed.test_state import open_service
 
 
 @pytest.mark.parametrize("is_answer_first", [False, True])
@@ -56,7 +56,6 @@ def test_merging_adds_each_ended_incident_once_in_whichever_order_they_end(tmp_p
         assert times_s == [(101, 111), (200, 210), (50, 300)]
 
 
-@pytest.mark.xfail(reason="bug 841: an open incident hides a peer's later ones", raises=OpenBugError)
 def test_service_that_stopped_during_an_incident_copies_a_later_one(tmp_path):
     with (
         database.open_writer(tmp_path / "a" / "feed") as first,
@@ -64,10 +63,41 @@ def test_service_that_stopped_during_an_incident_copies_a_later_one(tmp_path):
     ):
         source, target = IncidentLog(first), IncidentLog(second)
         target.record_silence(Role.EDGE, "edge-0", 100)
+        target.record_service_outage(105, 2999)
         for start_s in 100, 2000:
             source.record_silence(Role.EDGE, "edge-0", start_s)
             source.set_open_incidents(Role.EDGE, "edge-0", {}, start_s + 10)
         target.merge_incidents(source.list_ended_incidents(0))
         target.set_open_incidents(Role.EDGE, "edge-0", {}, 3000)
-        with expect_open_bug():
-            assert sorted(item.start_s for item in target.list_ended_incidents(0)) == [100, 2000]
+        assert sorted(item.start_s for item in target.list_ended_incidents(0)) == [100, 2000]
+        assert sorted(item.end_s for item in target.list_ended_incidents(0)) == [110, 2010]
+
+
+@pytest.mark.parametrize("is_copy_first", [False, True])
+@pytest.mark.parametrize("offsets_s", [[500], [-10, 500, 520], [500, 2000]])
+def test_restarts_during_an_outage_of_the_service_are_listed_as_its_peer_saw_them(offsets_s, is_copy_first):
+    def list_times(item):
+        return sorted((item.start_s, item.end_s) for item in item.state.incidents.list_ended_incidents(0))
+
+    def copy_incidents(source, target):
+        with target.state.run_transaction():
+            target.state.incidents.merge_incidents(source.state.incidents.list_ended_incidents(0))
+
+    with open_service() as service, open_service() as peer:
+        stop_s = service.time_s
+        for item in service, peer:
+            item.state.incidents.record_start(Role.EDGE, "edge-0", "first", stop_s + min(offsets_s[0], 0))
+        service.advance_time(0)
+        for offset_s in offsets_s:
+            peer.connection.execute("UPDATE servers SET seen_at_s = ?", [stop_s + offset_s])
+            peer.state.incidents.record_start(Role.EDGE, "edge-0", str(offset_s), stop_s + offset_s + 15)
+        service.time_s += 3000
+        service.restart()
+        if is_copy_first:
+            copy_incidents(peer, service)
+        with service.state.run_transaction() as now_s:
+            service.state.incidents.record_start(Role.EDGE, "edge-0", str(offsets_s[-1]), now_s)
+        for source, target in [(service, peer), (peer, service)] * 2:
+            copy_incidents(source, target)
+            assert list_times(peer) == [(stop_s + offset_s, stop_s + offset_s + 15) for offset_s in offsets_s]
+        assert list_times(service) == list_times(peer)

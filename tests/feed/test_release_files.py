@@ -4,6 +4,9 @@ import asyncio
 import subprocess
 import sys
 
+from dpsplit.feed import database
+from dpsplit.feed.count_queries import query_counts
+from dpsplit.protocol.control_room_messages import CountsRequest
 from tests.feed.test_lost_disks import count_walk
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.feed import ScriptedWorker
@@ -22,6 +25,8 @@ with database.open_writer(Path(sys.argv[1], "feed", "feed", "feed.sqlite")) as c
     service = test_state.Service(connection)
     for second in range(10):
         service.edge.add_second(service.time_s + second, [20 + second])
+    service.store_reports(service.edge.reports[:3])
+    service.advance_time(60)  # which sums these into another table
     service.store_reports(service.edge.reports[:5])
 ReportLog(Path(sys.argv[1], "edge", "edge-0")).write_changes(service.edge.reports, b"", {})
 """
@@ -31,6 +36,10 @@ async def test_stored_and_unread_crossings_count_once_and_new_ones_follow(tmp_pa
     room, options = ControlRoom(tmp_path / "fleet"), extract_release(THIRD_RELEASE_COMMIT, tmp_path)
     command = [sys.executable, "-c", OLD_PROGRAM, room.directory / "data"]
     await asyncio.to_thread(subprocess.run, command, cwd=tmp_path, check=True, **options)
+    with database.open_reader(
+        room.directory / "data" / "feed" / "feed" / database.FILE_NAME
+    ) as reader:  # as a backup does
+        assert query_counts(reader, CountsRequest([0, 2**30])).series[0].values == [5]
     async with room.run_servers():
         await room.enroll_devices("camera")
         assert await room.count_crossings() == 5

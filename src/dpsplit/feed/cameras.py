@@ -22,11 +22,10 @@ from dpsplit.protocol.control_room_messages import (
     CameraStatus,
 )
 from dpsplit.protocol.count_messages import FLAGS
-from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness
+from dpsplit.protocol.feed_messages import FLAG_HOLD_S, LIVENESS_INTERVAL_S, StreamLiveness
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 
 SILENCE_TIMEOUT_S = 4 * LIVENESS_INTERVAL_S
-FLAG_HOLD_S = 30  # so that a state which comes and goes is one alert
 _SAVE_INTERVAL_S = 60
 _REPORT_WAIT_S = LIVENESS_INTERVAL_S + 2  # within which the edges report every camera
 _DAY_S = 86400
@@ -62,6 +61,8 @@ class CameraRecord(Struct, omit_defaults=True):
     moved_at_s: float = 0.0  # when the state `moved` last began
     # Acknowledgements that precede their alert, but have a later time because the clock has stepped back.
     obsolete_acknowledgements: dict[AlertKind, float] = {}
+    # `last_release_time_s` before the clock stepped back behind it. It applies again if the clock returns.
+    original_release_time_s: float = 0.0
 
 
 class CameraCopy(Struct, array_like=True):
@@ -99,7 +100,7 @@ class CameraTable:
         self.new_move_ids = {device_id for device_id, record in records.items() if record.moved_at_s}
         self.unreachable_edges: set[str] = set()
         self.accounts_problem: str | None = "The accounts have not been read yet."
-        self.resumed_at_s = self._updated_at_s = now_s
+        self.resumed_at_s = self._updated_at_s = self._started_at_s = now_s
         for camera in self.cameras.values():
             self._update_state(camera, now_s)
 
@@ -160,6 +161,21 @@ class CameraTable:
             self.changed_ids.add(device_id)
             self.new_move_ids.add(device_id)
 
+    def end_flag(self, device_id: str, kind: AlertKind, ended_at_s: float, now_s: float) -> None:
+        """Take a flag's end from a report. If the flag has returned, the next update begins a new alert.
+
+        A later acknowledgement concerns that new alert, which another service has shown.
+        """
+        if not (camera := self.cameras.get(device_id)) or _is_future(ended_at_s, now_s):
+            return
+        times_s = camera.record.alert_times_s
+        if max(times_s.get(kind, math.inf), camera.acknowledged_at_s.get(kind, 0)) >= ended_at_s:
+            return
+        if (flag_time_s := camera.flag_times_s.get(kind, 0)) < ended_at_s or flag_time_s == self._started_at_s:
+            camera.flag_times_s.pop(kind, None)
+        other_times_s = {other: time_s for other, time_s in times_s.items() if other != kind}
+        self._set_alerts(device_id, other_times_s, previous_times_s=times_s)
+
     def take_new_moves(self) -> dict[str, float]:
         """Return `moved_at_s` of the cameras for which the store may lack it."""
         device_ids, self.new_move_ids = self.new_move_ids, set()
@@ -183,7 +199,8 @@ class CameraTable:
             return
         self._save_record(stream.device_id, now_s, is_urgent=stream.stream_id != record.stream_id or stream.is_closed)
         record.stream_id, record.edge, record.summary_time_s = stream.stream_id, edge_name, stream.time_s
-        record.last_release_time_s = stream.last_release_time_s or record.last_release_time_s
+        if stream.last_release_time_s:
+            record.last_release_time_s, record.original_release_time_s = stream.last_release_time_s, 0.0
         record.model_version = stream.model_version or record.model_version
         record.idle_reason, record.is_closed = stream.idle_reason, stream.is_closed
         record.aspect_ratio, record.fps, camera.is_outdated = stream.aspect_ratio, stream.fps, False
@@ -192,6 +209,15 @@ class CameraTable:
         if stream.view_state is not None and stream.view_state != "clear":
             camera.flag_times_s[stream.view_state] = now_s
         self._update_state(camera, now_s)
+
+    def restore_release_times(self, skipped_s: float, now_s: float) -> None:
+        """Undo the steps back that the clock has reversed by skipping `skipped_s`."""
+        for device_id, camera in self.cameras.items():
+            record, time_s = camera.record, camera.record.original_release_time_s
+            if 0 < time_s <= min(now_s, record.last_release_time_s + skipped_s + SILENCE_TIMEOUT_S):
+                record.last_release_time_s, record.original_release_time_s = time_s, 0.0
+                record.summary_time_s = max(record.summary_time_s, time_s)
+                self.changed_ids.add(device_id)
 
     def update_alerts(self, now_s: float) -> None:
         """After a start, a pause or a step of the clock, the edges get time to report before a camera is silent."""
@@ -204,6 +230,11 @@ class CameraTable:
             times_s = record.alert_times_s.values()
             if is_resuming and _is_future(max(record.summary_time_s, *times_s, 0), now_s):
                 continue  # the edges may still correct this service's clock
+            for kind, time_s in camera.acknowledged_at_s.items():
+                is_obsolete = _is_future(time_s, now_s) and kind not in record.alert_times_s and not is_resuming
+                if is_obsolete and record.obsolete_acknowledgements.get(kind) != time_s:
+                    record.obsolete_acknowledgements[kind] = time_s
+                    self.changed_ids.add(device_id)
             is_expiring = bool(account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s)
             acknowledged_move_s = camera.acknowledged_at_s.get("moved", 0)
             if is_move_pending := acknowledged_move_s < record.moved_at_s <= now_s:
@@ -297,6 +328,8 @@ class CameraTable:
         record = camera.record
         if _is_future(record.summary_time_s, now_s) and not self.is_resuming(now_s):
             step_time_s = max(self.resumed_at_s, now_s - SILENCE_TIMEOUT_S)
+            if record.last_release_time_s > step_time_s:
+                record.original_release_time_s = max(record.original_release_time_s, record.last_release_time_s)
             for kind in _STOPPED_KINDS:
                 if step_time_s <= camera.acknowledged_at_s.get(kind, -math.inf) < record.last_release_time_s:
                     record.obsolete_acknowledgements[kind] = camera.acknowledged_at_s[kind]

@@ -311,8 +311,7 @@ class CatchUp:
         return page.incidents[-1].incident_id
 
     async def merge_hour(self, page: HourPage) -> None:
-        state = self._thread.state
-        await self._thread.run_transaction(lambda _: count_copies.merge_hour(state.connection, state.counts, page))
+        await self._thread.run_transaction(lambda _: self._thread.state.merge_hour(page))
 
     def _is_hour_open(self, hour: int) -> bool:
         return 3600 * (hour + 1) > self._thread.state.get_time_s() - _OPEN_MINUTE_DURATION_S

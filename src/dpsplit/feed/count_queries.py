@@ -16,7 +16,7 @@ from dpsplit.feed.count_records import Records
 from dpsplit.feed.count_tables import RecordReader
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import DIRECTIONS
-from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import CountSeries, CountsRequest, CountsResponse
 from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ZONE_KIND, ShapeNames
 
@@ -77,9 +77,10 @@ def query_counts(connection: sqlite3.Connection, request: CountsRequest) -> Coun
 
 
 def _list_devices(connection: sqlite3.Connection, request: CountsRequest, count: int) -> list[str]:
-    selection = "SELECT DISTINCT device_id FROM layouts WHERE device_id >= ? ORDER BY device_id LIMIT ?"
+    selection = "SELECT DISTINCT device_id FROM layouts WHERE device_id >= ? AND names != ? ORDER BY device_id LIMIT ?"
     query = f"SELECT json_group_array(device_id) FROM ({selection})"
-    return sorted(json.loads(connection.execute(query, [request.first_device_id, count]).fetchone()[0]))
+    parameters = [request.first_device_id, encode_message(ShapeNames((), ())), count]
+    return sorted(json.loads(connection.execute(query, parameters).fetchone()[0]))
 
 
 def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict[str, list[tuple[int, bytes, int]]]:

@@ -3,15 +3,19 @@
 A commit appends its records to `pending_counts`, unsorted. After a minute they are summed into one row of
 `recent_counts` for each layout, and after their hour these become one compressed row of `archived_counts`. So no
 crossing costs a row of its own. `copied_counts` holds the hours that came from another service or from a backup.
+
+Uncompressed rows have a CRC-32. A damaged row is never summed or dropped: it fails its reads until it expires.
 """
 
 import binascii
 import json
 import sqlite3
-from collections.abc import Sequence
+import zlib
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.feed import count_records
 from dpsplit.feed.count_records import SHARD_COUNT, Records
 from dpsplit.feed.database import DELETION_STEP_ROW_COUNT
@@ -19,6 +23,25 @@ from dpsplit.feed.database import DELETION_STEP_ROW_COUNT
 _ARCHIVE_DELAY_MINUTES = 3
 _ARCHIVE_STEP_LAYOUT_COUNT = 100
 _IN_ARRAY = "IN (SELECT value FROM json_each(?))"
+_CHECKED_COLUMNS = "CAST(records AS BLOB), checksum"  # one flipped bit makes a blob a text
+_DAMAGED_RECORDS = b"damaged"  # an archived row that cannot be decompressed
+CHECKSUM_PROBLEM = "a row of counts differs from its checksum"
+
+
+def _is_intact(content: bytes, checksum: int | None) -> bool:
+    return checksum is None or checksum == zlib.crc32(content)
+
+
+def _join_intact_rows(rows: Iterable[tuple[bytes, int | None]]) -> bytes:
+    """Like a decoder's, the error has a cause, which tells it from that of an invalid request."""
+    contents = []
+    for content, checksum in rows:
+        if not _is_intact(content, checksum):
+            raise InvalidInputError(f"malformed records of counts: {CHECKSUM_PROBLEM}") from ValueError(
+                CHECKSUM_PROBLEM
+            )
+        contents.append(content)
+    return b"".join(contents)
 
 
 class RecordReader:
@@ -39,9 +62,8 @@ class RecordReader:
 
     def read_records(self, layout_ids: Sequence[int]) -> Records:
         """Return records that the caller must still sum."""
-        contents: list[bytes | memoryview] = [
-            content for _, content in self._select_rows("recent_counts", "minute", layout_ids)
-        ]
+        recent_rows = self._select_rows("recent_counts", "minute", layout_ids, "checksum")
+        contents: list[bytes | memoryview] = [_join_intact_rows((content, value) for value, content in recent_rows)]
         contents.append(count_records.decompress_records(self._select_rows("archived_counts", "hour", layout_ids)).data)
         for shard in {layout_id % SHARD_COUNT for layout_id in layout_ids}:
             pending = self._read_pending_records(shard)
@@ -58,10 +80,12 @@ class RecordReader:
         parts = records.compress(~is_shared), copied.compress(~is_copy_shared), merged
         return count_records.join_records(part.tobytes() for part in parts)
 
-    def _select_rows(self, table: str, column: str, layout_ids: Sequence[int]) -> list[tuple[int, bytes]]:
+    def _select_rows(
+        self, table: str, column: str, layout_ids: Sequence[int], result_column: str = "layout_id"
+    ) -> list[tuple[int, bytes]]:
         """All rows arrive as one text, since a thread must acquire the interpreter lock again after each row."""
         query = f"""
-            SELECT json_group_array(layout_id), group_concat(hex(records)) FROM {table}
+            SELECT json_group_array({result_column}), group_concat(hex(records)) FROM {table}
             WHERE {column} {_IN_ARRAY} AND layout_id {_IN_ARRAY}
         """
         identifiers, text = self._execute(query, [json.dumps(self._keys[table]), json.dumps(layout_ids)]).fetchone()
@@ -69,9 +93,11 @@ class RecordReader:
 
     def _read_pending_records(self, shard: int) -> Records:
         if shard not in self._pending_records:
-            query = "SELECT records FROM pending_counts WHERE shard = ? AND max_minute >= ? AND min_minute < ?"
+            query = (
+                f"SELECT {_CHECKED_COLUMNS} FROM pending_counts WHERE shard = ? AND max_minute >= ? AND min_minute < ?"
+            )
             rows = self._execute(query, [shard, 60 * self._start_hour, 60 * self._end_hour]).fetchall()
-            records = count_records.join_records(content for (content,) in rows)
+            records = count_records.join_records([_join_intact_rows(rows)])
             hours = records["minute"] // 60
             self._pending_records[shard] = records.compress((hours >= self._start_hour) & (hours < self._end_hour))
         return self._pending_records[shard]
@@ -102,29 +128,35 @@ def count_pending_bytes(connection: sqlite3.Connection, shard: int) -> int:
     return connection.execute(query, [shard]).fetchone()[0]
 
 
-def sum_pending_counts(connection: sqlite3.Connection, shard: int) -> None:
+def sum_pending_counts(connection: sqlite3.Connection, shard: int, on_damage: Callable[[], None]) -> None:
     """Move one shard's pending records into `recent_counts`, under the last minute that each hour has among them."""
-    rows = connection.execute("SELECT records FROM pending_counts WHERE shard = ?", [shard]).fetchall()
-    records = count_records.sum_records(count_records.join_records(content for (content,) in rows))
+    rows = connection.execute(
+        f"SELECT rowid, {_CHECKED_COLUMNS} FROM pending_counts WHERE shard = ?", [shard]
+    ).fetchall()
+    contents = {row_id: content for row_id, content, checksum in rows if _is_intact(content, checksum)}
+    if len(contents) < len(rows):
+        on_damage()
+    records = count_records.sum_records(count_records.join_records(contents.values()))
     hours = records["minute"] // 60
     for hour in np.unique(hours):
         selected = records.compress(hours == hour)
         starts = count_records.find_starts(selected, ["layout_id"])
-        offsets = np.append(starts, len(selected)) * selected.itemsize
+        offsets, content = (np.append(starts, len(selected)) * selected.itemsize).tolist(), selected.tobytes()
+        values = [
+            (layout_id, start + 1, end - start, zlib.crc32(content[start:end]))
+            for layout_id, start, end in zip(selected["layout_id"][starts].tolist(), offsets, offsets[1:], strict=False)
+        ]
         # One statement, since `executemany` must acquire the interpreter lock again after each row.
         connection.execute(
             "INSERT INTO recent_counts SELECT ?, json_extract(value, '$[0]'), "
-            "substr(?, json_extract(value, '$[1]'), json_extract(value, '$[2]')) FROM json_each(?)",
-            [
-                int(selected["minute"].max()),
-                selected.tobytes(),
-                json.dumps(np.stack([selected["layout_id"][starts], offsets[:-1] + 1, np.diff(offsets)], 1).tolist()),
-            ],
+            "substr(?, json_extract(value, '$[1]'), json_extract(value, '$[2]')), json_extract(value, '$[3]') "
+            "FROM json_each(?)",
+            [int(selected["minute"].max()), content, json.dumps(values)],
         )
-    connection.execute("DELETE FROM pending_counts WHERE shard = ?", [shard])
+    connection.execute(f"DELETE FROM pending_counts WHERE rowid {_IN_ARRAY}", [json.dumps(list(contents))])
 
 
-def archive_counts(connection: sqlite3.Connection, minute: int) -> bool:
+def archive_counts(connection: sqlite3.Connection, minute: int, on_damage: Callable[[], None]) -> bool:
     """Compress the oldest finished hour of some layouts, and return whether there was one."""
     execute = connection.execute
     (oldest_minute,) = execute("SELECT min(minute) FROM recent_counts").fetchone()
@@ -134,7 +166,14 @@ def archive_counts(connection: sqlite3.Connection, minute: int) -> bool:
     layout_ids = [layout_id for (layout_id,) in execute(query, [oldest_minute, _ARCHIVE_STEP_LAYOUT_COUNT])]
     selection = f"FROM recent_counts WHERE minute {_IN_ARRAY} AND layout_id {_IN_ARRAY}"
     parameters = [json.dumps(list(range(60 * hour, 60 * hour + 60))), json.dumps(layout_ids)]
-    records = count_records.join_records(content for (content,) in execute(f"SELECT records {selection}", parameters))
+    contents = []
+    for layout_id, content, checksum in execute(f"SELECT layout_id, {_CHECKED_COLUMNS} {selection}", parameters):
+        if _is_intact(content, checksum):
+            contents.append(content)
+        else:
+            execute("INSERT INTO archived_counts VALUES (?, ?, ?)", [hour, layout_id, _DAMAGED_RECORDS])
+            on_damage()
+    records = count_records.join_records(contents)
     for layout_id, layout_records in count_records.split_layouts(count_records.sum_records(records)):
         content = count_records.compress_records(layout_records)
         execute("INSERT INTO archived_counts VALUES (?, ?, ?)", [hour, layout_id, content])
@@ -149,3 +188,8 @@ def delete_expired_counts(connection: sqlite3.Connection, min_hour: int) -> None
             f"DELETE FROM {table} WHERE rowid IN (SELECT rowid FROM {table} WHERE hour < ? LIMIT ?)",
             [min_hour, DELETION_STEP_ROW_COUNT],
         )
+
+
+def delete_damaged_counts(connection: sqlite3.Connection, shard: int, min_hour: int) -> None:
+    """Delete the expired rows that `sum_pending_counts` has left."""
+    connection.execute("DELETE FROM pending_counts WHERE shard = ? AND max_minute < ?", [shard, 60 * min_hour])

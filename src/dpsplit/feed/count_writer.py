@@ -7,6 +7,7 @@ import itertools
 import logging
 import sqlite3
 import struct
+import zlib
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
@@ -105,8 +106,9 @@ class CountWriter:
         shards = records["layout_id"] % SHARD_COUNT
         for shard in np.bincount(shards).nonzero()[0].tolist():
             selected = records.compress(shards == shard)
-            row = [shard, int(selected["minute"].min()), int(selected["minute"].max()), selected.tobytes()]
-            self._execute("INSERT INTO pending_counts VALUES (?, ?, ?, ?)", row)
+            minutes, content = selected["minute"], selected.tobytes()
+            row = [shard, int(minutes.min()), int(minutes.max()), content, zlib.crc32(content)]
+            self._execute("INSERT INTO pending_counts VALUES (?, ?, ?, ?, ?)", row)
         self._claims.write_changes(min_claim_minute)
 
     def add_coverage(self, hour: int, edge: str, run_id: int, *, stored_count: int = 0, copied_count: int = 0) -> None:

@@ -12,7 +12,7 @@ from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.feed import migration
 
 FILE_NAME = "feed.sqlite"
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 DELETION_STEP_ROW_COUNT = 2000  # per table and maintenance pass
 _APPLICATION_ID = int.from_bytes(b"dpfd")
 _SERVICE = "a running feed service"
@@ -27,9 +27,11 @@ _SCHEMA = f"""
     CREATE INDEX layouts_of_devices ON layouts (device_id);
     CREATE TABLE class_sets (class_set_id INTEGER NOT NULL UNIQUE, class_names BLOB NOT NULL);
     -- count_tables.py describes these four. All are ordered by time, so that writes and deletions touch few pages.
-    CREATE TABLE pending_counts (shard INTEGER, min_minute INTEGER, max_minute INTEGER, records BLOB NOT NULL);
+    CREATE TABLE pending_counts (
+        shard INTEGER, min_minute INTEGER, max_minute INTEGER, records BLOB NOT NULL, checksum INTEGER
+    );
     CREATE INDEX pending_counts_by_shard ON pending_counts (shard);
-    CREATE TABLE recent_counts (minute INTEGER, layout_id INTEGER, records BLOB NOT NULL);
+    CREATE TABLE recent_counts (minute INTEGER, layout_id INTEGER, records BLOB NOT NULL, checksum INTEGER);
     CREATE INDEX recent_counts_by_minute ON recent_counts (minute, layout_id);
     CREATE TABLE IF NOT EXISTS archived_counts (hour INTEGER, layout_id INTEGER, records BLOB NOT NULL);
     CREATE INDEX IF NOT EXISTS archived_counts_by_hour ON archived_counts (hour, layout_id);
@@ -57,6 +59,12 @@ _SCHEMA = f"""
     CREATE INDEX IF NOT EXISTS incidents_by_end ON incidents (end_s);
     CREATE INDEX IF NOT EXISTS server_incidents ON incidents (start_s) WHERE role != 'device';
 """
+# The rows of format version 2 have no checksum until they are archived.
+_CHECKED_TABLES = "pending_counts", "recent_counts"
+_UPGRADE_VERSION_2 = "".join(f"ALTER TABLE {name} ADD COLUMN checksum INTEGER;" for name in _CHECKED_TABLES)
+_VERSION_2_VIEWS = "".join(
+    f"CREATE TEMP VIEW {name} AS SELECT *, NULL AS checksum FROM main.{name};" for name in _CHECKED_TABLES
+)
 # A file of the same format version may lack these tables. report_queue.py describes the first two.
 _QUEUE_COLUMNS = """
     position INTEGER PRIMARY KEY AUTOINCREMENT, time_s REAL, edge TEXT, run_id INTEGER, number INTEGER,
@@ -67,6 +75,9 @@ _OPTIONAL_SCHEMA = f"""
     CREATE TABLE IF NOT EXISTS relayed_reports ({_QUEUE_COLUMNS});
     CREATE INDEX IF NOT EXISTS relayed_reports_by_run ON relayed_reports (run_id, number);
     CREATE TABLE IF NOT EXISTS identity AS SELECT abs(random() >> 12) AS database_id;
+    -- The time of the service's last maintenance pass, and the times in which it was stopped or paused.
+    CREATE TABLE IF NOT EXISTS running_time AS SELECT max(seen_at_s) AS time_s FROM servers;
+    CREATE TABLE IF NOT EXISTS service_outages (start_s REAL, end_s REAL);
 """
 _WRITER_SETTINGS = "PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192;"
 
@@ -78,10 +89,14 @@ _logger = logging.getLogger(__name__)
 def open_reader(path: Path) -> Iterator[sqlite3.Connection]:
     """Yield a connection that reads one snapshot of durable data."""
     connection, format_version = _connect(path)
-    with contextlib.closing(connection), run_transaction(connection):
-        if format_version != FORMAT_VERSION:
+    with contextlib.closing(connection):
+        if format_version == 2:
+            with sqlite_files.translate_errors(path):
+                connection.executescript(f"PRAGMA temp_store = MEMORY; {_VERSION_2_VIEWS}")
+        elif format_version != FORMAT_VERSION:
             raise UnavailableError(f"{path} has format version {format_version}; start the feed service to upgrade it")
-        yield connection
+        with run_transaction(connection):
+            yield connection
 
 
 @contextlib.contextmanager
@@ -99,7 +114,11 @@ def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
                 if not format_version:
                     _logger.info("creating %s; it receives the counts that the edges and other services hold", path)
                     connection.executescript(f"BEGIN; {_SCHEMA} COMMIT;")
-                elif format_version < FORMAT_VERSION:
+                elif format_version == 2:
+                    connection.executescript(
+                        f"BEGIN; {_UPGRADE_VERSION_2} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+                    )
+                elif format_version == 1:
                     with connection:
                         connection.executescript(f"BEGIN; {migration.SET_ASIDE_TABLES} {_SCHEMA}")
                         migration.convert_tables(connection)

@@ -1,5 +1,6 @@
 """The persistent list of the servers' outages and restarts, and of the cameras' alerts."""
 
+import math
 import sqlite3
 
 from dpsplit.feed.database import DELETION_STEP_ROW_COUNT
@@ -16,9 +17,15 @@ _PAGE_INCIDENT_COUNT = 2000
 _END_INCIDENT = """
     UPDATE incidents SET end_s = ?, incident_id = (SELECT max(incident_id) + 1 FROM incidents) WHERE incident_id = ?
 """
-_FIND_OVERLAPPING_INCIDENT = """
-    SELECT 1 FROM incidents WHERE role = ? AND name = ? AND kind = ? AND start_s <= ? AND (end_s >= ? OR end_s IS NULL)
+_FIND_OVERLAPPING_INCIDENTS = """
+    SELECT incident_id, start_s, end_s FROM incidents
+    WHERE role = ? AND name = ? AND kind = ? AND start_s <= ? AND (end_s >= ? OR end_s IS NULL) ORDER BY start_s
 """
+_FIND_COPIED_INCIDENT = """
+    SELECT 1 FROM incidents AS item JOIN service_outages AS outage ON item.end_s BETWEEN outage.start_s AND outage.end_s
+    WHERE role = ? AND name = ? AND kind = ? AND item.end_s > ? AND item.end_s <= ?
+"""
+_MAX_END_DELAY_S = 40  # after its own outage, within which a service ends the incidents that have ended meanwhile
 
 
 class IncidentLog:
@@ -63,8 +70,14 @@ class IncidentLog:
         if previous_instance_id is not None:
             statement = "DELETE FROM incidents WHERE role = ? AND name = ? AND end_s IS NULL AND kind = ?"
             self._execute(statement, [role, name, _OUTAGE])
-            description = "The server stopped, and started again."
-            self._add_incident(role, name, _RESTART, description, seen_at_s, max(seen_at_s, start_s))
+            times_s = seen_at_s + _MAX_TIME_DIFFERENCE_S, start_s + _MAX_TIME_DIFFERENCE_S
+            if not self._execute(_FIND_COPIED_INCIDENT, [role, name, _RESTART, *times_s]).fetchone():
+                description = "The server stopped, and started again."
+                self._add_incident(role, name, _RESTART, description, seen_at_s, max(seen_at_s, start_s))
+
+    def record_service_outage(self, start_s: float, end_s: float) -> None:
+        """Record a time in which this service has seen no start or end of an incident."""
+        self._execute("INSERT INTO service_outages VALUES (?, ?)", [start_s, end_s])
 
     def remove_server(self, role: Role, name: str, now_s: float) -> None:
         self._execute("DELETE FROM servers WHERE role = ? AND name = ?", [role, name])
@@ -84,19 +97,41 @@ class IncidentLog:
 
     def merge_incidents(self, incidents: list[Incident]) -> None:
         """Add the ended incidents of a peer or a backup, except those that this service has recorded too."""
-        for item in [item for item in incidents if not self._has_incident(item)]:
-            self._add_incident(item.role, item.name, item.kind, item.description, item.start_s, item.end_s)
+        added_ids: set[int | None] = set()
+        for item in incidents:
+            start_s, end_s = sorted((item.start_s, item.end_s or item.start_s))  # the clock may have stepped back
+            times_s = end_s + _MAX_TIME_DIFFERENCE_S, start_s - _MAX_TIME_DIFFERENCE_S
+            rows = self._execute(_FIND_OVERLAPPING_INCIDENTS, [item.role, item.name, item.kind, *times_s]).fetchall()
+            if rows := [row for row in rows if row[0] not in added_ids]:
+                self._correct_incident(item, *rows[0])
+            else:
+                added_ids.add(
+                    self._add_incident(item.role, item.name, item.kind, item.description, item.start_s, item.end_s)
+                )
 
     def delete_expired_incidents(self, min_time_s: float) -> None:
         self._execute(
             "DELETE FROM incidents WHERE rowid IN (SELECT rowid FROM incidents WHERE end_s < ? LIMIT ?)",
             [min_time_s, DELETION_STEP_ROW_COUNT],
         )
+        self._execute("DELETE FROM service_outages WHERE end_s < ?", [min_time_s])
 
-    def _has_incident(self, item: Incident) -> bool:
-        start_s, end_s = sorted((item.start_s, item.end_s or item.start_s))  # the clock may have stepped back
-        times_s = end_s + _MAX_TIME_DIFFERENCE_S, start_s - _MAX_TIME_DIFFERENCE_S
-        return bool(self._execute(_FIND_OVERLAPPING_INCIDENT, [item.role, item.name, item.kind, *times_s]).fetchone())
+    def _correct_incident(self, item: Incident, incident_id: int, start_s: float, end_s: float | None) -> None:
+        """If the peer's `item` has ended in an outage of this service, take its end, which uncovers later incidents."""
+        query = "SELECT start_s, end_s FROM service_outages WHERE ? BETWEEN start_s AND end_s"
+        if not (outage := self._execute(query, [item.end_s]).fetchone()) or item.end_s is None:
+            return
+        stopped_at_s, resumed_at_s = outage
+        if start_s > stopped_at_s + _MAX_TIME_DIFFERENCE_S or (end_s or math.inf) < item.end_s + _MAX_TIME_DIFFERENCE_S:
+            return
+        if end_s is not None and end_s > resumed_at_s + _MAX_END_DELAY_S:  # this service has seen a further incident
+            self._add_incident(item.role, item.name, item.kind, item.description, resumed_at_s, end_s)
+        if item.kind == _RESTART and start_s > stopped_at_s - _MAX_TIME_DIFFERENCE_S:  # the server answered until then
+            self._execute("UPDATE incidents SET start_s = ? WHERE incident_id = ?", [item.start_s, incident_id])
+        self._execute(_END_INCIDENT, [item.end_s, incident_id])
 
-    def _add_incident(self, role: str, name: str, kind: str, text: str, start_s: float, end_s: float | None) -> None:
-        self._execute("INSERT INTO incidents VALUES (NULL, ?, ?, ?, ?, ?, ?)", [role, name, kind, text, start_s, end_s])
+    def _add_incident(
+        self, role: str, name: str, kind: str, text: str, start_s: float, end_s: float | None
+    ) -> int | None:
+        statement = "INSERT INTO incidents VALUES (NULL, ?, ?, ?, ?, ?, ?)"
+        return self._execute(statement, [role, name, kind, text, start_s, end_s]).lastrowid

@@ -19,7 +19,7 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDen
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
-from dpsplit.feed import camera_setups, count_copies, count_queries, database, operators
+from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, operators
 from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
 from dpsplit.feed.camera_setups import CameraSetup
 from dpsplit.feed.cameras import list_seen_alert_kinds
@@ -308,13 +308,15 @@ class _FeedService:
         except InvalidInputError as error:
             if not error.__cause__:  # no decoder has failed, so the request is invalid
                 raise
-            problem = (
-                f"the feed's database is damaged: {error.__cause__}; stop the service, and move {path.parent} away"
-            )
-            if not self._damage_problem:
-                _logger.error("%s", problem)
-            self._damage_problem = problem
-            raise UnavailableError(problem) from error
+            self._record_damage(str(error.__cause__))
+            raise UnavailableError(self._damage_problem) from error
+
+    def _record_damage(self, cause: str) -> None:
+        directory = self._runtime.data_directory
+        problem = f"the feed's database is damaged: {cause}; stop the service, and move {directory} away"
+        if not self._damage_problem:
+            _logger.error("%s", problem)
+        self._damage_problem = problem
 
     async def _require_devices(self, device_ids: Collection[str]) -> None:
         """Raise InvalidInputError unless all are enrolled, which may have happened since the accounts were read."""
@@ -368,6 +370,8 @@ class _FeedService:
                 self._current_edge_names = edge_names
             except UnavailableError:  # logged, and shown as this server's health
                 self._current_edge_names = set()
+            if self._state.has_damaged_row and not self._damage_problem:
+                self._record_damage(count_tables.CHECKSUM_PROBLEM)
             if pass_index % (_METRICS_INTERVAL_S // _MAINTENANCE_INTERVAL_S) == 0:
                 await self._thread.run_function(lambda: self._collector.update_metrics(self._table))
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)

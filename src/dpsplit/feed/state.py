@@ -5,10 +5,11 @@ import functools
 import sqlite3
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import cast
 
 from msgspec import Struct, structs
 
-from dpsplit.feed import count_tables
+from dpsplit.feed import count_copies, count_tables
 from dpsplit.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.feed.cameras import ALERT_DESCRIPTIONS, CameraRecord, CameraTable
 from dpsplit.feed.clock import advance_retention_time
@@ -21,8 +22,10 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import AlertKind
 from dpsplit.protocol.count_messages import (
     REPORT_RETENTION_S,
+    HourPage,
     NumberedReport,
     compress_report,
+    list_flag_ends,
     list_moves,
     select_crossings,
 )
@@ -32,6 +35,7 @@ _MAX_ARCHIVE_DURATION_S = 0.1  # per maintenance pass
 _CLOCK_SETTLING_S = 60
 _SUM_INTERVAL_S = 60  # per shard
 _MAX_LISTED_RUN_COUNT = 100
+_MIN_OUTAGE_DURATION_S = 5  # between two maintenance passes
 _MAX_PENDING_SHARD_BYTES = 2**22
 
 
@@ -48,6 +52,7 @@ class FeedState:
         self.get_time_s = get_time_s
         self._next_shard, self._unsummed_s, self._running_s = 0, 0.0, 0.0
         self.incidents = IncidentLog(connection)
+        self.has_damaged_row = False  # which summing or archiving has found
         self.unpublished_reports = ReportQueue(connection, "unpublished_reports")
         self.relayed_reports, self.has_peers = ReportQueue(connection, "relayed_reports"), False
         with run_transaction(connection):
@@ -78,6 +83,11 @@ class FeedState:
         table, now_s = self.table, self.get_time_s()
         try:
             with run_transaction(self.connection):
+                (running_time_s,) = self.connection.execute("SELECT time_s FROM running_time").fetchone()
+                if (skipped_s := now_s - (running_time_s or now_s)) > _MIN_OUTAGE_DURATION_S:
+                    self.incidents.record_service_outage(now_s - skipped_s, now_s)
+                    table.restore_release_times(skipped_s, now_s)
+                    self._save_running_time(now_s)
                 yield now_s
                 rows = [(name, encode_message(table.cameras[name].record)) for name in table.changed_ids]
                 self.connection.executemany("REPLACE INTO cameras VALUES (?, ?)", rows)
@@ -108,10 +118,20 @@ class FeedState:
                     self.relayed_reports.add_report(edge_name, stored.source, crossing_count, self.get_time_s())
                 for device_id, moved_at_s in list_moves(stored.report):
                     self.table.record_move(device_id, moved_at_s, self.get_time_s())
+                for device_id, flag, ended_at_s in list_flag_ends(stored.report):
+                    self.table.end_flag(device_id, cast(AlertKind, flag), ended_at_s, self.get_time_s())
         self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)
         if count_tables.count_pending_bytes(self.connection, self._next_shard) > _MAX_PENDING_SHARD_BYTES:
             self._sum_next_shard()
         return results
+
+    def merge_hour(self, page: HourPage) -> None:
+        """A peer's incident may end an open one, whose alert has returned since. That alert then needs its own."""
+        count_copies.merge_hour(self.connection, self.counts, page)
+        for item in page.incidents:
+            camera = self.table.cameras.get(item.name) if item.role == Role.DEVICE else None
+            if camera and camera.record.alert_times_s.get(cast(AlertKind, item.kind), 0) > (item.end_s or 0):
+                self.table.changed_alert_ids.add(item.name)
 
     def read_stored_numbers(self, edge_name: str) -> dict[int, int]:
         """Return the last stored number of the edge's latest runs, oldest first. Other runs are read again."""
@@ -130,11 +150,15 @@ class FeedState:
             The edge and the crossing count of each report that has expired before it was published.
         """
         self.table.update_alerts(now_s)
+        self._save_running_time(now_s)
         self._unsummed_s += elapsed_s
         for _ in range(min(SHARD_COUNT, int(self._unsummed_s * SHARD_COUNT / _SUM_INTERVAL_S))):
             self._sum_next_shard()
         deadline_s = time.monotonic() + _MAX_ARCHIVE_DURATION_S
-        while count_tables.archive_counts(self.connection, int(now_s // 60)) and time.monotonic() < deadline_s:
+        minute = int(now_s // 60)
+        while (
+            count_tables.archive_counts(self.connection, minute, self._record_damage) and time.monotonic() < deadline_s
+        ):
             pass
         self._running_s += elapsed_s
         if self._retention_time_s is not None:
@@ -153,6 +177,13 @@ class FeedState:
             source = structs.replace(source, content=compress_report(select_crossings(stored.report)))
             self.unpublished_reports.add_report(edge_name, source, crossing_count, now_s)
 
+    def _save_running_time(self, now_s: float) -> None:
+        self.connection.execute("UPDATE running_time SET time_s = ?", [now_s])
+
+    def _record_damage(self) -> None:
+        self.has_damaged_row = True
+
     def _sum_next_shard(self) -> None:
-        count_tables.sum_pending_counts(self.connection, self._next_shard)
+        count_tables.sum_pending_counts(self.connection, self._next_shard, self._record_damage)
+        count_tables.delete_damaged_counts(self.connection, self._next_shard, self.get_min_hour())
         self._next_shard, self._unsummed_s = (self._next_shard + 1) % SHARD_COUNT, 0.0

@@ -7,6 +7,7 @@ A count is a record of (series, total, peak) for one camera and minute:
 | observation | observed frames                   | bit i: second i of the minute was observed  |
 | a flag      | seconds                           | bit i: the flag applied during second i     |
 | a move      | 0                                 | bit i: the state `moved` began in second i  |
+| flags' ends | bit i: FLAGS[i] has ended         | 0                                           |
 | a line      | crossings                         | 0                                           |
 | a zone      | objects, summed over those frames | the most objects in one frame               |
 """
@@ -36,8 +37,10 @@ _RUN_TAG_BIT_COUNT, _RANDOM_BIT_COUNT = 26, 36  # of a stream's identifier
 
 # The reasons for which a camera cannot count. Stored series use these indexes, so a new flag goes last.
 FLAGS = ("covered", "moved", "crowded", "low_level", "low_frame_rate", "weak_tracks", "takeover", "clock_step")
+TEMPORARY_FLAGS = ("covered", "crowded", "low_level", "low_frame_rate", "weak_tracks")  # their alerts end with them
 OBSERVATION_SERIES = 0
 MOVE_SERIES = 63 << 2
+FIRST_FLAG_END_SERIES = 64 << 2  # one series follows for each further second of the minute
 SERIES_COUNT = 1 << 14
 # The low two bits of a series are its kind: seconds, forward crossings, backward crossings, or occupancy.
 KIND_MASK, SECONDS_KIND, ZONE_KIND = 3, 0, 3
@@ -125,6 +128,25 @@ def list_moves(report: CountReport) -> list[tuple[str, float]]:
     return [
         (decode_camera(report.cameras[index])[0], 60.0 * int(report.streams["minute"][index]) + bits.bit_length() - 1)
         for index, bits in records[["stream_index", "peak"]].tolist()
+    ]
+
+
+def get_flag_end_series(second: int) -> int:
+    return FIRST_FLAG_END_SERIES + (second << 2)
+
+
+def list_flag_ends(report: CountReport) -> list[tuple[str, str, float]]:
+    """Return each device, flag and time by which the device had been without that flag for FLAG_HOLD_S."""
+    series = report.records["series"]
+    records = report.records[(series >= FIRST_FLAG_END_SERIES) & (series & KIND_MASK == SECONDS_KIND)]
+    times_s = (
+        60.0 * report.streams["minute"][records["stream_index"]] + (records["series"] - FIRST_FLAG_END_SERIES) // 4
+    )
+    return [
+        (decode_camera(report.cameras[index])[0], flag, time_s)
+        for (index, bits), time_s in zip(records[["stream_index", "total"]].tolist(), times_s.tolist(), strict=True)
+        for flag in TEMPORARY_FLAGS
+        if bits >> FLAGS.index(flag) & 1
     ]
 
 

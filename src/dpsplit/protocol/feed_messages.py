@@ -12,6 +12,7 @@ from dpsplit.protocol.method import Method
 REPORT_INTERVAL_S = 0.25
 MAX_REPORT_BYTES = 8 * 2**20
 LIVENESS_INTERVAL_S = 5
+FLAG_HOLD_S = 30  # so that a state which comes and goes is one alert
 
 Corners = tuple[float, float, float, float]
 SmallCount = Annotated[int, Meta(ge=0, lt=2**31)]

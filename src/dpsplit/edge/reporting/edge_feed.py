@@ -19,6 +19,7 @@ from dpsplit.common.tasks import run_concurrently, run_for_each
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
+from dpsplit.edge.reporting.flag_history import FlagHistory
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
@@ -45,6 +46,7 @@ _REPORT_PHASE_S = REPORT_INTERVAL_S + 0.05  # the summaries of a second have arr
 _FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
 # A camera reports one turn for under 70 s (detector/view_state.py), and a further turn only prolongs that state.
 _MAX_MOVE_DURATION_S = 72
+_MAX_CROSSING_DELAY_S = 1.8  # from a release to its report; counts are current within 2 s
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
 _logger = logging.getLogger(__name__)
@@ -64,7 +66,7 @@ class EdgeFeed:
         self._moved_ids: set[str] = set()  # whose last move is not acknowledged
         # By device: the stream whose latest frames have the state `moved`, and when it last reported a move.
         self._moving_streams: dict[str, tuple[int, float]] = {}
-        self._time_spans = TimeSpans([])
+        self._time_spans, self._flag_history = TimeSpans([]), FlagHistory()
         self._has_saved_context = False
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
@@ -133,7 +135,7 @@ class EdgeFeed:
         stream_id, moved_at_s = self._moving_streams.get(device_id, (None, 0.0))
         was_moving = stream_id == summary.stream_id
         is_same_move = was_moving and abs(summary.time_s - moved_at_s) < _MAX_MOVE_DURATION_S
-        if summary.frame_count and summary.view_state == "moved" and summary.layout_id and not is_same_move:
+        if summary.frame_count and summary.view_state == "moved" and not is_same_move:
             summary.starts_move, self._moving_streams[device_id] = True, (summary.stream_id, summary.time_s)
             self._moved_ids.add(device_id)
         elif summary.view_state != "moved" and was_moving:
@@ -160,6 +162,7 @@ class EdgeFeed:
         for summary in output.summaries:
             self._mark_move(summary)
             summary.repeats_time = self._time_spans.is_repeated(summary.time_s)
+            summary.ended_flags = self._flag_history.take_ended_flags(summary)
             self._builder.add_summary(summary, output.class_names)
         for crossing in output.crossings:
             self._builder.add_crossing(crossing, output.class_names)
@@ -168,12 +171,18 @@ class EdgeFeed:
             queue.add_frame_parts(output.frame_parts)
 
     async def _write_reports(self) -> NoReturn:
+        """The tracks of a slow camera lag by up to 1 s, so its crossings may need a report between two regular ones."""
+        half_interval_s = COUNT_REPORT_INTERVAL_S / 2
         while True:
             await asyncio.sleep((_REPORT_PHASE_S - time.monotonic() - self._clock_offset_s) % COUNT_REPORT_INTERVAL_S)
-            await self._outbox.add_report(
-                self._builder.take_report(), self._builder.build_tail(), self._encode_context()
-            )
-            await asyncio.sleep(COUNT_REPORT_INTERVAL_S / 2)
+            next_report_s = time.monotonic() + COUNT_REPORT_INTERVAL_S
+            await self._write_report()
+            await asyncio.sleep(next_report_s - half_interval_s - time.monotonic())
+            if next_report_s + self._clock_offset_s - self._builder.oldest_crossing_time_s > _MAX_CROSSING_DELAY_S:
+                await self._write_report()
+
+    async def _write_report(self) -> None:
+        await self._outbox.add_report(self._builder.take_report(), self._builder.build_tail(), self._encode_context())
 
     async def _serve_liveness(self, endpoint: Endpoint) -> None:
         try:

@@ -94,10 +94,11 @@ class StreamSummary(StreamItem):
     view_state: ViewState
     is_takeover: bool = False  # the stream continues another session's, and its tracks are still new
     follows_gap: bool = False  # the tracks are new because the video had a gap
-    # The control process sets these three.
+    # The control process sets these.
     starts_move: bool = False  # the device's previous frames had another state than `moved`
     is_move_pending: bool = False  # no operator has acknowledged the device's last move
     repeats_time: bool = False  # the clock has stepped back, and other frames have had this time
+    ended_flags: list[str] = []  # which the device has now been without for FLAG_HOLD_S
 
 
 class FeedOutput(Struct):

@@ -2,9 +2,11 @@
 
 Crossings enter the next report, and so does everything of a camera with zones. The observed time of other cameras
 waits for several reports. These deferred seconds form the tail, which stands in for them if the edge dies.
+A camera without lines and zones has only the records that start or end an alert.
 """
 
 import functools
+import math
 from collections.abc import Mapping
 
 import numpy as np
@@ -25,6 +27,7 @@ from dpsplit.protocol.count_messages import (
 # Two sessions that see one crossing date it within this many releases of each other.
 MAX_CROSSING_RELEASE_COUNT = 30
 _MAX_TIME_MS = 2**31 - 1
+_EMPTY_LAYOUT_ID, _EMPTY_NAMES = 0, ShapeNames((), ())
 
 # The device, the layout, the class names, the incarnation, the session's epoch, the stream's identifier and the minute.
 _StreamKey = tuple[str, int, tuple[str, ...], int, int, int, int]
@@ -42,10 +45,12 @@ class ReportBuilder:
         self._deferred_records: dict[_StreamKey, _Records] = {}
         self._due_keys: set[_StreamKey] = set()  # whose records enter the next report, since no tail replaces them
         self._call_count = 0
+        self.oldest_crossing_time_s = math.inf  # of those in the next report
         self.is_flushing = False  # if set, nothing is deferred to a later report
 
     def add_crossing(self, crossing: Crossing, class_names: Mapping[int, tuple[str, ...]]) -> None:
-        if key := self._get_key(crossing, class_names):
+        if crossing.layout_id != _EMPTY_LAYOUT_ID and (key := self._get_key(crossing, class_names)):
+            self.oldest_crossing_time_s = min(self.oldest_crossing_time_s, crossing.time_s)
             series = count_messages.get_line_series(crossing.line_index, crossing.class_index, crossing.direction_index)
             first_sequence = max(crossing.first_sequence, crossing.sequence - MAX_CROSSING_RELEASE_COUNT)
             time_ms = min(max(round(1000 * crossing.time_s) - 60_000 * crossing.minute, -_MAX_TIME_MS), _MAX_TIME_MS)
@@ -54,15 +59,22 @@ class ReportBuilder:
 
     def add_summary(self, summary: StreamSummary, class_names: Mapping[int, tuple[str, ...]]) -> None:
         """A covered or moved camera's time is missing. In the other states it counts, and its time is flagged."""
-        if not (summary.frame_count or summary.observed_seconds) or not (key := self._get_key(summary, class_names)):
+        has_layout, changes_alert = summary.layout_id != _EMPTY_LAYOUT_ID, summary.starts_move or summary.ended_flags
+        is_needed = changes_alert or (has_layout and (summary.frame_count or summary.observed_seconds))
+        if not is_needed or not (key := self._get_key(summary, class_names)):
             return
         records = self._deferred_records.setdefault(key, {})
-        if summary.starts_move or self._shape_names[summary.layout_id].zones:
+        if changes_alert or self._shape_names[summary.layout_id].zones:
             self._due_keys.add(key)
-        if summary.view_state in FLAGS:
-            _add_flag(records, summary.view_state, summary.observed_seconds or _mark_seconds(summary))
         if summary.starts_move:
             records[MOVE_SERIES] = 0, 1 << _mark_seconds(summary).bit_length() - 1
+        for flag in summary.ended_flags:
+            series = count_messages.get_flag_end_series(_mark_seconds(summary).bit_length() - 1)
+            records[series] = records.get(series, (0, 0))[0] | 1 << FLAGS.index(flag), 0
+        if not has_layout:
+            return
+        if summary.view_state in FLAGS:
+            _add_flag(records, summary.view_state, summary.observed_seconds or _mark_seconds(summary))
         if summary.is_move_pending and summary.observed_seconds:
             _add_flag(records, "moved", summary.observed_seconds)
         if summary.follows_gap and summary.frame_count:
@@ -80,7 +92,7 @@ class ReportBuilder:
                 records[series] = total + item.total_count, max(peak, item.max_count)
 
     def take_report(self) -> CountReport:
-        self._call_count += 1
+        self._call_count, self.oldest_crossing_time_s = self._call_count + 1, math.inf
         crossings, self._crossings, records = self._crossings, {}, dict[_StreamKey, _Records]()
         if self.is_flushing or self._call_count % MAX_DEFERRED_REPORT_COUNT == 0:
             records, self._deferred_records = self._deferred_records, {}
@@ -102,9 +114,9 @@ class ReportBuilder:
         return self._build_report(records, {})
 
     def _get_key(self, item: StreamItem, class_names: Mapping[int, tuple[str, ...]]) -> _StreamKey | None:
-        """Return None for a camera without lines and zones."""
         names = class_names.get(item.model_version)
-        if item.layout_id not in self._shape_names or names is None or not 0 <= item.minute < 2**31:
+        is_layout_known = item.layout_id in self._shape_names or item.layout_id == _EMPTY_LAYOUT_ID
+        if not is_layout_known or names is None or not 0 <= item.minute < 2**31:
             return None
         return item.device_id, item.layout_id, names, item.incarnation, item.session_epoch, item.stream_id, item.minute
 
@@ -122,7 +134,7 @@ class ReportBuilder:
                 first_sequence, last_sequence = min(event[1] for event in events), max(event[2] for event in events)
                 crossing_rows += [(index, *event) for event in events]
             class_set_index = class_set_indexes.setdefault(class_names, len(class_set_indexes))
-            cameras.append(_encode_camera(device_id, self._shape_names[layout_id]))
+            cameras.append(_encode_camera(device_id, self._shape_names.get(layout_id, _EMPTY_NAMES)))
             streams.append((incarnation, epoch, stream_id, class_set_index, minute, first_sequence, last_sequence))
             for series, (total, peak) in records[key].items():
                 record_rows.append((index, series, total, peak))
