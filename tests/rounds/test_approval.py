@@ -29,6 +29,7 @@ from dpsplit.audit.copies import AuditTarget, detect_entries
 from dpsplit.audit.galleries import render_faces
 from dpsplit.clients.approval_policy import compute_graph_digest
 from dpsplit.clients.model_file import StoredModel, write_model_file
+from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.configuration.deployment import load_configuration
@@ -625,7 +626,6 @@ async def test_withdrawal_reaches_a_camera_that_has_the_table_of_a_replaced_key(
         assert edge.loaded_digests == []
 
 
-@pytest.mark.xfail(reason="bug 521: an approval is published before its log entry", raises=OpenBugError)
 async def test_watch_that_is_killed_leaves_no_unlogged_approval(cluster, tmp_path):
     write_configuration(cluster, tmp_path)
     data_path = write_synthetic_yolo_dataset(tmp_path / "set", clip_count=2, frame_count=4)
@@ -645,5 +645,28 @@ async def test_watch_that_is_killed_leaves_no_unlogged_approval(cluster, tmp_pat
     serving = decode_message((await cluster.store.get_entry(SERVING_VERSION_KEY)).value, ServingVersion)
     async with open_operator(cluster.deployment) as operator:
         is_logged = "approve_model" in [item.action for item in await operator.read_actions()]
-    with expect_open_bug():
-        assert is_logged or serving.version != 2
+    assert is_logged or serving.version != 2
+
+
+async def test_approval_is_logged_before_a_server_gets_it_and_its_retries_add_no_entry(cluster, monkeypatch):
+    async def list_logged_serials():
+        async with open_operator(cluster.deployment) as operator:
+            actions = await operator.read_actions()
+        return [action.changes["model"]["serial"] for action in actions if action.action == "approve_model"]
+
+    async def refuse_four_times(registry, serving):
+        logged_serials.append(await list_logged_serials())
+        if len(logged_serials) <= 4:
+            raise PermissionDeniedError("another approval key is configured")
+        await serve_version(registry, serving)
+
+    logged_serials, serve_version = [], RegistryClient.serve_version
+    monkeypatch.setattr(RegistryClient, "serve_version", refuse_four_times)
+    await cluster.registry.commit_model(content=TRAINED.content)
+    runtime = cluster.deployment.build_runtime(Role.OPERATOR)
+    rounds = runtime.configuration.rounds.model_copy(update={"interval_s": 2})
+    runtime.configuration = runtime.configuration.model_copy(update={"rounds": rounds})
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
+    outcomes = Approver(runtime, cluster.deployment.directory / "approval").watch_versions(inspector, 250)
+    assert [await anext(outcomes) for _ in range(5)][-1][:3] == (2, 1, [])
+    assert logged_serials == [[1]] * 5

@@ -78,7 +78,11 @@ async def test_import_and_rollback_are_new_logged_versions(cluster, tmp_path):
     assert failure == "error: the registry has no version 9; see `dpsplit models list`\n"
     async with open_operator(cluster.deployment) as operator:
         actions = {action.action: (action.operator, action.reason) for action in await operator.read_actions()}
-    assert actions == {"import_model": ("operator", ""), "rollback_model": ("operator", "misses cyclists")}
+    assert actions == {
+        "import_model": ("operator", ""),
+        "rollback_model": ("operator", "misses cyclists"),
+        "approve_model": ("operator", "misses cyclists"),
+    }
 
 
 async def test_commit_is_idempotent_and_takes_only_an_operators_valid_model(cluster):

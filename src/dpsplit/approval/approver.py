@@ -10,6 +10,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from msgspec import Struct
 
+from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.approval import DEFAULT_MAX_NORM
 from dpsplit.approval.inspection import Inspector, Measurement
 from dpsplit.approval.signed_models import SignedModels
@@ -21,6 +22,7 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import FORMAT_VERSION, Model, load_model, load_packaged_model, parse_model
 from dpsplit.pki.approval_key import KEY_FILE_NAME, format_public_key, load_approval_key
+from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.approval import Approval, sign_approval, verify_approval
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
@@ -60,6 +62,7 @@ class Verdict(NamedTuple):
     serial: int
     faults: list[str]
     measurements: tuple[Measurement, ...] = ()  # of the reference and of the version, unless it was refused before
+    action: OperatorAction | None = None  # the log entry of the approval
 
     def describe_outcome(self) -> str:
         outcome = f"refused: {'; '.join(self.faults)}" if self.faults else f"approved with serial number {self.serial}"
@@ -178,9 +181,14 @@ async def judge_model(
     return Verdict(0, 0, list_measured_faults(model, references, inspector), inspector.measure_pair(model, reference))
 
 
+def _describe_approval(version: int, serial: int) -> dict[str, dict[str, bool | int | str]]:
+    return {"model": {"version": version, "serial": serial}}
+
+
 class Approver:
-    def __init__(self, runtime: Runtime, key_directory: Path) -> None:
-        self._runtime, self._key_directory = runtime, key_directory
+    def __init__(self, runtime: Runtime, key_directory: Path, reason: str = "") -> None:
+        self._runtime, self._key_directory, self._reason = runtime, key_directory, reason
+        self._logged_action: OperatorAction | None = None
         self._key, self._registry = load_approval_key(key_directory), RegistryClient(runtime)
         self._signed_models = SignedModels(key_directory, self._key.private_bytes_raw())
         if (settings := runtime.configuration.approval) is None:
@@ -224,7 +232,7 @@ class Approver:
             )
         except _WithdrawnError as error:
             return verdict._replace(faults=[str(error)])
-        return verdict._replace(serial=serial)
+        return verdict._replace(serial=serial, action=self._logged_action)
 
     async def watch_versions(self, inspector: Inspector, max_norm: float) -> AsyncIterator[Verdict | DpsplitError]:
         """Judge the latest version whenever it is new. An error is yielded, and the attempt is repeated.
@@ -247,6 +255,7 @@ class Approver:
                         judged_versions[kind] = version
                         yield verdict
             except DpsplitError as error:
+                previous_serials = 0, 0  # This approver's own unpublished signature is no sign of a restore.
                 yield error
             await asyncio.sleep(min(self._runtime.configuration.rounds.interval_s / 20, _MAX_POLL_INTERVAL_S))
 
@@ -285,6 +294,9 @@ class Approver:
         if (serial := self._signed_models.find_withdrawn_serial(model, reference, min_serial)) is not None:
             raise _WithdrawnError(f"its weights are at or near those of the withdrawn approval {serial}; {remedy}")
 
+    def _is_logged(self, version: int, serial: int) -> bool:
+        return self._logged_action is not None and self._logged_action.changes == _describe_approval(version, serial)
+
     async def _publish_approval(
         self,
         statement: ModelVersion,
@@ -295,7 +307,10 @@ class Approver:
         accepts_withdrawn: bool,
         withdraws_earlier: bool,
     ) -> int:
-        """A serial number is stored before its signature exists, so that none is used twice."""
+        """Before a signature exists, its serial number is stored and its log entry is committed.
+
+        So no number is used twice, and no unlogged approval can serve. An unattended retry repeats the same approval.
+        """
         serving, serial = await self._read_serving_version()
         if statement.version < serving.version:
             raise InvalidInputError(
@@ -310,7 +325,9 @@ class Approver:
             state = read_state(self._key_directory)
             if not accepts_withdrawn:
                 self._check_withdrawals(statement.version, model, state, is_attended=is_attended)
-            state.serial = max(state.serial + 1, serial + 1, self._runtime.fleet.statement.min_approval_serial)
+            is_retry = not is_attended and self._is_logged(statement.version, state.serial)
+            min_serial = state.serial if is_retry else state.serial + 1
+            state.serial = max(min_serial, serial + 1, self._runtime.fleet.statement.min_approval_serial)
             if statement.version in _RESTORED_VERSIONS:
                 state.serial = max(state.serial, statement.version)
             if is_attended:
@@ -321,7 +338,14 @@ class Approver:
             if origin:
                 state.origin_content = origin.content
             write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
-            self._signed_models.add_model(state.serial, model)
+            if not self._is_logged(statement.version, state.serial):
+                self._signed_models.add_model(state.serial, model)
+        if not self._is_logged(statement.version, state.serial):
+            async with open_operator_client(self._runtime) as client:
+                action = client.build_action("approve_model", self._reason)
+                action.changes.update(_describe_approval(statement.version, state.serial))
+                await client.log_action(action)
+            self._logged_action = action
         graph_digest = compute_graph_digest(self._runtime.configuration.model.graph_directory)
         approval = sign_approval(Approval(state.serial, statement.digest, graph_digest), self._key)
         while True:

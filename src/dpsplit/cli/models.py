@@ -228,7 +228,8 @@ def _commit_model(options: _ApprovalOptions, model: "Model", name: str, reason: 
     from dpsplit.pki.approval_key import KEY_FILE_NAME
 
     runtime = options.runtime
-    approver = Approver(runtime, options.key_directory) if (options.key_directory / KEY_FILE_NAME).exists() else None
+    has_key = (options.key_directory / KEY_FILE_NAME).exists()
+    approver = Approver(runtime, options.key_directory, reason) if has_key else None
     own_model = model if "content" in source else None  # The weights of a rollback come from a server.
     if (
         approver
@@ -273,6 +274,8 @@ def approve_version(
     as_json: JsonOption = False,
 ) -> None:
     """Measure a version's accuracy and what it reveals of faces and plates, and sign it unless it is worse."""
+    from msgspec.structs import replace
+
     from dpsplit.administration.model_changes import log_serving_version
     from dpsplit.administration.operator_client import open_operator_client
     from dpsplit.approval.approver import Approver
@@ -283,16 +286,17 @@ def approve_version(
     if watch and (version or model_path or withdraws_earlier):
         raise InvalidInputError("--watch follows the latest version, without VERSION, --model or --withdraw-earlier")
     runtime, model = options.runtime, load_model(model_path) if model_path else None
-    approver, inspector = Approver(runtime, options.key_directory), options.inspector
+    approver, inspector = Approver(runtime, options.key_directory, reason), options.inspector
 
     async def log_approval(client: "OperatorClient", verdict: "Verdict") -> None:
+        """Write the approver's log entry again, since a restore repeats the approval that precedes a lost entry."""
+        assert verdict.action is not None
         await log_serving_version(client)
-        action = client.build_action("approve_model", reason)
-        action.changes["model"] = {"version": verdict.version, "serial": verdict.serial}
         if withdraws_earlier:
+            action = replace(verdict.action, changes={"approval": {"min_serial": verdict.serial}})
             await client.change_statement(action, min_approval_serial=verdict.serial)
         else:
-            await client.log_action(action)
+            await client.log_action(verdict.action)
 
     async def log_unattended_approval(verdict: "Verdict") -> None:
         """Each attempt checks the store anew, since it may have been restored. Nothing else is signed meanwhile."""
