@@ -13,7 +13,7 @@ The lost time is missing, and not miscounted. These are the means of eight RTSP 
 | Release 0.3 | 30% | 132 | 30 | 4.4 |
 | New | 43% | 97 | 19.5 | 5.0 |
 
-**The edge's rule for gaps ([bug 207](bug-207-gaps-count-as-observed.md)) is one cause.** It takes four missed ticks of nine for a gap, also if they alternate with frames that the tracker can follow. With 0.11 of a core, two new cameras counted 50 and 65 crossings, two that left out the reserved cell 87 and 79, and two of release 0.3 94 and 79. The test counts 5 of 5 walks without that cell, and none with it.
+**The edge's rule for gaps ([bug 207](bug-207-gaps-count-as-observed.md)) was one cause.** It took four missed ticks of nine for a gap, also if they alternate with frames that the tracker can follow. With 0.11 of a core, two new cameras counted 50 and 65 crossings, two that left out the reserved cell 87 and 79, and two of release 0.3 94 and 79. The test counted 5 of 5 walks without that cell, and none with it.
 
 **The new camera also misses more ticks, and the reason is not isolated.** The deadline of bug 318 does not explain it. Each row has the means of four cameras with 0.108 of a core. The host was busy, and cameras of one row differed by up to 27 percentage points.
 
@@ -32,15 +32,34 @@ The lost time is missing, and not miscounted. These are the means of eight RTSP 
 
 Missed ticks were counted in `create_release`. The results' reasons overstate them, since a frame that expires in the queue says `device_overloaded` and is still released.
 
+## The edge's fix
+
+Four missed ticks of nine now only set the flag. A flagged frame is in a gap if a window of nine that contains it has six, or if the last 25 have 16. The head also took a missed tick for an empty street, which ended tracks. It now predicts through such a release, and reads none of its cells.
+
+Cached detections of `pets` went through the mechanism and an edge's worker at the cap, six times per cell. A cell has the counted share of the true crossings, and the observed share of the time. All of that time is flagged.
+
+| Missed ticks | Before | Six of nine, centred | That, and the head | Fix |
+| --- | --- | --- | --- | --- |
+| None | 1.00; 1.0 | 1.00; 1.0 | 1.00; 1.0 | 1.00; 1.0 |
+| Every second | 0.33; 0.26 | 0.82; 1.0 | 0.89; 1.0 | 0.89; 1.0 |
+| 43%, independent | 0.82; 0.79 | 0.86; 1.0 | 0.88; 1.0 | 0.88; 0.89 |
+| 43%, in runs of about three | 0.76; 0.76 | 0.85; 0.97 | 0.90; 0.97 | 0.83; 0.80 |
+| 65% | 0.21; 0.21 | 0.51; 0.79 | 0.70; 0.79 | 0.42; 0.29 |
+| 85% | 0; 0 | 0.02; 0.15 | 0.06; 0.15 | 0; 0 |
+| 17 of every 30 | 0.50; 0.71 | 0.53; 1.0 | 0.72; 1.0 | 0.69; 0.71 |
+| All, at a dropout of 20% | 0; 0.01 | 0; 0.27 | 0; 0.27 | 0; 0.02 |
+
+A centred window alone takes the ends of a long gap for observed time, and so was dropped. Standing people with bug 207's gaps get 5.0 flagged false crossings in 48 s, against 7.7. With every second tick missed they get 2.2, against 0.3. Bug 207's script passes. A decoy of the reserved cell hides at most 0.24% of a healthy camera's releases from the head.
+
 ## Attempts
 
-None was kept.
+None of these was kept.
 
 - The two changes to the queue gained fewer crossings than the noise. With the longer queue, only 5 to 21% of the results were `offloaded` or `timeout`, against 24 to 56%. A frame that expires in the queue names no release, so `--feed-output` omits it.
 - Without the reserved cell, two cameras that missed 91% and 81% of their ticks reported 2 and 10 crossings in 25 observed seconds, without a flag. A fast camera counts about 110. That is a wrong answer, so the rule must stay for long gaps.
 
 ## Test
 
-The expected failure is `test_crossings_are_counted_when_every_second_tick_is_missed`.
+`tests/feed/test_missed_ticks.py` has the edge's tests.
 
-Left to try: a gap that needs a run of consecutive missed ticks, with only a flag for scattered ones, checked against the standing people of bug 207 and a dropout of 20%; and a profile of each thread's CPU time per frame against release 0.3.
+Left to try: a profile of each thread's CPU time per frame against release 0.3.

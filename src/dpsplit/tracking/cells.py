@@ -75,7 +75,10 @@ def build_grid_tables(layout: ReleaseLayout, settings: HeadSettings) -> GridTabl
 
 @compile_inline
 def decode_payload(payload: Array, slot_count: int, dither: Vector, grid: GridTables, cells: Array) -> tuple[int, int]:
-    """Write the cells that stand for boxes, as `CellGrid.decode_cells` does. Return their count and the status bits."""
+    """Write the cells that stand for boxes, as `CellGrid.decode_cells` does. Return their count and the status bits.
+
+    Bit STATUS_COUNT is the cell of a missed tick.
+    """
     cell_count = status_bits = 0
     for start in range(0, slot_count * grid.index_size_bytes, grid.index_size_bytes):
         index = 0
@@ -89,7 +92,7 @@ def decode_payload(payload: Array, slot_count: int, dither: Vector, grid: GridTa
             offsets = create_vector(column, row, 0, 0) + 0.5 - dither
             store_vector(cell.mean, load_vector(anchor.origin) + offsets * load_vector(anchor.steps))
             cell_count += 1
-        elif index < len(grid.anchor_indexes) + STATUS_COUNT:
+        elif index <= len(grid.anchor_indexes) + STATUS_COUNT:
             status_bits |= 1 << index - len(grid.anchor_indexes)
     return cell_count, status_bits
 

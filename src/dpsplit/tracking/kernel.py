@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from dpsplit.detector import replies
-from dpsplit.privacy.layout import STATUS_INTERVAL
+from dpsplit.privacy.layout import STATUS_COUNT, STATUS_INTERVAL
 from dpsplit.tracking import births, scene_prior, smoothing, status
 from dpsplit.tracking import tracks as steps
 from dpsplit.tracking.bits import iterate_bits
@@ -62,7 +62,11 @@ def _prefetch_session(camera: SessionArrays) -> None:
 
 @compile_inline
 def _predict_tracks(
-    camera: SessionArrays, is_continuous: bool, clip_probabilities: tuple[float, float], level: Record, settings: Record
+    camera: SessionArrays,
+    is_continuous: bool,
+    clip_probabilities: tuple[float, float],
+    release_probability: float,
+    settings: Record,
 ) -> int:
     """Advance the tracks that go on to the session's current frame, and return their slots as bits."""
     session, tracks = camera.sessions[0], camera.tracks
@@ -89,7 +93,7 @@ def _predict_tracks(
         clip_probability = scene_prior.scale_clip_probability(
             camera.regions, clip_probability, track.combined[0, 2], settings
         )
-        track.send_probability = clip_probability * (1 - level.dropout_probability)
+        track.send_probability = clip_probability * release_probability
         scene_prior.apply_flow(camera.regions, track, frame.interval_s, settings)
         steps.predict_track(track, session.picture, frame, settings)
         smoothing.record_step(
@@ -207,19 +211,21 @@ def _process_release(
     steps.compute_transitions(frame.transitions, frame.interval_s, settings)
     dither = load_vector(batch.dithers[row])
     cell_count, status_bits = decode_payload(batch.payloads[row], level.slot_count, dither, grid, scratch.cells)
-    cells, has_status = scratch.cells[:cell_count], frame.sequence % STATUS_INTERVAL == 0
+    has_frame = not status_bits >> STATUS_COUNT  # A missed tick is no evidence that an object has gone.
+    cells, has_status = scratch.cells[: cell_count * has_frame], has_frame and frame.sequence % STATUS_INTERVAL == 0
     if has_status:
         status.update_status(session, status_bits, level)
     frame.state = session.state = status.judge_scene(session, level, frame.interval_s)
     session.age_s = (session.age_s + frame.interval_s) * (is_continuous and frame.state != COVERED)
     clip_probabilities = status.compute_send_probabilities(session, level.max_cell_count - has_status)
-    send_probability = clip_probabilities[0] * (1 - level.dropout_probability)
+    release_probability = (1 - level.dropout_probability) * has_frame
+    send_probability = clip_probabilities[0] * release_probability
     index_cells(cells, scratch.masks)
     births.start_densities(camera, cells, level, frame, send_probability, grid, settings)
     session.candidate_count *= is_continuous and session.anchor_count == len(grid.anchors)
     session.anchor_count = len(grid.anchors)
     births.advance_candidates(camera, cells, scratch.masks, frame.interval_s, send_probability, grid, settings)
-    live_bits = _predict_tracks(camera, is_continuous, clip_probabilities, level, settings)
+    live_bits = _predict_tracks(camera, is_continuous, clip_probabilities, release_probability, settings)
     live_bits = _update_tracks(camera, live_bits, Scratch(cells, scratch.masks, scratch.pairs), grid, settings)
     return _finish_frame(camera, live_bits, reply, settings)
 

@@ -196,9 +196,10 @@ class WorkerFeed:
         is_counted = frames["sequence"] >= self._first_counted_sequences[frames["session_id"]]
         is_owned = frames["sequence"] >= self._first_sequences[frames["session_id"]]
         self._watched.add_tracks(tracked)
-        if (is_in_gap := self._gaps.find_gaps(frames)).any():
+        is_flagged, is_in_gap = self._gaps.find_gaps(frames)
+        if is_flagged.any():
             is_counted &= ~is_in_gap
-            self._table.mark_gaps(frames["session_id"][is_in_gap])
+            self._table.mark_gaps(frames["session_id"][is_flagged])
         self._table.add_frames(tracked, is_owned, is_counted & is_current)
         crossings, occupants = self._counter.count_frames(tracked, is_counted)
         if len(crossings):
