@@ -1,4 +1,4 @@
-# Bug 862: healthy cameras are late behind a long round trip (open in part)
+# Bug 862: healthy cameras are late behind a long round trip (open for frames that arrive unevenly)
 
 ## How it showed
 
@@ -21,7 +21,7 @@ Of the 150 ms, a frame spent 40 to 60 waiting for its tick, 15 until its release
 | 30 ms, slow clock | 68% | 100% | 100% |
 | 30 ms, jitter of 40 ms | 81% | 100% | 100% |
 
-The middle column shifted the ticks when the frames' median arrival was 8 ms out of phase. It was removed, with an earlier rule for sources below 12 frames/s: arrival times depend on the frames' sizes, so both widened the channel of bug 315. The price is that a drifting camera passes through phases in which it is late, behind more than 45 ms or below about 12 frames/s.
+The middle column shifted the ticks when the frames' median arrival was 8 ms out of phase. It was removed, with an earlier rule for sources below 12 frames/s: arrival times depend on the frames' sizes, so both widened the channel of bug 315. A drifting camera then passed through phases in which it was late, behind more than 45 ms or below about 12 frames/s.
 
 A first version predicted a late reply only from accepted ones. After the round trip rose from 10 to 70 ms, none was accepted, and three cameras offloaded nothing for 40 s. A timeout now raises the prediction, and the same script gives 100%.
 
@@ -31,8 +31,34 @@ Below 3 frames/s such a frame was still dropped, so 2 s of a slow CPU stopped th
 
 An unlimited skip cost a board that needs 90 ms per frame 7% of its releases.
 
+## Second fix: a phase that follows noised cells
+
+- The camera's process chooses one of ten shifts from the last 2 s of frames, and puts a status cell into three releases that have no status. The link reads the mechanism's output, and shifts the ticks. Edges ignore those cells, so no format changes. The un-noised shift for sources below 3 frames/s is removed.
+- A live frame is detected first, and then takes the earliest tick that it can still reach. Before, the longest recent detection decided, so one stall cost later frames their ticks.
+- `LIVE_LEAD_S` fell from 40 to 30 ms. Without a network delay, the median latencies were 42 to 48 ms, of which 15 are the release's offset and about 2 the edge. The link had discarded replies that were on time, and the simulator had given each frame the longest wait of the old design. The checker still counts 150 ms from the simulated capture.
+
+| Offloaded, one run each on a busy host | Before | After |
+| --- | --- | --- |
+| 80 ms; 10, 15, 25, 30 frames/s | 90, 86, 67, 79% | 99, 99, 99, 100% |
+| 60 ms, a clock that is 0.1% fast | 60% | 100% |
+| 60 ms; jitter of 40 ms, keyframes 50 ms late | 97, 96% | 98, 97% |
+| 1, 2, 3, 5 frames/s after 2 s of a slow CPU | 86% released at 3 | 96, 98, 99, 100% released |
+| Simulation, 40 devices, 20 to 80 ms | 99.61% | 99.93% |
+| 30 ms, keyframes 80 ms late at 5 frames/s | 43% | 43% |
+| 30 ms, frames in twos and in threes | 52, 60% | 61, 33% |
+
+All but the first row precede the last change of the loss, which counts a frame as ready until 5 ms after its tick. Without that, 25 frames/s offloaded 69% behind 80 ms.
+
+The shortest mean wait was the first loss. It left no margin: behind 80 ms, keyframes that were 80 ms late cost two ticks each, and 68% were offloaded on the mock clock. A Cauchy loss around a slack of 12 ms passes that test.
+
+The costs: a correction replaces one cell in three releases, which at `strict` is their only one. An earlier tick leaves the token bucket short by that time, so about one release per period of total shift gets a lower level.
+
+## Open
+
+Each period has one tick, so the last of three frames that arrive together waits two periods. A keyframe that misses its tick moves later frames too, and a skip repairs that within 4% of the releases, whereas 5 frames/s need 10%. While the reserve of skips lasted, that camera offloaded 80% of its frames and lost 10% of its releases. A late result loses nothing from the counts, so the limit stays.
+
+No fix is left to try: further ticks would exceed the token bucket, and a tick at each frame's arrival would show its size. An alert for late replies is a new feature.
+
 ## Test
 
-`test_camera_offloads_despite_a_long_round_trip_or_drift`, `test_jitter_of_40_ms_costs_few_releases`, `test_queued_frame_whose_time_has_ended_is_still_released`, `test_slow_source_keeps_its_releases_after_a_slow_detection` and `test_arrival_times_do_not_move_the_ticks`. The expected failure is `test_camera_offloads_at_every_phase_of_its_drift`.
-
-Left to try: a profile of a board at its limit, a phase that the camera steers through a noised cell of its releases, and an alert for a camera whose replies are late.
+`tests/device/test_deadline.py` and `tests/device/test_tick_phase.py`. The expected failure is `test_camera_offloads_frames_that_arrive_unevenly`.

@@ -1,6 +1,5 @@
 """A live frame's 150 ms count from its capture. The clock is a mock."""
 
-import contextlib
 import math
 import time
 
@@ -15,6 +14,7 @@ from dpsplit.device.offload_queue import RELEASE_OFFSET_S
 from dpsplit.device.pacing import LIVE_LEAD_S, MIN_LIVE_LEAD_S
 from dpsplit.device.ticker import Ticker
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
+from dpsplit.privacy.emission import Observation
 from dpsplit.protocol.datagrams import Kind
 from tests.device.test_camera_state import LIMITS, Camera
 from tests.device.test_failover import FPS, PRIMARY, TwoEdges
@@ -32,11 +32,17 @@ def camera(monkeypatch):
     return camera
 
 
-def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf, timestamps_s=None):
-    """Run the camera against the shipped ticker and an edge that answers every release, in steps of 2 ms."""
+def run_source(
+    camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s=math.inf, timestamps_s=None, is_dropped=False
+):
+    """Run the camera against the shipped ticker and an edge that answers every release, in steps of 2 ms.
+
+    The mechanism keeps each release's first cell, or none if `is_dropped`, and adds no decoy.
+    """
     ticker, machine, start_s = Ticker(None, wall_offset_s=0), camera.machine, camera.now_s
     machine._pacing.period_s = machine._pacing._min_period_s = 1 / fps
     machine._pacing.lead_s, outcomes, message_count = MIN_LIVE_LEAD_S, [], 0
+    cells, layout = {}, machine.detector.model.spec.layout
     for elapsed_s in np.arange(0, arrivals_s[-1] + 0.5, 0.002):
         camera.now_s = now_s = start_s + elapsed_s
         if elapsed_s >= backlog_at_s:
@@ -52,6 +58,7 @@ def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s
                     ticker.start_ticks(message)
                 case _:
                     ticker.record_encoded_frame(now_s)
+                    cells[message.tick_number] = message.clean_cells
         message_count = len(camera.messages)
         if ticker.request_at_s <= now_s and (tick := ticker.take_tick(now_s)):
             number = tick.frame_index + 1
@@ -62,7 +69,10 @@ def run_source(camera, arrivals_s, *, fps=15, response_time_s=0.03, backlog_at_s
         if ticker.request_at_s == math.inf and elapsed_s > 1:
             machine.handle_message(TicksPaused())
         if outcomes and outcomes[0][0] <= now_s:
-            machine.handle_message(outcomes.pop(0)[1])
+            machine.handle_message(outcome := outcomes.pop(0)[1])
+            if (kept_cells := cells.pop(outcome.tick_number, None)) is not None and not is_dropped:
+                statuses = kept_cells[:1] - layout.grid.cell_count
+                ticker.observe_statuses(statuses[statuses >= 0].tolist(), outcome.sequence)
         machine.expire_frames(now_s)
     assert [result.frame_index for result in camera.results] == list(range(len(arrivals_s)))
     assert max(result.latency_ms for result in camera.results) <= 150
@@ -104,21 +114,12 @@ def test_stalled_link_delays_no_result(source_kind, has_request):
     assert [result.source for result in camera.results] == ["local"]
 
 
-def expect_late_frames(request, is_expected):
-    """Return the context for the assertion of a case, which is an expected failure if `is_expected`."""
-    if not is_expected:
-        return contextlib.nullcontext()
-    request.applymarker(pytest.mark.xfail(reason="bug 862: the ticks keep a late phase", raises=OpenBugError))
-    return expect_open_bug()
-
-
 @pytest.mark.parametrize("fps", [1, 3, 5, 10, 15, 30])
 @pytest.mark.parametrize("first_delay_s", [0, 0.03, 0.06, 0.09, 0.12, 0.2])
-def test_source_meets_the_deadline_at_any_phase_of_its_first_frame(camera, request, fps, first_delay_s):
+def test_source_meets_the_deadline_at_any_phase_of_its_first_frame(camera, fps, first_delay_s):
     arrivals_s = np.maximum(np.arange(25 * fps) / fps, first_delay_s)
     is_offloaded = run_source(camera, arrivals_s, fps=fps)[18 * fps :]
-    with expect_late_frames(request, fps <= 5 and first_delay_s % (1 / fps) >= 0.09):
-        assert is_offloaded.all()
+    assert is_offloaded.all()
 
 
 def test_frames_meet_the_deadline_again_after_a_stall_and_the_ticks_do_not_move(camera):
@@ -145,33 +146,36 @@ def test_camera_offloads_despite_a_long_round_trip_or_drift(camera, clock_ratio,
 
 @pytest.mark.parametrize("clock_ratio", [0.999, 1, 1.001])
 @pytest.mark.parametrize("keyframe_delay_s", [0, 0.08])
-def test_camera_behind_80_ms_offloads_despite_drift_and_late_keyframes(camera, request, clock_ratio, keyframe_delay_s):
+def test_camera_behind_80_ms_offloads_despite_drift_and_late_keyframes(camera, clock_ratio, keyframe_delay_s):
     """The first frame is a keyframe too."""
     indexes = np.arange(1200)
     arrivals_s = np.maximum.accumulate(indexes / 15 * clock_ratio + keyframe_delay_s * (indexes % 30 == 0))
     is_offloaded = run_source(camera, arrivals_s, response_time_s=0.083)[60:]
-    with expect_late_frames(request, clock_ratio != 1 or keyframe_delay_s):
-        assert is_offloaded.mean() > (0.93 if keyframe_delay_s else 0.99)
+    assert is_offloaded.mean() > (0.93 if keyframe_delay_s else 0.99)
 
 
 @pytest.mark.parametrize("first_index", [0, 1, 2])
-def test_camera_of_25_frames_per_second_offloads_behind_80_ms(camera, request, first_index):
+def test_camera_of_25_frames_per_second_offloads_behind_80_ms(camera, first_index):
     """Its frames pass at intervals of 80, 80 and 40 ms. The response takes 90 ms with the decoding and the edge."""
     arrivals_s = np.ceil(np.arange(first_index, 300) * 25 / 15 - 1e-9) / 25
     arrivals_s -= arrivals_s[0]
     is_offloaded = run_source(camera, arrivals_s, response_time_s=0.09, timestamps_s=arrivals_s)[60:]
-    assert is_offloaded.mean() > 0.3
-    with expect_late_frames(request, first_index > 0):
-        assert is_offloaded.mean() > 0.99
+    assert is_offloaded.mean() > 0.99
 
 
-@pytest.mark.xfail(reason="bug 862: the ticks keep their phase, so a source that drifts is late", raises=OpenBugError)
 @pytest.mark.parametrize(("fps", "response_time_s"), [(5, 0.033), (15, 0.083)])
 def test_camera_offloads_at_every_phase_of_its_drift(camera, fps, response_time_s):
     is_offloaded = run_source(camera, np.arange(100 * fps) / fps * 1.002, fps=fps, response_time_s=response_time_s)
-    assert is_offloaded.mean() > 0.3
+    assert is_offloaded.mean() > 0.95
+
+
+@pytest.mark.xfail(reason="bug 862: frames that arrive unevenly wait too long for their ticks", raises=OpenBugError)
+@pytest.mark.parametrize(("fps", "delays_s"), [(5, [0] * 9 + [0.08]), (15, [2 / 15, 1 / 15, 0])], ids=["late", "burst"])
+def test_camera_offloads_frames_that_arrive_unevenly(camera, fps, delays_s):
+    is_offloaded = run_source(camera, np.arange(60 * fps) / fps + np.resize(delays_s, 60 * fps), fps=fps)[30 * fps :]
+    assert len(camera.list_answers()) > 0.9 * 60 * fps
     with expect_open_bug():
-        assert is_offloaded.mean() > 0.95
+        assert is_offloaded.mean() > 0.89
 
 
 def test_wait_that_a_short_round_trip_allowed_ends_when_the_round_trip_grows(camera):
@@ -209,9 +213,46 @@ def test_slow_source_keeps_its_releases_after_a_slow_detection(camera, fps):
     assert is_offloaded[10 * fps :].all()
 
 
-def test_arrival_times_do_not_move_the_ticks(camera):
-    run_source(camera, np.arange(150) / 5 + 0.07 * (np.arange(150) > 50), fps=5)
+@pytest.mark.parametrize("fps", [1, 2, 5, 15])
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_arrival_times_move_the_ticks_only_through_the_releases(camera, monkeypatch, fps, is_dropped):
+    tick_times_s, handle_message = [], camera.machine.handle_message
+
+    def record_tick(message):
+        tick_times_s.extend([message.captured_at_s] if isinstance(message, EncodeFrame) else [])
+        handle_message(message)
+
+    monkeypatch.setattr(camera.machine, "handle_message", record_tick)
+    indexes = np.arange(40 * fps)
+    run_source(camera, indexes / fps + 0.23 * (indexes > 10 * fps), fps=fps, is_dropped=is_dropped)
+    assert np.allclose(np.diff(tick_times_s), 1 / fps) == is_dropped
     assert sum(not isinstance(message, FrameEncoded) for message in camera.messages) == 1
+
+
+def test_frame_keeps_its_tick_after_a_slow_detection_of_another_frame(camera):
+    camera.machine._allowance_s = 0.1
+    camera.issue_request()
+    camera.submit_frame()
+    assert [answer.tick_number for answer in camera.list_answers()] == [1]
+
+
+def test_frame_takes_the_next_tick_if_its_own_detection_is_slow(camera):
+    def observe_frame(pixels, *, timestamp_s):
+        camera.now_s += 0.06
+        return Observation(detector.candidates)
+
+    (detector := camera.machine.detector).observe_frame = observe_frame
+    for number in (1, 2):
+        camera.machine.handle_message(EncodeFrame(number, camera.now_s + number / 15 - 0.04, 8000, number, False, None))
+    camera.submit_frame()
+    assert [answer.tick_number for answer in camera.list_answers()] == [2]
+
+
+def test_frame_whose_time_ends_before_its_request_has_the_reason_of_the_latest_tick(camera):
+    camera.machine.handle_message(EncodeFrame(1, camera.now_s - 1, 0, 0, False, None, Reason.BUDGET_EXHAUSTED))
+    camera.submit_frame()
+    camera.machine.expire_frames(camera.machine.timer_s)
+    assert [result.reason for result in camera.results] == [Reason.BUDGET_EXHAUSTED]
 
 
 def test_jitter_of_40_ms_costs_few_releases(camera):
@@ -246,7 +287,7 @@ def test_link_ends_the_wait_after_the_capture_and_leaves_the_edge_its_time():
     worlds = [World(capture_lead_s=lead_s).go_online() for lead_s in (0, LIVE_LEAD_S)]
     for world in worlds:
         world.capture_frame()
-        world.advance_clock(0.11)
+        world.advance_clock(0.15 - LIVE_LEAD_S)
     assert [[outcome.reason for outcome in world.outcomes] for world in worlds] == [[], [Reason.TIMEOUT]]
     for world in worlds:
         world.advance_clock(0.1)
@@ -256,5 +297,5 @@ def test_link_ends_the_wait_after_the_capture_and_leaves_the_edge_its_time():
 
 def test_standby_takes_over_from_an_edge_that_is_late_only_after_the_capture():
     edges = TwoEdges(0.03, capture_lead_s=LIVE_LEAD_S)
-    edges.run_frames(5 * FPS, lambda number, _: 0.1 if number == PRIMARY else 0.03)
+    edges.run_frames(5 * FPS, lambda number, _: 0.14 - LIVE_LEAD_S if number == PRIMARY else 0.03)
     assert len(edges.takeover_times_s) == 1

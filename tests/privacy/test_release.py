@@ -1,3 +1,4 @@
+import gc
 import itertools
 import math
 import sys
@@ -131,11 +132,13 @@ def test_sampler_runs_the_same_instructions_for_any_clean_cells():
             return record_instruction
 
         previous_trace = sys.gettrace()
+        gc.disable()  # a collection could run the finalizers of other tests' objects
         sys.settrace(record_instruction)
         try:
             sample_cells(clean_cells, LAYOUT.get_level(32_000))
         finally:
             sys.settrace(previous_trace)
+            gc.enable()
         return tuple(offsets)
 
     inputs = [(), (5,), range(MAX_CELL_COUNT), (2**31 - 1, -(2**31))] * 10

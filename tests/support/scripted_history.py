@@ -241,7 +241,8 @@ class ScriptedDevice(ScriptedProcess):
             self.channel.send_message(
                 REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 2)) + OBSERVATION.candidates[0].tobytes()
             )
-        self.script.time_s += {"late reply": 0.2, "reply 155 ms after the capture": 0.1}.get(defect, 0.01)
+        delays_s = {"late reply": 0.2, "reply 155 ms after the capture": 0.155 - LIVE_LEAD_S - RELEASE_OFFSET_S}
+        self.script.time_s += delays_s.get(defect, 0.01)
         return self._answer_release(frame, defect)
 
     def _answer_release(self, frame, defect):

@@ -22,6 +22,7 @@ from dpsplit.device.offload_queue import LIVE_TIMEOUT_S, NOISE_ALLOWANCE_S, RELE
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.pacing import Pacing
 from dpsplit.device.problem_log import ProblemLog
+from dpsplit.device.tick_phase import PhaseSelector
 from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, encode_objects
@@ -39,12 +40,15 @@ _MIN_OVERLOAD_SHARE = 0.3
 _MIN_STALL_SHARE = 0.6  # a stall of this share of the period lowers it too, which anticipates a CPU quota
 _NETWORK_FRACTION_INCREASE_PER_S = 0.01
 _ALLOWANCE_DECAY_FACTOR = 0.95  # per detection at the full rate
-# A stall moves all later frames to later ticks. A frame whose reply would be late is skipped if it was ready for
-# the preceding tick, with a lead that is at most this much below the planned one.
-_LEAD_TOLERANCE_S, _RESPONSE_MARGIN_S = 0.02, 0.005
+# The detection of a frame may start, and must end, this long after its tick. Its cells are drawn before the noise.
+_MAX_START_DELAY_S, _MAX_END_DELAY_S = RELEASE_OFFSET_S / 3, RELEASE_OFFSET_S - 2 * NOISE_ALLOWANCE_S
+# A stall moves all later frames to later ticks. A frame is skipped if it was ready for the preceding tick, and its
+# reply would have less than this margin.
+_RESPONSE_MARGIN_S = 0.005
 # A skip that an empty tick follows has cost a release. Each frame earns this fraction of one, so the frames of a link
 # that keeps stalling stay late, and are counted.
 _SKIP_FRACTION, _MAX_SKIP_COUNT, _MAX_RECENT_SKIP_COUNT = 0.04, 10, 5
+_SINGLE_TICK_REASONS = (Reason.RATE_LIMITED, Reason.EDGE_OVERLOADED, Reason.REPEATED_FRAME)
 
 _logger = logging.getLogger(__name__)
 
@@ -60,11 +64,12 @@ class _PendingFrame:
     frame: Frame
     model: Model
     observation: Observation
-    tick_number: int
+    ready_at_s: float  # when its detection would have ended without a wait for the tick's request
     timestamp_s: float  # it never decreases
     previous_pixels: Pixels | None
+    timeout_outcome: DeliverResult  # applies if the deadline precedes the link's outcome
+    tick_number: int = 0
     outcome: DeliverResult | None = None
-    timeout_outcome: DeliverResult | None = None  # applies if the deadline precedes the link's outcome
 
 
 class CameraStateMachine:
@@ -97,20 +102,22 @@ class CameraStateMachine:
         self._frames: collections.deque[Frame] = collections.deque()
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # each follows that tick
         self._pending: collections.deque[_PendingFrame] = collections.deque()
-        self._expired: collections.deque[_PendingFrame] = collections.deque()  # the first `_frames`, with results
+        self._observed: collections.deque[_PendingFrame] = collections.deque()  # the first `_frames`, once detected
+        self._phase = PhaseSelector()
         self.training_frames: list[TrainingFrame] = []
         self._model_version: int | None = None
         self._timestamp_s = -math.inf
         self._previous_pixels: Pixels | None = None
         self._network_backoff = OverloadBackoff(_NETWORK_FRACTION_INCREASE_PER_S)
         self._problems = ProblemLog(_logger)
-        self._allowance_s = 0.0  # the longest recent detection; a live frame takes no tick that is due sooner
+        self._allowance_s = 0.0  # the longest recent detection
         self._min_duration_s = math.inf
         self._skip_reason = Reason.STARTING
+        self._link_reason: Reason | None = None  # why the latest ticks have no release
         self._outcome_at_s = self._captured_at_s = 0.0  # of the latest frame
         self._is_ticking = self._is_single_tick = self._has_empty_tick = False
         self.is_link_silent = False
-        self._held_until_s = -math.inf
+        self._held_until_s = self._previous_tick_s = -math.inf
         self._response_s = LIVE_TIMEOUT_S  # from a recent tick to its reply, or to its frame's timeout
 
     @property
@@ -120,24 +127,26 @@ class CameraStateMachine:
     @property
     def timer_s(self) -> float:
         """The time of the next `expire_frames`."""
-        if not (self._has_capture_times and (self._pending or len(self._frames) > len(self._expired))):
+        if not (self._has_capture_times and (self._pending or len(self._frames) > len(self._observed))):
             return math.inf
         timeout_s = LIVE_TIMEOUT_S if self._source_kind is SourceKind.LIVE else REPLY_TIMEOUT_S
-        frame = self._pending[0].frame if self._pending else self._frames[len(self._expired)]
+        frame = self._pending[0].frame if self._pending else self._frames[len(self._observed)]
         return frame.deadline_start_s + timeout_s
 
     def expire_frames(self, until_s: float) -> None:
         """Give a local result to each frame whose time ends by `until_s`. A camera's frame is still released."""
         while self.timer_s <= until_s:
             self._outcome_at_s = self._get_time_s()
-            if self._pending:
-                self._response_s = max(self._response_s, self._outcome_at_s - self._pending[0].frame.captured_at_s)
-                self._pending[0].outcome = self._pending[0].timeout_outcome
-                self._deliver_results()
-            elif self._source_kind is not SourceKind.LIVE:
-                self._skip_frame(self._frames.popleft())
-            else:
-                self._expired.append(self._deliver_without_tick(self._frames[len(self._expired)]))
+            if not self._pending:
+                self._observe_next_frame()
+                if self._source_kind is not SourceKind.LIVE:
+                    self._skip_frame()
+                    continue
+            pending = self._pending[0]
+            if pending.tick_number:
+                self._response_s = max(self._response_s, self._outcome_at_s - pending.frame.captured_at_s)
+            pending.outcome = pending.timeout_outcome
+            self._deliver_results()
 
     def submit_frame(self, frame: Frame) -> None:
         """Queue a frame, whose `captured_at_s` is the present time."""
@@ -162,6 +171,8 @@ class CameraStateMachine:
         match message:
             case EncodeFrame():
                 self._requests.append(message)
+                if message.reason not in _SINGLE_TICK_REASONS:
+                    self._link_reason = message.reason
                 if self._get_time_s() < self._held_until_s:
                     self.send_message(FrameEncoded(0, None))  # it names no tick, and only prevents the pause
                 self._match_frames()
@@ -191,9 +202,9 @@ class CameraStateMachine:
         """Give every frame a local result, until the link's next message."""
         self.is_link_silent = True
         if has_link_ended:
-            self._skip_reason = Reason.OFFLOADING_STOPPED
+            self._skip_reason, self._link_reason = Reason.OFFLOADING_STOPPED, None
         for pending in self._pending:
-            if pending.outcome is None:
+            if pending.outcome is None and pending.tick_number:
                 pending.outcome = DeliverResult(pending.tick_number, Reason.TIMEOUT, None, 0, None, self._model_version)
         self._deliver_results()
         self._match_frames()
@@ -227,70 +238,78 @@ class CameraStateMachine:
             self._load_due_models()
             now_s = self._get_time_s()
             is_overtaken = is_live and len(frames) > 1 and now_s > frames[0].captured_at_s + _MAX_QUEUE_DELAY_S
-            if is_live and requests and now_s + self._allowance_s > requests[0].captured_at_s + RELEASE_OFFSET_S / 3:
-                self._early_outcomes.pop(requests.popleft().tick_number, None)
+            max_delay_s = _MAX_END_DELAY_S if self._source_kind is SourceKind.LIVE else _MAX_START_DELAY_S
+            if is_live and requests and now_s > requests[0].captured_at_s + max_delay_s:
+                self._early_outcomes.pop(self._take_request().tick_number, None)
                 self._has_empty_tick = True
                 if self._recent_skip_count:
                     self._recent_skip_count, self._skip_credit = self._recent_skip_count - 1, self._skip_credit - 1
                 self._observe_overload()
                 self._is_ticking &= not self._is_single_tick
-            elif requests and not is_overtaken and not self._decide_skip(requests[0], frames[0]):
-                self._encode_frame(requests.popleft(), frame := frames.popleft())
-                self._follow_drift(frame)
+            elif requests and self._source_kind is SourceKind.LIVE and not self._observed:
+                self._observe_next_frame()  # its duration decides which tick the frame can take
+            elif requests and not is_overtaken and not self._decide_skip(requests[0]):
+                self._encode_frame(self._take_request())
             elif requests or is_overtaken or self.is_link_silent:
-                self._skip_frame(frames.popleft())
+                self._skip_frame()
             else:
                 if not self._is_ticking:
                     self._send_schedule(self._pacing.restart_ticks(now_s))
                 return
 
-    def _follow_drift(self, frame: Frame) -> None:
-        """At a shorter period, a drift ends when a frame is overtaken."""
-        pacing = self._pacing
-        is_slow_source = pacing.period_s > pacing.request_lead_s + _MAX_QUEUE_DELAY_S
-        has_drifted = self._get_time_s() > frame.captured_at_s + _MAX_QUEUE_DELAY_S and not self._frames
-        if self._source_kind is SourceKind.LIVE and is_slow_source and has_drifted:
-            self._send_schedule(pacing.restart_ticks(frame.captured_at_s + pacing.period_s))
+    def _take_request(self) -> EncodeFrame:
+        self._previous_tick_s = self._requests[0].captured_at_s
+        return self._requests.popleft()
 
-    def _decide_skip(self, request: EncodeFrame, frame: Frame) -> bool:
-        """Return whether `frame` leaves the request's tick to the next frame."""
-        wait_s = request.captured_at_s - frame.captured_at_s
-        min_lead_s = max(self._allowance_s - RELEASE_OFFSET_S / 3, self._pacing.lead_s - _LEAD_TOLERANCE_S)
+    def _decide_skip(self, request: EncodeFrame) -> bool:
+        """Return whether the first frame leaves the request's tick to the next frame."""
+        if self._source_kind is not SourceKind.LIVE:
+            return False
+        pending, tick_s, period_s = self._observed[0], request.captured_at_s, self._pacing.period_s
+        if pending.model is not self.detector.model:  # the tick's header names a model that was loaded since
+            return True
+        if self._allowance_s > _MIN_STALL_SHARE * period_s:  # a slow board needs its queue
+            return False
+        if self._pacing.lead_s:  # otherwise the source issues the ticks, as in a simulation
+            self._phase.observe_frame(pending.ready_at_s, tick_s=tick_s, period_s=period_s)
         self._skip_credit = min(self._skip_credit + _SKIP_FRACTION, _MAX_SKIP_COUNT)
-        is_due = self._source_kind is SourceKind.LIVE and wait_s > self._pacing.period_s + min_lead_s
-        is_due &= frame.age_s + wait_s + self._response_s > LIVE_TIMEOUT_S - _RESPONSE_MARGIN_S
-        is_due &= self._allowance_s < _MIN_STALL_SHARE * self._pacing.period_s  # a slow board needs its queue
+        is_due = pending.ready_at_s < self._previous_tick_s + _MAX_START_DELAY_S
+        is_due &= tick_s + self._response_s > pending.frame.deadline_start_s + LIVE_TIMEOUT_S - _RESPONSE_MARGIN_S
         if is_skipped := is_due and self._skip_credit >= 1:
             self._recent_skip_count = min(self._recent_skip_count + 1, _MAX_RECENT_SKIP_COUNT)
         return is_skipped
 
-    def _skip_frame(self, frame: Frame) -> None:
-        if self._expired:
-            self._expired.popleft()
-        else:
-            self._deliver_without_tick(frame)
+    def _skip_frame(self) -> None:
+        """Remove the first frame from the queue, without a tick."""
+        if not self._observed:
+            self._observe_next_frame()
+        self._frames.popleft()
+        if (pending := self._observed.popleft()).outcome is None:
+            if not self._has_capture_times:
+                pending.frame = pending.frame._replace(captured_at_s=self._get_time_s(), age_s=0)
+            pending.outcome = pending.timeout_outcome
+            self._deliver_results()
 
-    def _deliver_without_tick(self, frame: Frame) -> _PendingFrame:
-        if not self._has_capture_times:
-            frame = frame._replace(captured_at_s=self._get_time_s(), age_s=0)
-        pending = self._observe_frame(frame, 0)
-        pending.outcome = DeliverResult(0, self._skip_reason, None, 0, None, None)
-        self._deliver_results()
-        return pending
-
-    def _encode_frame(self, request: EncodeFrame, frame: Frame) -> None:
-        if self._expired:
+    def _encode_frame(self, request: EncodeFrame) -> None:
+        """Give the request's tick to the first frame."""
+        tick_s = request.captured_at_s
+        if not self._observed:
+            if not self._frames[0].has_source_time:
+                self._frames[0] = self._frames[0]._replace(timestamp_s=tick_s)
+            self._observe_next_frame()
+        frame, pending = self._frames.popleft(), self._observed.popleft()
+        clean_cells = self._compute_cells(request, pending)
+        if pending.outcome is not None:  # its time has ended in the queue
             self._early_outcomes.pop(request.tick_number, None)
-            self.send_message(FrameEncoded(request.tick_number, self._compute_cells(request, self._expired.popleft())))
+            self.send_message(FrameEncoded(request.tick_number, clean_cells))
             return
-        self._captured_at_s = start_s = tick_s = request.captured_at_s
+        self._captured_at_s = start_s = tick_s
         if self._has_capture_times:
             start_s = min(frame.deadline_start_s, max(frame.captured_at_s, tick_s - self._pacing.lead_s))
-        timestamp_s = frame.timestamp_s if frame.has_source_time else tick_s
-        frame = frame._replace(timestamp_s=timestamp_s, captured_at_s=tick_s, age_s=tick_s - start_s)
-        clean_cells = self._compute_cells(request, self._observe_frame(frame, request.tick_number))
+        pending.frame = frame._replace(captured_at_s=tick_s, age_s=tick_s - start_s)
+        pending.tick_number = request.tick_number
         is_missed = clean_cells is None or self._get_time_s() > tick_s + RELEASE_OFFSET_S - NOISE_ALLOWANCE_S
-        self._pending[-1].timeout_outcome = DeliverResult(
+        pending.timeout_outcome = DeliverResult(
             request.tick_number,
             request.reason or (Reason.DEVICE_OVERLOADED if is_missed else Reason.TIMEOUT),
             None,
@@ -313,8 +332,6 @@ class CameraStateMachine:
         if request.is_training_frame and pending.previous_pixels is not None:
             previous_pixels, pixels = map(self.detector.view.mask_frame, (pending.previous_pixels, frame.pixels))
             self.training_frames.append(TrainingFrame(previous_pixels, pixels, frame.index, frame.labels))
-        if pending.model is not self.detector.model:  # the tick's header names a model that was loaded since
-            return None
         is_reserved = request.reserved_indexes is None or frame.index in request.reserved_indexes
         if not (is_reserved and 0 < request.release_cost <= self._bucket.add_frame(pending.timestamp_s)):
             return None
@@ -323,10 +340,12 @@ class CameraStateMachine:
             # A missed tick makes the time missing from the counts. In a file it would also slow down the ticks.
             return np.full(MAX_CELL_COUNT, NO_CELL, np.int32) if self._source_kind is SourceKind.FILE else None
         objects, layout = self.detector.draw_objects(pending.observation), pending.model.spec.layout
-        return encode_objects(objects, layout=layout, sequence=request.sequence)
+        cells = encode_objects(objects, layout=layout, sequence=request.sequence)
+        status = self._phase.take_status(request.sequence)
+        return cells if status is None else np.insert(cells[:-1], 0, layout.grid.cell_count + status)
 
-    def _observe_frame(self, frame: Frame, tick_number: int) -> _PendingFrame:
-        previous_pixels = self._previous_pixels
+    def _observe_next_frame(self) -> None:
+        frame, previous_pixels = self._frames[len(self._observed)], self._previous_pixels
         self._timestamp_s, self._previous_pixels = max(frame.timestamp_s, self._timestamp_s), frame.pixels
         start_s, observation = self._get_time_s(), None
         if not self._network_backoff.admit_frame(start_s):
@@ -336,11 +355,13 @@ class CameraStateMachine:
             observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
             if self._source_kind is SourceKind.LIVE:
                 self._record_duration(self._get_time_s() - start_s)
+        ready_at_s = frame.captured_at_s + self._get_time_s() - start_s
+        outcome = DeliverResult(0, self._link_reason or self._skip_reason, None, 0, None, None)
         pending = _PendingFrame(
-            frame, self.detector.model, observation, tick_number, self._timestamp_s, previous_pixels
+            frame, self.detector.model, observation, ready_at_s, self._timestamp_s, previous_pixels, outcome
         )
         self._pending.append(pending)
-        return pending
+        self._observed.append(pending)
 
     def _record_duration(self, duration_s: float) -> None:
         decay_factor = _ALLOWANCE_DECAY_FACTOR ** max(1, self._pacing.period_s * FULL_RATE_FPS)

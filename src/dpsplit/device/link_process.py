@@ -174,6 +174,8 @@ class _LinkProcess:
             self._has_outcome.set()
             if message.reports_miss:
                 self._ticker.observe_reported_miss(message.tick_number)
+            if message.sequence is not None:
+                self._ticker.observe_statuses(message.statuses, message.sequence)
             if message.is_served and message.sequence is not None:
                 self._last_served_release = message.incarnation, message.sequence
 

@@ -139,8 +139,7 @@ class OffloadQueue:
             reason, reply = (Reason.DEVICE_OVERLOADED, None) if tick.is_missed else (tick.reason, tick.reply)
             cost, reports_miss = (tick.release.cost, tick.release.reports_miss) if tick.release else (0, False)
             version, is_served = tick.model.version, tick.reason is None
+            noised_fields = reports_miss, is_served, tick.release.statuses if tick.release else ()
             self._actions.append(
-                DeliverResult(
-                    tick.number, reason, reply, tick.incarnation, sequence, version, cost, reports_miss, is_served
-                )
+                DeliverResult(tick.number, reason, reply, tick.incarnation, sequence, version, cost, *noised_fields)
             )

@@ -10,8 +10,9 @@ import statistics
 
 from dpsplit.device.link_messages import StartTicks
 
-# A live frame precedes its tick by between these times, which hides the time of its transfer, decoding and encoding.
-MIN_LIVE_LEAD_S, LIVE_LEAD_S = 0.02, 0.04
+# A live frame precedes its tick, which hides the time of its decoding and encoding. The first tick has at least the
+# first of these leads. `tick_phase` then keeps the lead near the second one.
+MIN_LIVE_LEAD_S, LIVE_LEAD_S = 0.02, 0.03
 CALL_LEAD_S = 0.025  # of an image from the Python interface, which needs no transfer or decoding
 # A live frame's request precedes the tick by this much, so that a slow board can encode a frame for a later tick.
 LIVE_REQUEST_LEAD_S = 0.2

@@ -2,10 +2,12 @@
 
 import collections
 import math
+from collections.abc import Sequence
 
 from dpsplit.camera.video_schedule import FramePlan
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.link_messages import StartTicks
+from dpsplit.device.tick_phase import PhaseReader
 from dpsplit.device.transitions import FrameDue
 
 # The charge of a restore assumes this limit.
@@ -33,6 +35,7 @@ class Ticker:
         self._capture_s = math.inf
         self._missed_tick_numbers: collections.deque[int] = collections.deque(maxlen=_MAX_MISS_COUNT)
         self._slowdown_factor, self._slowdown_tick_number = 1, 0
+        self._phase, self._phase_shift_s = PhaseReader(), 0.0
 
     @property
     def request_at_s(self) -> float:
@@ -49,7 +52,7 @@ class Ticker:
 
     def start_ticks(self, start: StartTicks) -> None:
         self._period_s = self._slowdown_factor * max(start.period_s, MIN_PERIOD_S)
-        self._lead_s = self._slowdown_factor * start.lead_s
+        self._lead_s, self._phase_shift_s = self._slowdown_factor * start.lead_s, 0
         capture_s = start.first_capture_s + (self._lead_s - start.lead_s)
         self._capture_s = self._encoded_at_s = max(capture_s, self._previous_capture_s + MIN_PERIOD_S)
 
@@ -70,6 +73,14 @@ class Ticker:
             self._period_s, self._lead_s = 2 * self._period_s, 2 * self._lead_s
             self.delay_request(resume_at_s)
             tick_numbers.clear()
+
+    def observe_statuses(self, statuses: Sequence[int], sequence: int) -> None:
+        """Take a release's noised statuses. A shift that they request applies after the next tick of a live source."""
+        if (
+            self._plan is None
+            and 0 < abs(shift_s := self._phase.read_shift_s(statuses, sequence)) <= self._period_s / 2
+        ):
+            self._phase_shift_s = shift_s
 
     def delay_request(self, min_order_at_s: float) -> None:
         """Shift the schedule, if necessary. The caller's reason must not depend on pixels."""
@@ -103,7 +114,8 @@ class Ticker:
             timestamp_s = float(self._plan.timestamps_s[self._tick_count])
         tick = FrameDue(self.next_frame_index, timestamp_s, capture_s, self._clock_step_s)
         self._tick_count += 1
-        self._previous_capture_s, self._capture_s = capture_s, capture_s + self._period_s
+        interval_s, self._phase_shift_s = max(self._period_s + self._phase_shift_s, MIN_PERIOD_S), 0
+        self._previous_capture_s, self._capture_s = capture_s, capture_s + interval_s
         if self._is_real_time and self._plan is not None and not self.is_finished:
             gap_s = min(float(self._plan.timestamps_s[self._tick_count]) - timestamp_s, _MAX_REAL_TIME_GAP_S)
             self._lag_s += self._period_s - gap_s

@@ -113,6 +113,7 @@ class DeliverResult(Command, frozen=True):
     cost: int = 0
     reports_miss: bool = False  # that of the `Release`, which is noised, unlike `reason`
     is_served: bool = False  # the edge has replied in time; unlike `reason` and `reply`, it shows no missed tick
+    statuses: tuple[int, ...] = ()  # those of the `Release`, which are noised
 
 
 class SendDatagram(Command, frozen=True):

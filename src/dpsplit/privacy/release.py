@@ -6,7 +6,7 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.privacy.layout import ReleaseLayout
+from dpsplit.privacy.layout import STATUS_COUNT, ReleaseLayout
 from dpsplit.privacy.levels import Level
 from dpsplit.privacy.randomness import draw_bytes, draw_uniforms
 
@@ -25,6 +25,7 @@ class Release:
     cost: int
     reports_miss: bool  # under the same bound as the payload, so the device's schedule may depend on it
     construction_token: InitVar[object]
+    statuses: tuple[int, ...] = ()  # the status cells that were drawn, under that bound too
 
     def __post_init__(self, construction_token: object) -> None:
         if construction_token is not _CONSTRUCTION_TOKEN:
@@ -39,7 +40,9 @@ def create_release(clean_cells: CleanCells | None, *, cost: int, layout: Release
     level, missed_cells = layout.get_level(cost), layout.missed_cells
     cell_indexes = sample_cells(missed_cells if clean_cells is None else clean_cells, level)
     reports_miss = len(cell_indexes) > 0 and cell_indexes.item(-1) == layout.cell_count
-    return Release(encode_payload(cell_indexes, level), cost, reports_miss, _CONSTRUCTION_TOKEN)
+    first_index, last_cells = layout.grid.cell_count, cell_indexes[-STATUS_COUNT - 1 :].tolist()
+    statuses = tuple(cell - first_index for cell in last_cells if first_index <= cell < layout.cell_count)
+    return Release(encode_payload(cell_indexes, level), cost, reports_miss, _CONSTRUCTION_TOKEN, statuses)
 
 
 def sample_cells(clean_cells: CleanCells, level: Level) -> NDArray[np.intp]:

@@ -1,0 +1,67 @@
+"""Keeps a live camera's ticks just after its frames, while the camera's clock drifts. No I/O.
+
+The time at which a frame is ready depends on its pixels. So the camera's process asks for a shift only through a cell
+of its releases, and the link reads that cell after the noise. It is a status cell of a release that has no status.
+"""
+
+import collections
+import math
+import statistics
+from collections.abc import Sequence
+
+from dpsplit.privacy.layout import STATUS_INTERVAL
+
+# By status index. A positive shift delays the ticks.
+PHASE_SHIFTS_S = (0.006, -0.006, 0.014, -0.014, 0.032, -0.032, 0.072, -0.072, 0.162, -0.162)
+# A shift needs its cell in this many successive releases. Decoys alone give that once in 7e6 releases at most.
+_REPEAT_COUNT = 3
+# From the end of a frame's detection to its tick. A frame with less than the minimum waits for the next tick.
+_TARGET_SLACK_S, _MIN_SLACK_S = 0.012, -0.005
+# The Cauchy loss keeps a few late frames from moving the ticks. The least gain is that of an error of 6 ms.
+_LOSS_SCALE_S, _MIN_GAIN = 0.02, 0.085
+# A window outlasts the previous request and the ticks that the link has issued before it.
+_MIN_WINDOW_S, _MIN_WINDOW_FRAME_COUNT = 2.0, 6
+
+
+class PhaseSelector:
+    """The half in the camera's process."""
+
+    def __init__(self) -> None:
+        self._ready_times_s: list[float] = []
+        self._statuses: list[int] = []
+
+    def observe_frame(self, ready_at_s: float, *, tick_s: float, period_s: float) -> None:
+        """Request the shift that suits the window's frames best. `tick_s` is any recent tick."""
+
+        def compute_loss(shift_s: float) -> float:
+            slacks_s = ((tick_s + shift_s - time_s - _MIN_SLACK_S) % period_s + _MIN_SLACK_S for time_s in times_s)
+            return statistics.fmean(math.log1p(((each - _TARGET_SLACK_S) / _LOSS_SCALE_S) ** 2) for each in slacks_s)
+
+        (times_s := self._ready_times_s).append(ready_at_s)
+        if len(times_s) < max(_MIN_WINDOW_FRAME_COUNT, _MIN_WINDOW_S / period_s):
+            return
+        self._ready_times_s, self._statuses = [], []
+        shift_s = min((each for each in PHASE_SHIFTS_S if abs(each) <= period_s / 2), key=compute_loss, default=0)
+        if compute_loss(shift_s) < compute_loss(0) - _MIN_GAIN:
+            self._statuses = [PHASE_SHIFTS_S.index(shift_s)] * _REPEAT_COUNT
+
+    def take_status(self, sequence: int) -> int | None:
+        """Return the status index that the release with this `sequence` carries as a request, if any."""
+        return self._statuses.pop() if self._statuses and sequence % STATUS_INTERVAL else None
+
+
+class PhaseReader:
+    """The half in the link process. It reads only the mechanism's output."""
+
+    def __init__(self) -> None:
+        self._recent_statuses: collections.deque[set[int]] = collections.deque(maxlen=_REPEAT_COUNT)
+
+    def read_shift_s(self, statuses: Sequence[int], sequence: int) -> float:
+        """Take the statuses of the next release, and return the shift whose request it completes, or 0."""
+        if sequence % STATUS_INTERVAL == 0:
+            return 0
+        (recent := self._recent_statuses).append(set(statuses))
+        if len(recent) < _REPEAT_COUNT or not (repeated := set.intersection(*recent)):
+            return 0
+        recent.clear()
+        return PHASE_SHIFTS_S[min(repeated)]
