@@ -8,12 +8,10 @@
 
 **Fix:** An approver continues from the serial number of the serving approval, also if another key signed it. It takes at most 2^48 from such an unverified value.
 
-**Alternatives and limits:** A key that 0.3 has already put in use keeps its low numbers; give every camera its table. A serial number from the clock would cover that, but would overtake the restored version numbers that keep serial numbers unique after a restore (bug 120).
+**Second fix:** A key that 0.3 had already put in use kept its low numbers. That release added 1 for each approval, so a withdrawal now signs with at least 5,000,000. One approval every 15 s would need over two years to reach that.
 
-**Cost:** None.
+**Rejected on paper:** A serial number from the clock would overtake the restored version numbers that keep serial numbers unique after a restore (bug 120). A statement that names the current key is ignored by cameras of release 0.3, which are the likeliest to have an earlier table.
 
-**Test:** `test_replaced_key_continues_the_serial_numbers`.
+**Cost:** The serial numbers jump at the first withdrawal.
 
-**Open.** A withdrawal under a key that release 0.3 put in use misses a camera with the earlier table. The expected failure in `tests/rounds/test_approval.py` shows it.
-
-**Left to try:** a fleet statement that names the current approval key, so that a camera with another one stops releasing.
+**Tests:** `test_replaced_key_continues_the_serial_numbers` and `test_withdrawal_reaches_a_camera_that_has_the_table_of_a_replaced_key`. The second replaces an expected failure that had a fixed serial number in place of the approver's.

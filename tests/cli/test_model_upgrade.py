@@ -35,9 +35,10 @@ def test_packaged_model_is_replaced_and_a_new_key_approves_a_later_one(tmp_path,
     assert "was added to dpsplit.toml" in run_command("models", "create-key", cwd=directory).stderr
     with run_servers(directory):
         verdict = json.loads(run_command("models", "approve", "--withdraw-earlier", "--json", cwd=directory).stdout)
-        assert (verdict["version"], verdict["serial"], verdict["faults"]) == (3, 1, [])
+        assert (verdict["version"], verdict["serial"], verdict["faults"]) == (3, 5_000_000, [])
         assert list_versions(directory)[-1] == (model.digest.hex(), True)
-        assert json.loads(run_command("fleet", "show", "--json", cwd=directory).stdout)["min_approval_serial"] == 1
+        statement = json.loads(run_command("fleet", "show", "--json", cwd=directory).stdout)
+        assert statement["min_approval_serial"] == verdict["serial"]
 
 
 def test_custom_model_and_graphs_are_named_and_the_model_stays_exportable(tmp_path, second_release):

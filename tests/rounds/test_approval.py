@@ -55,6 +55,7 @@ from tests.support.command import run_command, run_command_async
 from tests.support.datasets import write_synthetic_yolo_dataset
 from tests.support.deployment import wait_until
 from tests.support.open_bugs import OpenBugError, expect_open_bug
+from tests.support.round_cluster import run_round_cluster
 from tests.support.store import serve_store
 
 PACKAGED, TRAINED = load_packaged_model(), build_trained_model()
@@ -568,13 +569,13 @@ async def test_only_a_named_version_gets_withdrawn_weights_signed_while_the_stat
     with (key_directory / SIGNED_MODELS_FILE_NAME).open("ab") as file:
         file.write(b"torn")
     assert (await judge_model(build_trained_model(2), max_norm=250)).serial == 2
-    assert (await judge_model(PACKAGED, withdraws_earlier=True)).serial == 3
+    assert (await judge_model(PACKAGED, withdraws_earlier=True)).serial == 5_000_000
     for model, serial in ((TRAINED, 1), (near_copy, 1), (build_trained_model(2), 2)):
         for max_norm in (250, None):
             assert f"withdrawn approval {serial}" in (await judge_model(model, max_norm=max_norm)).faults[0]
-    assert (await judge_model(other, max_norm=250)).serial == 4
-    assert (await judge_model(TRAINED, (await cluster.registry.get_version()).version + 1)).serial == 5
-    assert (await judge_model(near_copy, max_norm=250)).serial == 6
+    assert (await judge_model(other, max_norm=250)).serial == 5_000_001
+    assert (await judge_model(TRAINED, (await cluster.registry.get_version()).version + 1)).serial == 5_000_002
+    assert (await judge_model(near_copy, max_norm=250)).serial == 5_000_003
 
 
 async def test_withdrawn_base_weights_are_signed_again_only_if_their_version_is_named(cluster):
@@ -583,11 +584,11 @@ async def test_withdrawn_base_weights_are_signed_again_only_if_their_version_is_
     await cluster.registry.commit_model(content=(imported := build_permuted_model()).content)
     assert (await approver.approve_version(0, inspector, expected_model=imported)).serial == 1
     await cluster.registry.commit_model(content=PACKAGED.content)
-    assert (await approver.approve_version(0, inspector, withdraws_earlier=True)).serial == 2
+    assert (await approver.approve_version(0, inspector, withdraws_earlier=True)).serial == 5_000_000
     for model in (imported, imported.replace_trainable_vector(TRAINED.get_trainable_vector())):
         statement = await cluster.registry.commit_model(content=model.content)
         assert "withdrawn approval 1" in "".join((await approver.approve_version(0, inspector)).faults)
-    assert (await approver.approve_version(statement.version, inspector)).serial == 3
+    assert (await approver.approve_version(statement.version, inspector)).serial == 5_000_001
 
 
 @pytest.mark.parametrize(("state_serial", "cause"), [(2, "predates the withdrawal"), (3, "withdrawn approval 2")])
@@ -614,16 +615,18 @@ async def test_camera_with_an_empty_disk_loads_no_withdrawn_weights_from_hostile
         assert edge.loaded_digests == []
 
 
-@pytest.mark.xfail(
-    reason="bug 780: a withdrawal under a key of release 0.3 has too low a serial number", raises=OpenBugError
-)
-async def test_withdrawal_reaches_a_camera_that_has_the_table_of_a_replaced_key(deployment, edge, caplog):
-    edge.runtime.fleet.report_approval_serial(2)  # release 0.3 began the next key's serial numbers at 1
-    assert edge.runtime.fleet.min_approval_serial == 2
+async def test_withdrawal_reaches_a_camera_that_has_the_table_of_a_replaced_key(deployment, edge, caplog, monkeypatch):
+    """Release 0.3 began the cluster's key at 1, after the camera's key had reached 300."""
+    inspector = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())
+    (directory := deployment.directory / "replaced").mkdir()
+    async with run_round_cluster(directory, monkeypatch) as cluster:
+        approver = Approver(cluster.deployment.build_runtime(Role.OPERATOR), directory / "approval")
+        assert (await approver.approve_version(1, inspector)).serial == 1
+        verdict = await approver.approve_version(1, inspector, withdraws_earlier=True)
+    edge.runtime.fleet.report_approval_serial(verdict.serial)
     edge.offer_model(TRAINED, 2, sign_model(deployment, TRAINED.digest, 300))
-    await wait_until(lambda: edge.loaded_digests or "is refused" in caplog.text)
-    with expect_open_bug():
-        assert edge.loaded_digests == []
+    await wait_until(lambda: edge.loaded_digests or "got 300" in caplog.text)
+    assert edge.loaded_digests == []
 
 
 async def test_watch_that_is_killed_leaves_no_unlogged_approval(cluster, tmp_path):

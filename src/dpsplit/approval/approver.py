@@ -34,6 +34,9 @@ STATE_FILE_NAME = "state.msgpack"
 # Only a restore gives such numbers, which follow the clock. They exceed any serial number that it and an old copy of
 # the key directory have lost. The upper limit keeps a server from using up the serial numbers.
 _RESTORED_VERSIONS = range(10**7, 2**32)
+# Release 0.3 numbered each key's approvals from 1, so a camera with a replaced key can hold a higher serial number
+# than the current key's. A withdrawal exceeds them all, and stays below `_RESTORED_VERSIONS`.
+_MIN_WITHDRAWAL_SERIAL = 5 * 10**6
 _MAX_POLL_INTERVAL_S = 10
 _MAX_UNVERIFIED_SERIAL = 2**48  # so that no server can use up the serial numbers
 # Coefficients of norm 1,275 passed every measurement, and revealed real faces (journal/decoy-release-review.md).
@@ -334,7 +337,7 @@ class Approver:
                 state.reference_content = model.content
                 state.base_digests |= {model.build_base_model().digest}
             if withdraws_earlier:
-                state.min_serial = state.serial
+                state.min_serial = state.serial = max(state.serial, _MIN_WITHDRAWAL_SERIAL)
             if origin:
                 state.origin_content = origin.content
             write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
