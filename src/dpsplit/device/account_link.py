@@ -38,6 +38,8 @@ _FRAME_LIMIT_FILE_NAME = "frame-limit-1-{}.txt"
 _MAX_RETRY_DELAY_S = 30.0
 _LEASE_RETRY_DELAY_S = 5.0
 _LOST_LEASE_S = budget_messages.MAX_GRANT_S + 5.0  # with a margin for the rates of the clocks
+# A restore skips at least 60 version numbers. Every device then opens a new run, so their calls are spread.
+_MIN_RESTORE_VERSION_GAP, _RESTORE_RENEWAL_SPREAD_S = 30, 60.0
 _CLOSE_TIMEOUT_S = 1.0
 _WRITE_TIMEOUT_S = 3.0
 _MAX_RENEWAL_ADVANCE_FRACTION = 0.25
@@ -103,10 +105,21 @@ class AccountLink:
         self._spend_record = SpendRecord(runtime, "feature")
         self._is_low = asyncio.Event()
         self._incarnation = 0
+        self._announced_version = 0
+        self._restore_renewal: asyncio.TimerHandle | None = None
         self.has_grant = asyncio.Event()
 
     def request_reservation(self) -> None:
         self._is_low.set()
+
+    def observe_version(self, version: int) -> None:
+        """Renew early if an edge's `version` suggests a restore, which can have lost this run's lease."""
+        if self._announced_version and version >= self._announced_version + _MIN_RESTORE_VERSION_GAP:
+            if self._restore_renewal:
+                self._restore_renewal.cancel()
+            delay_s = random.uniform(0, _RESTORE_RENEWAL_SPREAD_S)
+            self._restore_renewal = asyncio.get_running_loop().call_later(delay_s, self.request_reservation)
+        self._announced_version = version or self._announced_version
 
     async def open_incarnation(self, stored_version: Signed | None) -> int:
         """Fence every earlier run, and return the latest committed version.
@@ -133,7 +146,7 @@ class AccountLink:
         )
         # A restore can forget the lease that this board waits for. That lease then ends within `MAX_GRANT_S`.
         leased_restore_version: int | None = None
-        lost_lease_ends_at_s = math.inf
+        lost_lease_ends_at_s, restored_incarnation = math.inf, -1
         while True:
             response, _ = await self._call_accountants(budget_messages.OPEN_INCARNATION, request)
             if response.is_opened:
@@ -149,10 +162,11 @@ class AccountLink:
                 self._privacy = self._privacy.model_copy(update={"profile": response.required_profile})
                 self._on_stricter_settings(self._privacy)
                 request = replace(request, settings=self._camera.build_settings(self._privacy))
-            if response.is_leased:
+            if leased_restore_version not in (None, response.restore_version):
+                leased_restore_version, restored_incarnation = response.restore_version, response.incarnation
+                lost_lease_ends_at_s = time.monotonic() + _LOST_LEASE_S
+            if response.is_leased and response.incarnation != restored_incarnation:  # a backup's lease may be shorter
                 leased_restore_version, lost_lease_ends_at_s = response.restore_version, math.inf
-            elif leased_restore_version not in (None, response.restore_version):
-                lost_lease_ends_at_s = min(lost_lease_ends_at_s, time.monotonic() + _LOST_LEASE_S)
             is_lease_unknown = time.monotonic() < lost_lease_ends_at_s < math.inf
             if response.is_leased or is_lease_unknown:
                 self._problems.log_problem("another board uses this device's key; results are local until it stops")

@@ -247,6 +247,7 @@ class Driver:
 
     def _follow_announcement(self, action: transitions.FollowAnnouncement) -> None:
         self._models.observe_version(action.latest_version)
+        self._account.observe_version(action.latest_version)
         self.trainer.observe_invitation(action.invited_round)
 
     def _deliver_result(self, outcome: transitions.DeliverResult) -> None:
