@@ -79,6 +79,30 @@ async def test_stolen_operator_key_cannot_block_its_revocation(fleet):
         assert state.is_revoked(stolen.credentials.identity)
 
 
+@pytest.mark.xfail(reason="bug 418: an operator's key alone can revoke a server", raises=OpenBugError)
+async def test_stolen_operator_key_cannot_revoke_a_server(fleet):
+    accountant = fleet.deployment.build_runtime(Role.ACCOUNTANT).credentials.identity
+    async with open_operator_client(fleet.deployment.build_runtime(Role.OPERATOR, "stolen")) as client:
+        action = client.build_action("revoke_certificate", "")
+        await client.change_statement(action, revoked_credential_keys=[accountant.key_digest])
+    state = await read_statement(fleet, "edge-0")
+    with expect_open_bug():
+        assert not state.is_revoked(accountant)
+
+
+@pytest.mark.xfail(reason="bug 418: a process accepts a statement that omits a missed revocation", raises=OpenBugError)
+async def test_process_that_missed_a_revocation_refuses_a_statement_without_it(fleet):
+    stolen, revoked = (fleet.deployment.build_runtime(Role.OPERATOR, name) for name in ("stolen", "revoked"))
+    offline = fleet.deployment.build_runtime(Role.DEVICE, "offline").fleet
+    await fleet.run_command("revoke", "revoked", "--role", "operator")
+    state = await read_statement(fleet, "edge-0")
+    omitting = FleetStatement(deployment_id=state.statement.deployment_id, number=state.min_new_number)
+    with contextlib.suppress(DpsplitError):
+        await offline.adopt_statement(sign_as(stolen, omitting))
+    with expect_open_bug():
+        assert offline.statement != omitting or offline.is_revoked(revoked.credentials.identity)
+
+
 async def partition_edge(cluster):
     """Cut the edge off from every server, and return an operator's network that does not reach it either."""
     (network := PartitionedNetwork()).unreachable_roles.add(Role.EDGE)
