@@ -4,10 +4,14 @@
 
 **Cause.** The offset to the feed's time was only in memory.
 
-**Fix.** The edge saves it against `CLOCK_BOOTTIME` and against its wall clock, and uses the first until the machine reboots. If a reboot during the outage also changes the wall clock's error, the edge has no source for the right time until a service answers.
+**Fix.** The edge saves it against `CLOCK_BOOTTIME` and against its wall clock, and uses the first until the machine reboots.
 
-**Test.** `test_an_edge_with_a_wrong_clock_keeps_the_feed_s_time_across_a_restart_in_an_outage` in `tests/feed/test_delayed_requests.py`.
+A reboot in the outage can also change the wall clock's error. The edge now holds the reports since a reboot until a service gives the time, and serves them shifted by the difference. It shifts each when it is read, because rewriting a day of reports would block the log. On real processes, with a new boot identifier and a clock 617 s slow, 15 of 23 crossings were stored early before this, and 0 of 24 after it.
 
-**Open.** The counts of such a reboot are misdated until a service answers. The expected failure in `tests/edge/test_feed_time.py` shows it.
+**Cost.** After a reboot, counts wait for the first answer to a liveness report: up to 30 s if the clocks disagree, and 45 s if only the service's reads arrive. The second before a correction is missing.
 
-**Left to try:** report them by `CLOCK_BOOTTIME`, and date them once a service has answered.
+**Test.** `test_an_edge_with_a_wrong_clock_keeps_the_feed_s_time_across_a_restart_in_an_outage` in `tests/feed/test_delayed_requests.py`, and the tests of reboots in `tests/edge/test_feed_time.py`.
+
+**Open.** If the edge reboots again before a service has answered, the counts between the two reboots keep the dates of its wall clock. The expected failure in `tests/edge/test_feed_time.py` shows it.
+
+**No fix is left to try.** No clock runs across a reboot except the one in doubt, so the edge cannot tell which of the two reboots has changed it.

@@ -10,10 +10,10 @@ A tester found three further losses in that version. A service that got a report
 
 A second tester restarted the edge while a report was granted to a stopped service, and 14 and 20 of about 220 events were lost. The edge now saves up to 1,000 grants with each report, in an optional field of its context. That script then lost 0 of 221, in one run. `test_a_report_stays_granted_to_a_stopped_publisher_across_restarts` in `tests/edge/test_feed_time.py` fails without it.
 
-Events are still lost if their service loses its disk or never returns. Those of a report that is granted but not yet queued are lost if the edge stops within a second of the grant or holds more than it saves, or if the service restarts after it has stored that report from the relay.
+Events were still lost with their service's disk, and with a grant that an edge had not saved yet. A grant now lasts until the service reports that the broker has acknowledged it, and the edge writes it in the transaction that offers the report. After 60 s without a poll, its grants pass to a ready service, which gets those reports again. Passing them on as soon as their service is unready was rejected on paper, since every outage of the broker would then repeat events. A service also remembers across a restart which reports it has only from a relay, and publishes the first five of those unless its peer does, because their grants may have died with the edge.
+
+On real processes, both services lost the broker for 20 s, and then one lost its disk while the edge was killed. 33 of 246 events were lost before this, and 0 of 245 after it, with none repeated.
+
+**Cost.** A service that is away for over 60 s can repeat the events that it had queued. An event has two copies, at its edge and at its publisher, so only the loss of both loses it.
 
 **Test.** `tests/feed/test_crossing_events.py`.
-
-**Open.** Those losses break the promise that each stored crossing is published. The expected failure in `tests/feed/test_crossing_events.py` shows the lost disk.
-
-**Left to try:** an edge that stores each grant at once, and ends it only when the service reports the broker's acknowledgement.

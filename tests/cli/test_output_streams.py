@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+from tests.support.command import COMMAND, run_command
+
 OUTPUT_BYTES = 2**22
 # A signal ends a blocked write early, as the teardown of libuv's io_uring does.
 PROGRAM = """
@@ -29,3 +31,10 @@ def test_unbuffered_output_survives_a_short_write(statement):
     command = [sys.executable, "-c", PROGRAM.format(size_bytes=OUTPUT_BYTES, statement=statement), "write"]
     result = subprocess.run(command, capture_output=True, check=True, env=os.environ | {"PYTHONUNBUFFERED": "1"})
     assert len(result.stdout + result.stderr) == OUTPUT_BYTES + 1
+
+
+@pytest.mark.parametrize("redirections", [">&-", "<&- 2>&-"])
+def test_a_command_with_closed_streams_keeps_its_exit_status(tmp_path, redirections):
+    run_command("init", ".", "--detection-only", cwd=tmp_path)
+    command = ["sh", "-c", f'exec "$@" {redirections}', "sh", *COMMAND, "devices"]
+    assert subprocess.run(command, cwd=tmp_path, capture_output=True).returncode == 1  # no server runs

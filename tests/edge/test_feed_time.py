@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from dpsplit.common.errors import UnavailableError
 from dpsplit.edge.reporting import edge_feed
 from dpsplit.edge.reporting.exchange import FeedOutput
 from dpsplit.protocol.count_messages import (
@@ -153,17 +154,77 @@ async def test_time_at_another_edge_ends_no_flag_and_an_end_flags_no_second(edge
     assert not edge.query_minutes().flagged_s and edge.query_minutes().observed_s == [20, 60, 60]
 
 
-@pytest.mark.xfail(
-    reason="bug 212: after a reboot, an edge takes its wall clock's error as unchanged", raises=OpenBugError
-)
-async def test_an_edge_that_reboots_with_a_reset_clock_keeps_the_feed_s_time(edge, monkeypatch):
-    edge.set_time(START_S)
+async def reboot_edge(edge, monkeypatch, wall_time_s):
+    await edge.feed._write_report()
+    edge.feed._outbox.close()
+    monkeypatch.setattr("dpsplit.edge.reporting.saved_context._read_boot_id", lambda: f"boot at {wall_time_s}")
+    edge.feed._runtime.get_wall_time_s, edge.feed = lambda: wall_time_s, None
     await edge.restart()
-    monkeypatch.setattr("dpsplit.edge.reporting.saved_context._read_boot_id", lambda: "next")
-    edge.feed._runtime.get_wall_time_s = lambda: START_S - 3600
-    await edge.feed._load_saved_state()
+
+
+async def count_in_outage(edge, second_count):
+    """Count one crossing and two occupants in each second of the edge's own time."""
+    for _ in range(second_count):
+        time_s = round(edge.monotonic_time_s + edge.feed._build_command(needs_snapshot=False).clock_offset_s)
+        edge.monotonic_time_s += 1
+        crossing = build_crossing(100 * edge.monotonic_time_s, minute=time_s // 60, time_s=time_s + 0.5)
+        summary = build_summary(time_s, occupancies=[(0, 0, 20, 2)])
+        edge.feed._add_output(FeedOutput([], CLASS_NAMES, [crossing], [summary], [], [], []))
+        await edge.feed._write_report()
+
+
+async def read_minutes(edge):
+    with open_service() as service:
+        service.store_reports((await edge.feed._read_reports(ReadReportsRequest(target_size_bytes=2**22))).reports)
+        series = service.query_series(-(10**7), 0, 1, 2, 10**7)
+        return series["gate", "pedestrian"], series["left", "pedestrian"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("error_s", [0, -3600, -17, 1234])
+async def test_an_edge_that_reboots_with_a_reset_clock_keeps_the_feed_s_time(edge, monkeypatch, error_s, is_restarted):
+    async def restart_edge():
+        if is_restarted:
+            await edge.restart()
+
+    boot_clock = SimpleNamespace(CLOCK_BOOTTIME=0, clock_gettime=lambda _: edge.monotonic_time_s)
+    monkeypatch.setattr("dpsplit.edge.reporting.saved_context.time", boot_clock)
+    monkeypatch.setattr("dpsplit.edge.reporting.report_dates._MAX_READ_DELAY_S", 0.01)
+    edge.set_time(START_S)
+    await reboot_edge(edge, monkeypatch, START_S + 40 + error_s)
+    await count_in_outage(edge, 15)
+    await restart_edge()
+    await count_in_outage(edge, 15)
+    with pytest.raises(UnavailableError, match="waits for a feed service's time"):
+        await read_minutes(edge)
+    edge.set_time(START_S + 9000, is_time_settled=False)
+    edge.set_time(START_S + 70)
+    await count_in_outage(edge, 5)
+    await restart_edge()
+    line, zone = await read_minutes(edge)
+    assert line.values == [None, 20, 15, None] and line.observed_s == [0, 20, 15, 0] and not line.flags
+    assert zone.values == [None, 2, 2, None]
+
+
+@pytest.mark.xfail(reason="bug 212: nothing dates the counts between two reboots in one outage", raises=OpenBugError)
+async def test_an_edge_that_reboots_twice_in_an_outage_keeps_the_feed_s_time(edge, monkeypatch):
+    edge.set_time(START_S)
+    await reboot_edge(edge, monkeypatch, START_S - 3600)
+    await count_in_outage(edge, 5)
+    await reboot_edge(edge, monkeypatch, START_S + 50)
+    edge.set_time(START_S + 50)
+    line, _ = await read_minutes(edge)
+    assert sum(filter(None, line.values)) == 5
     with expect_open_bug():
-        assert edge.feed._build_command(needs_snapshot=False).clock_offset_s == pytest.approx(START_S, abs=60)
+        assert line.values == [None, 5, None, None]
+
+
+async def test_a_service_that_only_reads_gets_the_reports_of_a_rebooted_edge_after_a_timeout(edge, monkeypatch):
+    edge.set_time(START_S)
+    await reboot_edge(edge, monkeypatch, START_S + 10)
+    await count_in_outage(edge, 5)
+    monkeypatch.setattr("dpsplit.edge.reporting.report_dates._DATING_TIMEOUT_S", -1)
+    assert (await read_minutes(edge))[0].values == [None, 5, None, None]
 
 
 async def test_a_report_stays_granted_to_a_stopped_publisher_across_restarts(edge):

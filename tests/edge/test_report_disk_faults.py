@@ -103,7 +103,7 @@ def test_a_read_synchronises_nothing_and_later_writes_do(tmp_path):
     def record_mode(statement):
         if statement.startswith("PRAGMA synchronous ="):
             modes.append(statement.split()[-1])
-        elif statement.startswith(("UPDATE state SET published_position", "COMMIT")):
+        elif statement == "COMMIT":
             commit_modes.append(modes[-1])
 
     log, modes, commit_modes = ReportLog(tmp_path), ["FULL"], []

@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import resource
+import shutil
 import threading
+from types import SimpleNamespace
 
 import pytest
+from msgspec import structs
 
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
@@ -21,7 +24,6 @@ from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.deployment import wait_until
 from tests.support.feed import WALK, ScriptedWorker
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 @pytest.fixture
@@ -110,9 +112,7 @@ async def test_a_ready_publisher_that_restarts_gets_the_reports_that_an_unready_
 async def test_the_offers_of_a_read_that_has_timed_out_are_repeated(tmp_path, monkeypatch):
     outbox, is_released, read_reports = ReportOutbox(tmp_path), threading.Event(), ReportLog.read_reports
     await add_reports(outbox, 15)
-    monkeypatch.setattr(
-        ReportLog, "read_reports", lambda log, request: is_released.wait(60) and read_reports(log, request)
-    )
+    monkeypatch.setattr(ReportLog, "read_reports", lambda *values: is_released.wait(60) and read_reports(*values))
     assert await read_granted_numbers(outbox, 1) == []
     is_released.set()
     assert await poll_until(lambda: read_granted_numbers(outbox, 1), timeout_s=10) == list(range(1, 16))
@@ -142,12 +142,92 @@ def test_unpublished_crossings_expire_after_a_day_and_are_counted():
         assert not service.state.unpublished_reports.read_oldest_reports()
 
 
-@pytest.mark.xfail(reason="bug 218: a stored report is offered to no other publisher", raises=OpenBugError)
-async def test_events_of_a_service_that_has_lost_its_disk_are_offered_again(tmp_path):
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(time_s=0, monotonic=lambda: clock.time_s)
+    monkeypatch.setattr("dpsplit.edge.reporting.publication_rights.time", clock)
+    return clock
+
+
+async def poll_transfers(outbox, clock, duration_s, request):
+    """Poll every 10 s, and return the numbers that the last response transfers."""
+    for _ in range(duration_s // 10):
+        clock.time_s += 10
+        response = await outbox.read_reports(request)
+    return [item.number for item in response.transferred_reports if item.should_publish]
+
+
+@pytest.mark.parametrize("is_edge_restarted", [False, True])
+async def test_events_of_a_service_that_has_lost_its_disk_are_offered_again(tmp_path, clock, is_edge_restarted):
+    outbox = ReportOutbox(tmp_path)
+    await add_reports(outbox, 3)
+    run_id = outbox.run_id
+    assert await read_granted_numbers(outbox, 1) == [1, 2, 3]
+    await outbox.read_reports(ReadReportsRequest(0, 0, True, 2**16, {run_id: 3}, 1, False, {run_id: 2}))
+    if is_edge_restarted:
+        await add_reports(outbox, 1)
+        outbox.close()
+        outbox = ReportOutbox(tmp_path)
+    with contextlib.closing(outbox):
+        request = ReadReportsRequest(0, 0, True, 2**16, {run_id: 4}, 2)  # its new database
+        assert await poll_transfers(outbox, clock, 60, request) == []
+        assert await poll_transfers(outbox, clock, 30, request) == [2, 3]
+        assert await poll_transfers(outbox, clock, 10, request) == [2, 3]  # the previous response was lost
+        keys = [(run_id, 2), (run_id, 3)]
+        request = structs.replace(request, unpublished_numbers={run_id: 3}, transferred_keys=keys)
+        assert await poll_transfers(outbox, clock, 10, request) == []
+        assert await poll_transfers(outbox, clock, 90, ReadReportsRequest(0, 0, True, 2**16, {run_id: 4}, 3)) == [3]
+
+
+async def test_a_publisher_that_polls_or_whose_edge_was_paused_keeps_its_grants(tmp_path, clock):
     with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
         await add_reports(outbox, 1)
-        assert await read_granted_numbers(outbox, 1, is_ready=False) == [1]
-        await outbox.read_reports(ReadReportsRequest(0, 0, True, 2**16, {outbox.run_id: 1}, 1, False))
-        granted_numbers = await read_granted_numbers(outbox, 2)  # its new database; the first never had a broker
-    with expect_open_bug():
-        assert granted_numbers == [1]
+        assert await read_granted_numbers(outbox, 1) == [1]
+        numbers = {outbox.run_id: 1}
+        for pause_s in [0] * 10 + [300]:
+            clock.time_s += pause_s
+            assert await poll_transfers(outbox, clock, 10, ReadReportsRequest(0, 0, True, 2**16, numbers, 2)) == []
+            await outbox.read_reports(ReadReportsRequest(0, 0, True, 2**16, numbers, 1, False, numbers))
+
+
+async def test_every_grant_outlasts_a_kill_of_the_edge_just_after_it(tmp_path):
+    with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
+        await add_reports(outbox, 2)
+        assert await read_granted_numbers(outbox, 1) == [1, 2]
+    with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
+        assert await read_granted_numbers(outbox, 2) == []
+        assert await read_granted_numbers(outbox, 1) == [1, 2]
+
+
+def test_a_relayed_report_is_read_again_after_a_restart_and_published_if_its_grant_may_be_lost():
+    with open_service() as service, open_service() as peer:
+        for second in range(10):
+            peer.edge.add_second(peer.time_s + second, [100 * (second + 1)])
+        peer.edge.reports[2].should_publish, peer.state.has_peers = True, True
+        peer.store_reports(peer.edge.reports)
+        service.store_reports(peer.edge.reports[:1])
+        service.store_reports([report for _, report in peer.state.relayed_reports.read_next_reports({1: 1})])
+        service.restart()
+        assert service.query_gate().values == [10]
+        assert service.state.read_stored_numbers("edge-0") == {1: 1}
+        numbers = [number for (number,) in service.connection.execute("SELECT number FROM unpublished_reports")]
+        assert numbers == [2, 4, 5, 6] and service.state.unpublished_numbers == {1: 2}
+        service.store_reports(peer.edge.reports[3:])
+        assert service.state.read_stored_numbers("edge-0") == {1: 10}
+
+
+@requires_mosquitto
+async def test_crossings_that_wait_for_the_broker_outlast_the_disk_of_their_service(room, monkeypatch):
+    monkeypatch.setattr("dpsplit.edge.reporting.publication_rights._PUBLISHER_TIMEOUT_S", 3)
+    async with room.run_scripted_edge() as worker:
+        await count_walk(room, worker)
+        await room.kill_server()
+        shutil.rmtree(room.directory / "data" / "feed")
+        async with serve_broker(room, room.directory), subscribe_to_topic(room, "dpsplit/crossings/+") as (_, messages):
+            await room.start_server()
+            await wait_until(lambda: messages)
+            await count_walk(room, worker)
+            await wait_until(lambda: count_events(messages) >= 2)
+    assert (
+        len({item["sequence"] for message in messages for item in message["crossings"]}) == count_events(messages) == 2
+    )

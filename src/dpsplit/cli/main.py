@@ -1,6 +1,7 @@
 """The command table, and the mapping from errors to exit statuses."""
 
 import io
+import os
 import sys
 from typing import Annotated
 
@@ -91,6 +92,15 @@ app.command("train")(train.train_model)
 app.command("export-graphs")(train.export_model_graphs)
 
 
+def _open_closed_streams() -> None:
+    """A closed descriptor from 0 to 2 would go to the next file or socket, and libuv aborts when it closes that."""
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+        stream = os.fdopen(descriptor, "w" if descriptor else "r", errors="replace", closefd=False)
+        setattr(sys, ("stdin", "stdout", "stderr")[descriptor], stream)
+    os.close(descriptor)
+
+
 def _buffer_output_streams() -> None:
     """With PYTHONUNBUFFERED, a stream drops the rest of a short write. A line buffer repeats the write."""
     for name in "stdout", "stderr":
@@ -101,6 +111,7 @@ def _buffer_output_streams() -> None:
 
 
 def main() -> None:
+    _open_closed_streams()
     _buffer_output_streams()
     try:
         app()

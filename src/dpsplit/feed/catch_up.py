@@ -34,6 +34,7 @@ from dpsplit.protocol.count_messages import (
     HourPage,
     NumberedReport,
     ReadReportsRequest,
+    ReportKey,
 )
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method, RequestT, ResponseT
@@ -179,11 +180,15 @@ class CatchUp:
         can_publish = self._runtime.configuration.feed is not None
         publisher_id = self._thread.state.database_id ^ zlib.crc32(self._runtime.name.encode())
         position = next(reversed(numbers.items()), (0, 0))
+        transferred_keys: list[ReportKey] = []
         while True:
             progress.is_queried.clear()
             size_bytes, timeout_s = _BACKLOG_LIMITS if progress.remaining_count else _POLL_LIMITS
             start_s, is_ready = time.monotonic(), self._is_publisher_ready()
-            request = ReadReportsRequest(*position, can_publish, size_bytes, numbers, publisher_id, is_ready)
+            unpublished = {key: item for key, item in self._thread.state.unpublished_numbers.items() if key in numbers}
+            request = ReadReportsRequest(
+                *position, can_publish, size_bytes, numbers, publisher_id, is_ready, unpublished, transferred_keys
+            )
             try:
                 response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request, timeout_s=timeout_s)
             except DpsplitError as error:
@@ -194,6 +199,9 @@ class CatchUp:
             else:
                 progress.is_reachable, progress.remaining_count = True, response.remaining_count
                 progress.answered_at_s = time.monotonic()
+                transferred_keys, transferred_reports = [], response.transferred_reports
+                if transferred_reports and await self._submit_reports(endpoint.name, transferred_reports):
+                    transferred_keys = [(report.run_id, report.number) for report in transferred_reports]
                 if response.reports:
                     if not await self._submit_reports(endpoint.name, response.reports):
                         await asyncio.sleep(_POLL_INTERVAL_S)

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import sqlite3
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
@@ -23,7 +24,10 @@ class QueuedReport(NamedTuple):
 
 
 class ReportQueue:
-    """Methods run inside the caller's transaction. A position is the total size of the reports up to that one."""
+    """Methods run inside the caller's transaction. A position is the total size of the reports up to that one.
+
+    In the relay, `crossing_count` is 0 for the reports that this service publishes.
+    """
 
     def __init__(self, connection: sqlite3.Connection, name: QueueName) -> None:
         self._execute, self._name = connection.execute, name
@@ -42,16 +46,32 @@ class ReportQueue:
 
     def read_next_reports(self, stored_numbers: Mapping[int, int]) -> list[tuple[str, NumberedReport]]:
         """A reader never returns to a lower number, so a gap ends a run: its edge may still have those reports."""
-        query = f"SELECT edge, number, content FROM {self._name} WHERE run_id = ? AND number > ? ORDER BY number"
+        query = f"""
+            SELECT edge, number, content, crossing_count FROM {self._name}
+            WHERE run_id = ? AND number > ? ORDER BY number
+        """
         reports, size_bytes = [], 0
         for run_id, stored_number in stored_numbers.items():
             with contextlib.closing(self._execute(query, [run_id, stored_number])) as rows:
-                for expected_number, (edge_name, number, content) in enumerate(rows, stored_number + 1):
+                for expected_number, (edge_name, number, content, crossing_count) in enumerate(rows, stored_number + 1):
                     if number != expected_number or size_bytes > _TARGET_PAGE_BYTES:
                         break
-                    reports.append((edge_name, NumberedReport(run_id, number, content)))
+                    reports.append(
+                        (edge_name, NumberedReport(run_id, number, content, crossing_count > 0, is_relayed=True))
+                    )
                     size_bytes += len(content)
         return reports
+
+    def read_first_numbers(self) -> dict[int, int]:
+        """Return the lowest number of each run, with two seeks for each."""
+        query = f"""
+            WITH RECURSIVE runs (value) AS (
+                SELECT min(run_id) FROM {self._name} UNION ALL
+                SELECT (SELECT min(run_id) FROM {self._name} WHERE run_id > value) FROM runs WHERE value IS NOT NULL
+            ) SELECT json_group_array(json_array(value, (SELECT min(number) FROM {self._name} WHERE run_id = value)))
+            FROM runs WHERE value IS NOT NULL
+        """
+        return dict(json.loads(self._execute(query).fetchone()[0]))
 
     def delete_reports(self, last_position: int) -> None:
         self._execute(f"DELETE FROM {self._name} WHERE position <= ?", [last_position])

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import sqlite3
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -35,6 +36,7 @@ _MAX_ARCHIVE_DURATION_S = 0.1  # per maintenance pass
 _CLOCK_SETTLING_S = 60
 _SUM_INTERVAL_S = 60  # per shard
 _MAX_LISTED_RUN_COUNT = 100
+_MAX_LOST_GRANT_COUNT = 5
 _MIN_OUTAGE_DURATION_S = 5  # between two maintenance passes
 _MAX_PENDING_SHARD_BYTES = 2**22
 
@@ -59,6 +61,7 @@ class FeedState:
             rows = connection.execute("SELECT device_id, record FROM cameras")
             records = {device_id: decode_message(content, CameraRecord) for device_id, content in rows}
             (self._retention_time_s,) = connection.execute("SELECT time_s FROM retention_clock").fetchone()
+            self.unpublished_numbers = self.unpublished_reports.read_first_numbers()  # as of the last commit
             (self.database_id,) = connection.execute("SELECT database_id FROM identity").fetchone()
             query = "SELECT substr(key, length(?1) + 1), value FROM store_entries WHERE key GLOB ?1 || '*'"
             rows = connection.execute(query, [CAMERA_PREFIX])
@@ -95,9 +98,11 @@ class FeedState:
                     times_s = table.cameras[device_id].record.alert_times_s
                     alerts = {str(kind): (ALERT_DESCRIPTIONS[kind], time_s) for kind, time_s in times_s.items()}
                     self.incidents.set_open_incidents(Role.DEVICE, device_id, alerts, now_s)
+                unpublished_numbers = self.unpublished_reports.read_first_numbers()
         except BaseException:
             vars(self).pop("counts", None)
             raise
+        self.unpublished_numbers = unpublished_numbers
         table.changed_ids.clear()
         table.changed_alert_ids.clear()
 
@@ -107,6 +112,8 @@ class FeedState:
         for edge_name, reports in items:
             if isinstance(reports, bytes):
                 self.counts.add_tail(edge_name, reports)
+            else:
+                self._track_relayed_runs(reports)
             queue_events = functools.partial(self._queue_events, edge_name)
             results.append(
                 [] if isinstance(reports, bytes) else self.counts.add_reports(edge_name, reports, queue_events)
@@ -114,7 +121,7 @@ class FeedState:
             for stored in results[-1]:
                 queue_events(stored)
                 if self.has_peers:
-                    crossing_count = len(stored.report.crossings)
+                    crossing_count = 0 if stored.source.should_publish else len(stored.report.crossings)
                     self.relayed_reports.add_report(edge_name, stored.source, crossing_count, self.get_time_s())
                 for device_id, moved_at_s in list_moves(stored.report):
                     self.table.record_move(device_id, moved_at_s, self.get_time_s())
@@ -134,8 +141,14 @@ class FeedState:
                 self.table.changed_alert_ids.add(item.name)
 
     def read_stored_numbers(self, edge_name: str) -> dict[int, int]:
-        """Return the last stored number of the edge's latest runs, oldest first. Other runs are read again."""
-        query = "SELECT run_id, number FROM runs WHERE edge = ? ORDER BY rowid DESC LIMIT ?"
+        """Return the last stored number of the edge's latest runs, oldest first. Other runs are read again.
+
+        So are relayed reports, whose crossings the edge may have granted to this service.
+        """
+        query = """
+            SELECT run_id, coalesce(edge_number, number) FROM runs LEFT JOIN relayed_runs USING (run_id)
+            WHERE edge = ? ORDER BY runs.rowid DESC LIMIT ?
+        """
         return dict(reversed(self.connection.execute(query, [edge_name, _MAX_LISTED_RUN_COUNT]).fetchall()))
 
     def read_run_numbers(self, run_ids: Iterable[int]) -> dict[int, int]:
@@ -170,6 +183,23 @@ class FeedState:
         self.incidents.delete_expired_incidents(self.get_trusted_time_s() - self._retention_s)
         self.relayed_reports.delete_expired_reports(self.get_trusted_time_s())
         return self.unpublished_reports.delete_expired_reports(self.get_trusted_time_s())
+
+    def _track_relayed_runs(self, reports: list[NumberedReport]) -> None:
+        """Of the relayed reports that the peer does not publish, keep `should_publish` for those that may be ours.
+
+        An edge can die after a grant that never arrived. Such grants directly follow the last report read from it.
+        """
+        execute = self.connection.execute
+        for run_id, group in itertools.groupby(reports, lambda report: report.run_id):
+            run_reports = list(group)
+            if not run_reports[0].is_relayed:
+                statement = "UPDATE relayed_runs SET edge_number = max(edge_number, ?) WHERE run_id = ?"
+                execute(statement, [run_reports[-1].number, run_id])
+                continue
+            execute("INSERT OR IGNORE INTO relayed_runs VALUES (?, ?)", [run_id, run_reports[0].number - 1])
+            (edge_number,) = execute("SELECT edge_number FROM relayed_runs WHERE run_id = ?", [run_id]).fetchone()
+            for report in run_reports:
+                report.should_publish &= 0 < edge_number < report.number <= edge_number + _MAX_LOST_GRANT_COUNT
 
     def _queue_events(self, edge_name: str, stored: StoredReport) -> None:
         source, crossing_count, now_s = stored.source, len(stored.report.crossings), self.get_time_s()

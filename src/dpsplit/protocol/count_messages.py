@@ -201,7 +201,11 @@ class NumberedReport(Struct, array_like=True, gc=False):
     run_id: Count
     number: Count
     content: bytes  # a compressed CountReport
-    should_publish: bool = False  # true for one service at most, which publishes the crossings
+    should_publish: bool = False  # true for the service which publishes the crossings
+    is_relayed: bool = False  # it comes from a peer, whose `should_publish` says that the peer does not publish it
+
+
+ReportKey = tuple[Count, Count]  # a run and a number
 
 
 class ReadReportsRequest(Struct, frozen=True):
@@ -217,12 +221,15 @@ class ReadReportsRequest(Struct, frozen=True):
     stored_numbers: dict[Count, Count] | None = None
     publisher_id: Count = 0  # if set, `should_publish` is repeated until this publisher has stored the report
     is_publisher_ready: bool = True  # if not, it gets `should_publish` only while no other publisher is ready
+    unpublished_numbers: dict[Count, Count] = {}  # by run: the first stored report that waits for the broker
+    transferred_keys: list[ReportKey] = []  # of the previous response's `transferred_reports`, which are now queued
 
 
 class ReadReportsResponse(Struct):
     reports: list[NumberedReport]
     remaining_count: Count
     tail: bytes = b""  # a compressed CountReport of the observed seconds whose crossings, only, have been reported
+    transferred_reports: list[NumberedReport] = []  # stored ones, which an absent publisher has not published
 
 
 class Coverage(Struct, array_like=True, gc=False):

@@ -7,6 +7,7 @@ to every service at once, so no backlog of counts delays them.
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
@@ -22,13 +23,14 @@ from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdat
 from dpsplit.edge.reporting.flag_history import FlagHistory
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
+from dpsplit.edge.reporting.report_dates import ReportDates
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.edge.reporting.saved_context import SavedContext, build_context
-from dpsplit.edge.reporting.time_spans import TimeSpans
+from dpsplit.edge.reporting.time_spans import MAX_CORRECTION_S, TimeSpans
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.count_messages import COUNT_REPORT_INTERVAL_S, ShapeNames
+from dpsplit.protocol.count_messages import COUNT_REPORT_INTERVAL_S, ReadReportsRequest, ReadReportsResponse, ShapeNames
 from dpsplit.protocol.feed_messages import (
     REPORT_INTERVAL_S,
     REPORT_LIVENESS,
@@ -47,6 +49,7 @@ _FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
 # A camera reports one turn for under 70 s (detector/view_state.py), and a further turn only prolongs that state.
 _MAX_MOVE_DURATION_S = 72
 _MAX_CROSSING_DELAY_S = 1.8  # from a release to its report; counts are current within 2 s
+_MAX_OUTPUT_DELAY_S = 5  # within which the workers have returned all that they dated by a previous offset
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
 _logger = logging.getLogger(__name__)
@@ -59,7 +62,7 @@ class CrossingsFound(Event, frozen=True):
 class EdgeFeed:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime, self._outbox = runtime, ReportOutbox(runtime.data_directory)
-        self.handlers: Handlers = {count_messages.READ_REPORTS: lambda _, request: self._outbox.read_reports(request)}
+        self.handlers: Handlers = {count_messages.READ_REPORTS: lambda _, request: self._read_reports(request)}
         self._queues: dict[Endpoint, LivenessQueue] = {}
         self._layouts = LayoutTable()
         self._unsent_layout_ids: set[str] = set()
@@ -68,6 +71,8 @@ class EdgeFeed:
         self._moving_streams: dict[str, tuple[int, float]] = {}
         self._time_spans, self._flag_history = TimeSpans([]), FlagHistory()
         self._has_saved_context = False
+        self._dates, self._is_loaded = ReportDates(), asyncio.Event()
+        self._shift_s, self._shifted_at_s = 0, -math.inf  # the correction of the clock after a reboot
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
         self._builder = ReportBuilder(self._shape_names)
@@ -118,8 +123,41 @@ class EdgeFeed:
             context = decode_message(content, SavedContext)
             self._moved_ids, self._has_saved_context = set(context.moved_device_ids), True
             self._time_spans = TimeSpans(context.time_spans)
-            self._outbox.restore_grants(context.grants)
             self._clock_offset_s = context.compute_feed_time(self._runtime.get_wall_time_s()) - time.monotonic()
+            self._dates.shifts = context.shifts
+            if context.has_rebooted() or context.undated_run_ids:  # nothing can date the runs of an earlier boot
+                earlier_ids = [] if context.has_rebooted() else context.undated_run_ids
+                self._dates.undated_run_ids = [*earlier_ids, self._outbox.run_id]
+        self._is_loaded.set()
+
+    async def _read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
+        await self._is_loaded.wait()
+        response = await self._outbox.read_reports(request)
+        await self._dates.wait_until_dated(response.reports)
+        await self._dates.shift_reports([*response.reports, *response.transferred_reports])
+        return response
+
+    def _date_reports(self, shift_s: float) -> None:
+        """A service has shown that the time since the reboot was `shift_s` too early."""
+        last_number = 0
+        if abs(shift_s) > MAX_CORRECTION_S:
+            last_number = self._outbox.queue_report(self._builder.take_report(is_complete=True))
+            self._time_spans.shift_spans(len(self._dates.undated_run_ids), shift_s)
+            self._shift_s, self._shifted_at_s = round(shift_s), time.monotonic()
+        self._dates.date_runs(self._shift_s, last_number)
+
+    def _shift_output(self, output: FeedOutput) -> None:
+        """Move the crossings that workers have dated before the correction. Their last second stays missing."""
+        now_s = time.monotonic() + self._clock_offset_s
+
+        def is_undated(time_s: float) -> bool:
+            return abs(time_s + self._shift_s - now_s) < abs(time_s - now_s)
+
+        output.summaries = [summary for summary in output.summaries if not is_undated(summary.time_s)]
+        for crossing in output.crossings:
+            if is_undated(crossing.time_s):
+                crossing.time_s += self._shift_s
+                crossing.minute = int(crossing.time_s // 60)
 
     def _encode_context(self) -> bytes:
         if not (self._is_synchronized or self._has_saved_context):
@@ -127,7 +165,7 @@ class EdgeFeed:
         feed_time_s = time.monotonic() + self._clock_offset_s
         wall_time_s = self._runtime.get_wall_time_s()
         context = build_context(self._moved_ids, feed_time_s, wall_time_s, self._time_spans.spans)
-        context.grants = self._outbox.list_grants()
+        context.undated_run_ids, context.shifts = self._dates.undated_run_ids, self._dates.shifts
         return encode_message(context)
 
     def _mark_move(self, summary: StreamSummary) -> None:
@@ -157,6 +195,8 @@ class EdgeFeed:
 
     def _add_output(self, output: FeedOutput) -> None:
         self._unsent_layout_ids.update(output.new_device_ids)
+        if time.monotonic() < self._shifted_at_s + _MAX_OUTPUT_DELAY_S:
+            self._shift_output(output)
         if output.crossings:
             self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
         for summary in output.summaries:
@@ -182,7 +222,8 @@ class EdgeFeed:
                 await self._write_report()
 
     async def _write_report(self) -> None:
-        await self._outbox.add_report(self._builder.take_report(), self._builder.build_tail(), self._encode_context())
+        report = self._builder.take_report(is_complete=bool(self._dates.undated_run_ids))  # a tail cannot be shifted
+        await self._outbox.add_report(report, self._builder.build_tail(), self._encode_context())
 
     async def _serve_liveness(self, endpoint: Endpoint) -> None:
         try:
@@ -220,11 +261,15 @@ class EdgeFeed:
     def _apply_response(self, endpoint: Endpoint, response: LivenessResponse, sent_at_s: float) -> None:
         if self._source not in (None, endpoint):
             return
+        old_offset_s = self._clock_offset_s
         if response.is_time_settled or not (self._is_synchronized or self._has_saved_context):
             min_offset_s, max_offset_s = response.time_s - time.monotonic(), response.time_s - sent_at_s
             margin_s, self._is_synchronized = _MIN_CLOCK_CORRECTION_S, response.is_time_settled
             if not min_offset_s - margin_s < self._clock_offset_s < max_offset_s + margin_s:
                 self._clock_offset_s = min_offset_s
+        is_confirmed = abs(response.time_s - time.monotonic() - old_offset_s) <= MAX_CORRECTION_S
+        if self._dates.undated_run_ids and (response.is_time_settled or is_confirmed):
+            self._date_reports(self._clock_offset_s - old_offset_s)
         self._source = None if response.layout_buckets is None else endpoint
         self._moved_ids = set(response.moved_device_ids) | (set() if response.has_all_moves else self._moved_ids)
         if response.layout_buckets:

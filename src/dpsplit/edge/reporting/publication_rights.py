@@ -1,55 +1,100 @@
-"""Which feed service publishes the crossings of each of an edge's reports."""
+"""Which feed service publishes the crossings of each of an edge's reports. No I/O."""
 
-import itertools
+import bisect
+import math
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
-from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest
+from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, ReportKey
 
 _READY_DURATION_S = 2  # after a poll
-_MAX_SAVED_GRANT_COUNT = 1000  # each report's write includes them
-
-Grant = tuple[int, int, int]  # a publisher, and a report's run and number
+_PUBLISHER_TIMEOUT_S = 60  # without a poll, after which a ready publisher takes over the grants
+_MAX_POLL_INTERVAL_S = 20  # a longer one may show a pause of this edge, in which no publisher could poll
+_MAX_TRANSFER_REPORT_COUNT = 200  # per poll and run
 
 
 class PublicationRights:
-    """The report log offers each report once. This keeps the offer for its receiver, until that has stored it."""
+    """A grant lasts until its publisher reports that the broker has acknowledged the crossings.
+
+    A grant's owner is a `publisher_id`, or its negative during a transfer, until that publisher has queued the report.
+    """
 
     def __init__(self) -> None:
         self._granted_numbers: dict[int, int] = {}  # by run
-        self._unstored_reports: dict[int, set[tuple[int, int]]] = {}  # the runs and numbers, by publisher
-        self._ready_at_s: dict[int, float] = {}  # by publisher
+        self._grants: dict[tuple[int, int], list[int]] = {}  # sorted numbers, by owner and run
+        self._polled_at_s: dict[int, float] = {}  # by publisher
+        self._ready_since_s: dict[int, float] = {}  # by publisher whose last poll was ready
+        self.unsaved_owners: dict[ReportKey, int] = {}  # 0 ends a grant
 
-    def list_grants(self) -> list[Grant]:
-        """Return the grants that the next process needs."""
-        grants = ((publisher_id, *key) for publisher_id, keys in self._unstored_reports.items() for key in keys)
-        return list(itertools.islice(grants, _MAX_SAVED_GRANT_COUNT))
-
-    def restore_grants(self, grants: Iterable[Grant]) -> None:
-        for publisher_id, run_id, number in grants:
-            self._unstored_reports.setdefault(publisher_id, set()).add((run_id, number))
+    def restore_grants(self, owners: Mapping[ReportKey, int]) -> None:
+        for (run_id, number), owner in owners.items():
+            bisect.insort(self._grants.setdefault((owner, run_id), []), number)
 
     def record_poll(self, request: ReadReportsRequest) -> None:
-        if request.can_publish and request.is_publisher_ready and request.publisher_id:
-            self._ready_at_s[request.publisher_id] = time.monotonic()
-        else:
-            self._ready_at_s.pop(request.publisher_id, None)
+        """End the grants that the publisher has completed, and transfer to it those of absent publishers."""
+        if not (publisher_id := request.publisher_id):
+            return
+        now_s, stored_numbers = time.monotonic(), request.stored_numbers or {}
+        is_ready = request.can_publish and request.is_publisher_ready
+        if not is_ready or now_s > self._polled_at_s.get(publisher_id, now_s) + _MAX_POLL_INTERVAL_S:
+            self._ready_since_s.pop(publisher_id, None)
+        ready_since_s = self._ready_since_s.setdefault(publisher_id, now_s) if is_ready else now_s
+        self._polled_at_s[publisher_id] = now_s
+        for key in request.transferred_keys:
+            self.end_transfer(publisher_id, key, is_queued=True)
+        for owner, run_id in list(self._grants):
+            if owner == publisher_id:
+                unstored_number = stored_numbers.get(run_id, 0) + 1
+                end_number = min(unstored_number, request.unpublished_numbers.get(run_id, unstored_number))
+                self._move_grants(owner, run_id, 0, end_number, new_owner=0)
+            elif now_s - max(self._polled_at_s.get(abs(owner), -math.inf), ready_since_s) > _PUBLISHER_TIMEOUT_S:
+                self._move_grants(owner, run_id, 0, math.inf, new_owner=-publisher_id)
 
-    def record_offers(self, request: ReadReportsRequest, reports: Iterable[NumberedReport]) -> None:
-        """Grant the reports that have `should_publish`. A ready publisher goes before the reader."""
-        min_time_s, publisher_id = time.monotonic() - _READY_DURATION_S, request.publisher_id
-        if not request.is_publisher_ready:
-            publisher_id = next((key for key, time_s in self._ready_at_s.items() if time_s > min_time_s), publisher_id)
+    def select_publisher(self, request: ReadReportsRequest) -> int:
+        """Return who gets the reports that `request` reads first. A ready publisher goes before the reader."""
+        min_time_s = time.monotonic() - _READY_DURATION_S
+        ready_ids = [key for key in self._ready_since_s if self._polled_at_s[key] > min_time_s]
+        return ready_ids[0] if ready_ids and not request.is_publisher_ready else request.publisher_id
+
+    def record_offers(self, publisher_id: int, reports: Iterable[NumberedReport]) -> None:
+        """Grant the reports that have `should_publish`."""
         for report in reports:
             if report.should_publish and report.number > self._granted_numbers.get(report.run_id, 0):
                 self._granted_numbers[report.run_id] = report.number
-                self._unstored_reports.setdefault(publisher_id, set()).add((report.run_id, report.number))
+                bisect.insort(self._grants.setdefault((publisher_id, report.run_id), []), report.number)
+                self.unsaved_owners[report.run_id, report.number] = publisher_id
 
     def mark_rights(self, request: ReadReportsRequest, reports: Iterable[NumberedReport]) -> None:
-        """Set `should_publish` of the reports that the request's publisher has been granted, and has not stored."""
-        numbers, earlier_keys = request.stored_numbers or {}, self._unstored_reports.pop(request.publisher_id, ())
-        keys = {(run_id, number) for run_id, number in earlier_keys if number > numbers.get(run_id, 0)}
+        """Set `should_publish` of the publisher's reports. A service of release 0.3 gets each offer once."""
         for report in reports:
-            report.should_publish = (report.run_id, report.number) in keys
-        if request.publisher_id:
-            self._unstored_reports[request.publisher_id] = keys
+            numbers = self._grants.get((request.publisher_id, report.run_id), [])
+            report.should_publish = bisect.bisect_right(numbers, report.number) > bisect.bisect_left(
+                numbers, report.number
+            )
+        self._grants = {key: numbers for key, numbers in self._grants.items() if key[0]}
+
+    def list_transfers(self, request: ReadReportsRequest) -> list[ReportKey]:
+        """Return some of the reports that pass to the publisher, and whose counts it has stored."""
+        return [
+            (run_id, number)
+            for (owner, run_id), numbers in self._grants.items()
+            if request.publisher_id and owner == -request.publisher_id
+            for number in numbers[:_MAX_TRANSFER_REPORT_COUNT]
+            if number <= (request.stored_numbers or {}).get(run_id, 0)
+        ]
+
+    def end_transfer(self, publisher_id: int, key: ReportKey, *, is_queued: bool) -> None:
+        """Without `is_queued`, the edge no longer has the report."""
+        run_id, number = key
+        self._move_grants(-publisher_id, run_id, number, number + 1, new_owner=publisher_id if is_queued else 0)
+
+    def _move_grants(self, owner: int, run_id: int, start_number: int, end_number: float, *, new_owner: int) -> None:
+        numbers = self._grants.get((owner, run_id), [])
+        selection = slice(bisect.bisect_left(numbers, start_number), bisect.bisect_left(numbers, end_number))
+        owners = {(run_id, number): new_owner for number in numbers[selection]}
+        del numbers[selection]
+        if not numbers:
+            self._grants.pop((owner, run_id), None)
+        if new_owner:
+            self.restore_grants(owners)
+        self.unsaved_owners |= owners

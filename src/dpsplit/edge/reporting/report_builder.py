@@ -91,10 +91,11 @@ class ReportBuilder:
                 total, peak = records.get(series, (0, 0))
                 records[series] = total + item.total_count, max(peak, item.max_count)
 
-    def take_report(self) -> CountReport:
+    def take_report(self, *, is_complete: bool = False) -> CountReport:
+        """With `is_complete`, nothing is deferred to a later report."""
         self._call_count, self.oldest_crossing_time_s = self._call_count + 1, math.inf
         crossings, self._crossings, records = self._crossings, {}, dict[_StreamKey, _Records]()
-        if self.is_flushing or self._call_count % MAX_DEFERRED_REPORT_COUNT == 0:
+        if is_complete or self.is_flushing or self._call_count % MAX_DEFERRED_REPORT_COUNT == 0:
             records, self._deferred_records = self._deferred_records, {}
         else:
             records = {key: self._deferred_records.pop(key) for key in self._due_keys}

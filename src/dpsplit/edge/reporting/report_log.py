@@ -6,13 +6,20 @@ import logging
 import secrets
 import sqlite3
 import time
-from collections.abc import Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import Literal
 
 from dpsplit.common import sqlite_files
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import create_private_directory
-from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, ReadReportsRequest, ReadReportsResponse
+from dpsplit.protocol.count_messages import (
+    REPORT_RETENTION_S,
+    NumberedReport,
+    ReadReportsRequest,
+    ReadReportsResponse,
+    ReportKey,
+)
 
 FILE_NAME = "reports.sqlite"
 FORMAT_VERSION = 1
@@ -32,8 +39,13 @@ _SCHEMA = f"""
     INSERT INTO state VALUES (0, x'');
     COMMIT;
 """
-# A file of the same format version may lack this table.
+# A file of the same format version may lack these tables. publication_rights.py describes the grants.
 _CONTEXT_SCHEMA = "CREATE TABLE IF NOT EXISTS context (row_index INTEGER PRIMARY KEY, content BLOB NOT NULL)"
+_GRANTS_SCHEMA = """
+    CREATE TABLE IF NOT EXISTS grants (
+        run_id INTEGER, number INTEGER, owner INTEGER, PRIMARY KEY (run_id, number)
+    ) WITHOUT ROWID
+"""
 
 _logger = logging.getLogger(__name__)
 
@@ -60,6 +72,9 @@ class ReportLog:
             self.context = b""
             if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'context'").fetchone():
                 (self.context,) = connection.execute("SELECT content FROM context").fetchone()
+            self._saved_owners: dict[ReportKey, int] = {}
+            if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'grants'").fetchone():
+                self._saved_owners = {row[:2]: row[2] for row in connection.execute("SELECT * FROM grants")}
             stack.pop_all()
         self._stored_numbers: dict[int, int] = {}  # by run: the last report that any service has stored
         self._uptime_offset_s = uptime_s - get_monotonic_time_s()
@@ -69,7 +84,12 @@ class ReportLog:
                 self.write_changes([NumberedReport(secrets.randbits(52), 1, tail)], b"", {})
 
     def write_changes(
-        self, reports: Sequence[NumberedReport], tail: bytes, layout_buckets: Mapping[int, bytes], context: bytes = b""
+        self,
+        reports: Sequence[NumberedReport],
+        tail: bytes,
+        layout_buckets: Mapping[int, bytes],
+        context: bytes = b"",
+        owners: Mapping[ReportKey, int] | None = None,
     ) -> None:
         """Append durably, and delete expired reports. On a full disk, the oldest that a service has make room."""
         uptime_s = self._get_monotonic_time_s() + self._uptime_offset_s
@@ -82,6 +102,7 @@ class ReportLog:
                     self._connection.executemany("INSERT INTO reports VALUES (NULL, ?, ?, ?, ?)", rows)
                     self._connection.executemany("REPLACE INTO layout_buckets VALUES (?, ?)", layout_buckets.items())
                     self._connection.execute("UPDATE state SET tail = ?", [tail])
+                    self._write_owners(owners or {}, "REPLACE")
                     if context not in (b"", self.context):
                         self._connection.execute(_CONTEXT_SCHEMA)
                         self._connection.execute("REPLACE INTO context VALUES (0, ?)", [context])
@@ -92,8 +113,8 @@ class ReportLog:
         self._tail, self.context = tail, context or self.context
         self._last_numbers |= {report.run_id: report.number for report in reports}
 
-    def read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
-        """The first service that reads a report, and can publish, gets the right to publish its crossings."""
+    def read_reports(self, request: ReadReportsRequest, publisher_id: int = 0) -> ReadReportsResponse:
+        """The first read of a report by a service that can publish grants its crossings to `publisher_id`."""
         reports, size_bytes, remaining_count = [], 0, 0
         stored_numbers = self._get_stored_numbers(request)
         with sqlite_files.translate_errors(self._path):
@@ -114,8 +135,35 @@ class ReportLog:
             if reports and reports[-1].should_publish:
                 self._published_position = position
                 with contextlib.suppress(sqlite3.OperationalError):  # a full disk must not keep counts from leaving
-                    self._save_published_position()
+                    self._save_grants(
+                        {(item.run_id, item.number): publisher_id for item in reports if item.should_publish}
+                    )
         return ReadReportsResponse(reports, remaining_count, b"" if remaining_count or not reports else self._tail)
+
+    def read_listed_reports(
+        self, keys: Iterable[ReportKey], target_size_bytes: int
+    ) -> tuple[list[NumberedReport], list[ReportKey]]:
+        """Return the first reports of `keys`, with `should_publish`, and the keys among them that are gone."""
+        reports, lost_keys, size_bytes = [], [], 0
+        for run_id, number in keys:
+            if size_bytes >= target_size_bytes:
+                break
+            with (
+                sqlite_files.translate_errors(self._path),
+                contextlib.closing(self._select_reports(run_id, number - 1)) as rows,
+            ):
+                _, found_number, content = next(rows, (0, 0, b""))
+            if found_number == number:
+                reports.append(NumberedReport(run_id, number, content, should_publish=True))
+                size_bytes += len(content)
+            else:
+                lost_keys.append((run_id, number))
+        return reports, lost_keys
+
+    def take_saved_owners(self) -> dict[ReportKey, int]:
+        """Return the previous process's grants, once. This reads no file, so any thread may call it."""
+        owners, self._saved_owners = self._saved_owners, {}
+        return owners
 
     def count_unread_reports(self, stored_numbers: Mapping[int, int]) -> int:
         """This reads no file, so any thread may call it."""
@@ -125,13 +173,24 @@ class ReportLog:
     def close(self) -> None:
         self._connection.close()
 
-    def _save_published_position(self) -> None:
+    def _save_grants(self, owners: Mapping[ReportKey, int]) -> None:
         """A read waits for no `fsync`. The next report makes this durable, and a power loss only repeats offers."""
         self._connection.execute("PRAGMA synchronous = NORMAL")
         try:
-            self._connection.execute("UPDATE state SET published_position = ?", [self._published_position])
+            with self._connection:
+                self._connection.execute("BEGIN")
+                self._connection.execute("UPDATE state SET published_position = ?", [self._published_position])
+                self._write_owners(owners, "IGNORE")  # a read from memory may have granted them
         finally:
             self._connection.execute("PRAGMA synchronous = FULL")
+
+    def _write_owners(self, owners: Mapping[ReportKey, int], on_conflict: Literal["IGNORE", "REPLACE"]) -> None:
+        if owners:
+            self._connection.execute(_GRANTS_SCHEMA)
+            rows = [(*key, owner) for key, owner in owners.items() if owner]
+            self._connection.executemany(f"INSERT OR {on_conflict} INTO grants VALUES (?, ?, ?)", rows)
+            keys = [key for key, owner in owners.items() if not owner]
+            self._connection.executemany("DELETE FROM grants WHERE run_id = ? AND number = ?", keys)
 
     def _select_reports(self, run_id: int, after_number: int) -> Generator[tuple[int, int, bytes]]:
         """Yield positions, numbers and contents. A damaged row leaves a gap, so that later ones can still be read."""

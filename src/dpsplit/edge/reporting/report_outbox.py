@@ -6,7 +6,7 @@ import itertools
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from concurrent import futures
 from pathlib import Path
 from typing import TypeVar
@@ -14,13 +14,14 @@ from typing import TypeVar
 from msgspec import structs
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
-from dpsplit.edge.reporting.publication_rights import Grant, PublicationRights
+from dpsplit.edge.reporting.publication_rights import PublicationRights
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.protocol.count_messages import (
     CountReport,
     NumberedReport,
     ReadReportsRequest,
     ReadReportsResponse,
+    ReportKey,
     compress_report,
 )
 
@@ -52,7 +53,7 @@ class ReportOutbox:
         self._written_numbers: dict[int, int] = {}  # by run of this process
         self._rights = PublicationRights()
         # The log offers each report once, also in a read that ends after its timeout.
-        self._log_offers = collections.deque[tuple[ReadReportsRequest, list[NumberedReport]]]()
+        self._log_offers = collections.deque[tuple[int, list[NumberedReport]]]()
         self._is_closed = False
 
     @property
@@ -64,20 +65,19 @@ class ReportOutbox:
         """Return the layout buckets and the context that the previous process wrote."""
         return await self._use_log(lambda log: (log.layout_buckets, log.context), _OPEN_TIMEOUT_S) or ({}, b"")
 
-    def list_grants(self) -> list[Grant]:
-        return self._rights.list_grants()
-
-    def restore_grants(self, grants: Iterable[Grant]) -> None:
-        self._rights.restore_grants(grants)
-
     def add_layout_buckets(self, buckets: Mapping[int, bytes]) -> None:
         self._unwritten_buckets |= buckets
+
+    def queue_report(self, report: CountReport) -> int:
+        """Return the report's number. The next `add_report` writes it."""
+        numbered = NumberedReport(self._report_run_id, next(self._numbers), compress_report(report))
+        self._unwritten_reports.append(numbered)
+        return numbered.number
 
     async def add_report(self, report: CountReport, tail: CountReport, context: bytes = b"") -> None:
         """A write that exceeds `_DISK_TIMEOUT_S` continues in the background, and no other starts meanwhile."""
         if report.cameras or tail.cameras:
-            content = compress_report(report)
-            self._unwritten_reports.append(NumberedReport(self._report_run_id, next(self._numbers), content))
+            self.queue_report(report)
         if self._write_task is None:
             self._write_task = asyncio.create_task(self._write_changes(tail, context))
             await asyncio.wait([self._write_task], timeout=_DISK_TIMEOUT_S)
@@ -89,18 +89,27 @@ class ReportOutbox:
         if self._is_closed:
             raise UnavailableError("the edge is stopping")
 
+        lost_keys: list[ReportKey] = []
+
         def read_log(log: ReportLog) -> ReadReportsResponse:
-            response = log.read_reports(request)
-            self._log_offers.append((request, list(response.reports)))
+            response = log.read_reports(request, publisher_id)
+            self._log_offers.append((publisher_id, list(response.reports)))
+            response.transferred_reports, lost_keys[:] = log.read_listed_reports(keys, request.target_size_bytes)
             return response
 
         self._rights.record_poll(request)
+        publisher_id = self._rights.select_publisher(request)
+        keys = [] if self.problem else self._rights.list_transfers(request)
         response = None if self._is_hung() else await self._use_log(read_log, _DISK_TIMEOUT_S)
+        if self._log:
+            self._rights.restore_grants(self._log.take_saved_owners())
         while self._log_offers:
             self._rights.record_offers(*self._log_offers.popleft())
         if response is None or (self.problem and not response.reports):
             response = self._read_memory(request)
-            self._rights.record_offers(request, response.reports)
+            self._rights.record_offers(publisher_id, response.reports)
+        for key in lost_keys:
+            self._rights.end_transfer(request.publisher_id, key, is_queued=False)
         self._rights.mark_rights(request, response.reports)
         return response
 
@@ -133,9 +142,10 @@ class ReportOutbox:
 
     async def _write_changes(self, tail: CountReport, context: bytes) -> None:
         reports, buckets = list(self._unwritten_reports), dict(self._unwritten_buckets)
+        owners, self._rights.unsaved_owners = self._rights.unsaved_owners, {}
 
         def write_changes(log: ReportLog) -> bool:
-            log.write_changes(reports, compress_report(tail) if tail.cameras else b"", buckets, context)
+            log.write_changes(reports, compress_report(tail) if tail.cameras else b"", buckets, context, owners)
             return True
 
         if not self._is_closed and await self._use_log(write_changes, None):
@@ -144,6 +154,10 @@ class ReportOutbox:
                 self._written_numbers[report.run_id] = report.number
                 if self._unwritten_reports[0] is report:
                     self._recent_reports.append(self._unwritten_reports.popleft())
+        else:  # the publisher's next poll ends a saved grant again
+            self._rights.unsaved_owners = {
+                key: item for key, item in (owners | self._rights.unsaved_owners).items() if item
+            }
 
     async def _use_log(self, operation: Callable[[ReportLog], ResultT], timeout_s: float | None) -> ResultT | None:
         """Return None if the disk fails or exceeds `timeout_s`, which must stop neither detection nor counting."""

@@ -7,8 +7,6 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from dpsplit.edge.reporting.publication_rights import Grant
-
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -18,11 +16,15 @@ class SavedContext(Struct):
     boot_offset_s: float  # the feed's time minus CLOCK_BOOTTIME
     wall_offset_s: float  # the feed's time minus this machine's wall time
     time_spans: list[tuple[float, float]] = []  # `TimeSpans.spans`
-    grants: list[Grant] = []  # rights to publish reports that their publishers have not stored yet
+    undated_run_ids: list[int] = []  # these two are of ReportDates
+    shifts: dict[int, tuple[int, int]] = {}
+
+    def has_rebooted(self) -> bool:
+        return not self.boot_id or self.boot_id != _read_boot_id()
 
     def compute_feed_time(self, wall_time_s: float) -> float:
         """Until the machine reboots, a step of its wall clock has no effect."""
-        if self.boot_id and self.boot_id == _read_boot_id():
+        if not self.has_rebooted():
             return time.clock_gettime(time.CLOCK_BOOTTIME) + self.boot_offset_s
         return wall_time_s + self.wall_offset_s
 

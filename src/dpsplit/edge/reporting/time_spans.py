@@ -1,6 +1,6 @@
 """The spans of the feed's time in which an edge has dated counts. They overlap after the clock has stepped back."""
 
-_MAX_CORRECTION_S = 2.5  # a smaller change of the offset is no step
+MAX_CORRECTION_S = 2.5  # a smaller change of the offset is no step
 _MAX_SPAN_COUNT = 32
 
 
@@ -12,10 +12,16 @@ class TimeSpans:
     def record_time(self, monotonic_time_s: float, offset_s: float) -> None:
         """Extend the current span to the feed's time, or begin a new one if `offset_s` has stepped."""
         start_s = time_s = monotonic_time_s + offset_s
-        if self._offset_s is not None and abs(offset_s - self._offset_s) <= _MAX_CORRECTION_S:
+        if self._offset_s is not None and abs(offset_s - self._offset_s) <= MAX_CORRECTION_S:
             start_s, _ = self.spans.pop()
         self.spans, self._offset_s = [*self.spans[1 - _MAX_SPAN_COUNT :], (start_s, time_s)], offset_s
 
+    def shift_spans(self, span_count: int, shift_s: float) -> None:
+        """Move the last spans, whose counts have been dated again."""
+        self.spans[-span_count:] = [(start_s + shift_s, end_s + shift_s) for start_s, end_s in self.spans[-span_count:]]
+        if self._offset_s is not None:
+            self._offset_s += shift_s
+
     def is_repeated(self, time_s: float) -> bool:
         """The end of a span is excluded, since its own last summaries arrive after the step."""
-        return any(start_s <= time_s < end_s - _MAX_CORRECTION_S for start_s, end_s in self.spans[:-1])
+        return any(start_s <= time_s < end_s - MAX_CORRECTION_S for start_s, end_s in self.spans[:-1])
