@@ -89,6 +89,33 @@ async def test_disk_from_before_a_restore_is_set_aside(deployment, members, stor
     assert list(members[2].directory.glob("replaced-*/etcd/member/snap/db"))
 
 
+@pytest.mark.parametrize("is_running", [False, True])
+async def test_current_disks_outlast_a_rolled_back_one(members, store, tmp_path, is_running):
+    disks = {}
+    for value in b"old", b"current":
+        await start_members(members)
+        await write_values(store, {"accounts/0": value})
+        await kill_members(members)
+        disks[value] = [await member.copy_disk(tmp_path / f"{value.decode()}-{member.name}") for member in members]
+    for member, disk in zip(members, disks[b"old"], strict=True):
+        member.replace_disk(disk)
+    for _ in range(2):  # gives the copy a higher epoch than the current disks
+        await kill_members(members)
+        await start_members(members)
+        await write_values(store, {ROLLBACK_KEY: b"a device holds a later grant"})
+    if is_running:  # the first current disk returns while the other two members serve the copy
+        await members[0].kill()
+        members[0].replace_disk(disks[b"current"][0])
+        await start_members(members[:1])
+        [disks[b"current"][0]] = [path.rename(tmp_path / "kept") for path in members[0].directory.glob("replaced-*")]
+    await kill_members(members)
+    for member, disk in zip(members[:2], disks[b"current"], strict=False):
+        member.replace_disk(disk)
+    await start_members(members)
+    assert await read_value(store, "accounts/0") == b"current"
+    assert list(members[2].directory.glob("replaced-*/etcd/member/snap/db"))
+
+
 async def test_stale_disk_beside_two_reset_ones_is_an_error(deployment, members, store):
     await start_members(members)
     await members[2].kill()

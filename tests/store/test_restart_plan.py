@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.store.etcd.messages import DiskReport, Lineage, Position
+from dpsplit.store.etcd.messages import DiskReport, EpochStart, Lineage, Position
 from dpsplit.store.etcd.restart_plan import RestartPlan, find_damaged_name, plan_restart
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
@@ -48,6 +48,40 @@ def test_current_disk_restarts_the_cluster(reports, expected):
 )
 def test_disk_that_may_lack_a_write_restarts_no_cluster(reports, message):
     with pytest.raises(InvalidInputError, match=message):
+        plan_restart(dict(zip("abc", reports, strict=True)))
+
+
+def build_report(position, *starts, restore_version=0):
+    """Each of `starts` is an epoch, its identifier, and the position from which it started."""
+    starts = tuple(EpochStart(epoch, identifier, Position(*parent)) for epoch, identifier, parent in starts)
+    return DiskReport("voter", Position(*position), lineage=Lineage(1, True, True, restore_version, starts))
+
+
+CURRENT, COPY = build_report((1, 500)), build_report((1, 100))
+RESTARTED = build_report((3, 600), (2, 20, (1, 500)), (3, 30, (2, 550)))
+FORK = build_report((2, 900), (2, 21, (1, 100)))
+RECONCILED = build_report((2, 200), (2, 21, (1, 100)), restore_version=70)
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected"),
+    [
+        ([COPY, CURRENT, RESTARTED], RestartPlan("c", "c")),
+        ([COPY, COPY, RECONCILED], RestartPlan("c", "c")),
+        ([FORK, CURRENT, CURRENT], RestartPlan("b", "b", ("a",))),
+        ([FORK, FORK, CURRENT], RestartPlan("a", "a", ("c",))),
+        ([FORK, *[build_report((2, 510), (2, 20, (1, 500)))] * 2], RestartPlan("b", "b", ("a",))),
+        ([RESTARTED, RECONCILED, RECONCILED], RestartPlan("b", "b", ("a",))),
+        ([build_report((7, 900)), RECONCILED, COPY], RestartPlan("b", "b", ("a",))),
+    ],
+)
+def test_disk_of_a_forked_history_is_set_aside(reports, expected):
+    assert plan_restart(dict(zip("abc", reports, strict=True))) == expected
+
+
+@pytest.mark.parametrize("reports", [[RESTARTED, RESTARTED, RECONCILED], [FORK, CURRENT, LOST]])
+def test_forked_histories_without_a_current_majority_restart_no_cluster(reports):
+    with pytest.raises(InvalidInputError, match="the store is missing"):
         plan_restart(dict(zip("abc", reports, strict=True)))
 
 

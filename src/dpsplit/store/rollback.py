@@ -73,5 +73,5 @@ class Witness:
 def describe_rollback(evidence: str) -> str:
     return (
         f"the store was rolled back to an earlier copy: {evidence}; it serves nothing until an operator runs "
-        "`dpsplit reconcile`, or its current directory is put back"
+        "`dpsplit reconcile`, or its current directory is put back on all stopped members"
     )

@@ -22,6 +22,7 @@ from dpsplit.store.interface import MODEL_BLOB_PREFIX, Entry, Transaction
 # No client can name these keys, and no scan includes them.
 PROBE_KEY = PREFIX_END.encode()
 EPOCH_KEY = PROBE_KEY + b"epoch"
+EPOCH_HISTORY_KEY = PROBE_KEY + b"history"
 _PROMOTION_KEY = PROBE_KEY + b"promotion"
 # etcd limits a range by key count only, so a page starts with few keys and continues while their values are small.
 _RANGE_KEY_COUNTS = (8, 64, 512, 2048, 2048)

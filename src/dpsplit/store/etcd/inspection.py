@@ -15,10 +15,10 @@ from typing import IO, Any
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import lock_directory
 from dpsplit.protocol.codec import encode_message
-from dpsplit.store.etcd.backend import EPOCH_KEY, EtcdBackend, read_through_log
+from dpsplit.store.etcd.backend import EPOCH_HISTORY_KEY, EPOCH_KEY, EtcdBackend, read_through_log
 from dpsplit.store.etcd.directory import MemberDirectory, compute_read_timeout_s
 from dpsplit.store.etcd.disk_copy import download_disk
-from dpsplit.store.etcd.messages import DiskContent, DiskPart, Lineage, Position
+from dpsplit.store.etcd.messages import DiskContent, DiskPart, EpochStart, Lineage, Position
 from dpsplit.store.etcd.process import PEER_SOCKET_NAME, EtcdProcess, Options, run_program
 from dpsplit.store.interface import COMPLETE_KEY, MIN_VERSION_KEY
 from dpsplit.store.records import decode_record
@@ -126,12 +126,18 @@ async def wait_for_position(process: EtcdProcess) -> Position:
     raise UnavailableError(f"etcd exited with status {exit_status}")
 
 
+async def read_epoch_starts(process: EtcdProcess) -> tuple[EpochStart, ...]:
+    items = (await read_through_log(process, [EPOCH_HISTORY_KEY])).responses[0].response_range.kvs
+    return decode_record(repr(EPOCH_HISTORY_KEY), items[0].value, tuple[EpochStart, ...]) if items else ()
+
+
 async def _read_lineage(process: EtcdProcess) -> Lineage:
     response = await read_through_log(process, [key.encode() for key in (COMPLETE_KEY, UPTIME_KEY, MIN_VERSION_KEY)])
     completions, uptimes, versions = (result.response_range.kvs for result in response.responses)
     restore_version = decode_record(MIN_VERSION_KEY, versions[0].value, int) if versions else 0
     has_served = bool(completions and (uptimes or versions))
-    return Lineage(response.header.cluster_id, bool(completions), has_served, restore_version)
+    epoch_starts = await read_epoch_starts(process)
+    return Lineage(response.header.cluster_id, bool(completions), has_served, restore_version, epoch_starts)
 
 
 @contextlib.contextmanager

@@ -16,10 +16,11 @@ from msgspec.structs import replace
 
 from dpsplit.common.errors import ConflictError, DpsplitError, PermissionDeniedError, UnavailableError
 from dpsplit.configuration.endpoints import StoreEndpoint
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.etcd import events, messages
-from dpsplit.store.etcd.backend import EPOCH_KEY, PROBE_KEY, announce_promotion, read_through_log
+from dpsplit.store.etcd.backend import EPOCH_HISTORY_KEY, EPOCH_KEY, announce_promotion, read_through_log
 from dpsplit.store.etcd.directory import MemberDirectory, MemberState, compute_read_timeout_s
 from dpsplit.store.etcd.disk_copy import download_disk, read_disk_part
 from dpsplit.store.etcd.inspection import (
@@ -27,6 +28,7 @@ from dpsplit.store.etcd.inspection import (
     compute_disk_digest,
     inspect_disk,
     inspect_remote_disk,
+    read_epoch_starts,
     select_recent_data,
     wait_for_position,
 )
@@ -48,6 +50,7 @@ _DISK_PART_TIMEOUT_S = 60.0
 # After this time, the status of an admitted member shows that it is joining.
 _ADMISSION_PERIOD_S = 2.0
 _REVOKED_VOTER_TIMEOUT_S = 15.0  # for a learner to become the second valid voter
+_MAX_EPOCH_START_COUNT = 1024
 _MIN_SNAPSHOT_COUNT = 3  # etcd ignores a snapshot file until its log names it, so the latest ones may not count
 
 _logger = logging.getLogger(__name__)
@@ -100,12 +103,13 @@ class LocalMember:
             return MemberStatus(
                 run_id, learner_id=self.learner_id, etcd_version=self.etcd_version, peer_url=self.peer_url
             )
-        has_quorum = is_leader = False
+        has_quorum = is_leader = is_closed = False
         members: tuple[Member, ...] = ()
         used_bytes, quota_bytes = 0, self._runtime.configuration.store.quota_mib * 2**20
         with contextlib.suppress(UnavailableError):
             members = await process.list_members()
-            await process.send_request(rpc.RangeRequest(key=PROBE_KEY), _PROBE_TIMEOUT_S)  # needs a voter and a quorum
+            query = rpc.RangeRequest(key=ROLLBACK_KEY.encode())  # needs a voter and a quorum
+            is_closed = bool((await process.send_request(query, _PROBE_TIMEOUT_S)).kvs)
             status = await process.send_request(rpc.StatusRequest(), _PROBE_TIMEOUT_S)
             has_quorum, is_leader, used_bytes = True, status.leader == status.header.member_id, status.dbSizeInUse
         if has_quorum and run_id == self.run_id:
@@ -120,6 +124,7 @@ class LocalMember:
             peer_url=self.peer_url,
             sync_duration_s=self.sync_duration_s,
             round_trip_s=self.round_trip_s,
+            is_closed=is_closed,
         )
 
     async def reap_exited_process(self) -> bool:
@@ -220,7 +225,12 @@ class LocalMember:
                 if request.position and position != request.position:
                     raise ConflictError(f"the disk of {self._runtime.name} is at {position}, not {request.position}")
                 await clear_space_alarms(process)
-                puts = [rpc.PutRequest(key=EPOCH_KEY, value=b"%d" % max(request.epoch, position.epoch + 1))]
+                start = messages.EpochStart(max(request.epoch, position.epoch + 1), secrets.randbits(63), position)
+                starts = (*await read_epoch_starts(process), start)[-_MAX_EPOCH_START_COUNT:]
+                puts = [
+                    rpc.PutRequest(key=EPOCH_KEY, value=b"%d" % start.epoch),
+                    rpc.PutRequest(key=EPOCH_HISTORY_KEY, value=encode_message(starts)),
+                ]
                 if not (request.position or request.awaits_restore or self._directory.read_state().awaits_restore):
                     puts.append(rpc.PutRequest(key=COMPLETE_KEY.encode()))
                 if request.disagreement:
@@ -234,13 +244,20 @@ class LocalMember:
             self._runtime.emit_event(events.VoterStarted())
         return Empty()
 
-    async def start_learner(self, run_id: int, members: tuple[Member, ...]) -> None:
-        """Start with an empty disk. Every voter has committed this learner, so each holds every acknowledged write."""
+    async def start_learner(self, run_id: int, members: tuple[Member, ...], *, is_closed: bool) -> None:
+        """Start with an empty disk. Every voter has committed this learner, so each holds every acknowledged write.
+
+        That is false if the store `is_closed`, when this disk may be the current one that an operator has put back.
+        """
         async with self._lock_stopped_member(run_id):
             names = {url: name for name, url in self._peer_urls.items()}
             urls = {names.get(item.peer_url, f"{item.member_id:x}"): item.peer_url for item in members}
             options = await asyncio.to_thread(build_peer_options, self._runtime, urls)
-            await asyncio.to_thread(self._directory.prepare_join, keeps_data=len(list_voter_urls(members)) < 2)
+            keeps_data = len(list_voter_urls(members)) < 2
+            has_served = self._directory.read_state().phase == "voter" and any(self._directory.etcd_path.glob("*"))
+            if is_closed and has_served and not keeps_data:
+                await self._set_data_aside()
+            await asyncio.to_thread(self._directory.prepare_join, keeps_data=keeps_data)
             self._runtime.emit_event(events.MemberWiped())
             self._process = self._create_process(options | {"initial-cluster-state": "existing"})
             self._runtime.emit_event(events.LearnerStarted())
@@ -376,7 +393,7 @@ class LocalMember:
 
     async def _set_data_aside(self) -> None:
         path = await asyncio.to_thread(self._directory.set_etcd_data_aside)
-        _logger.warning("this member's data is not that of the other two, and is kept in %s", path)
+        _logger.warning("this member's data may not be that of the other two, and is kept in %s", path)
 
     async def _try_write_state(self, state: MemberState) -> bool:
         try:

@@ -37,6 +37,14 @@ class Position(NamedTuple):
     revision: int
 
 
+class EpochStart(NamedTuple):
+    """Disks that were rolled back together reuse an epoch's number, but not its random `identifier`."""
+
+    epoch: int
+    identifier: int
+    parent: Position  # of the disk from which the epoch started
+
+
 class MemberStatus(Struct, frozen=True):
     """`run_id` changes with each start and stop. A request that names an earlier one is refused."""
 
@@ -53,6 +61,7 @@ class MemberStatus(Struct, frozen=True):
     peer_url: str = ""  # from the member's own file, which is newer than the others' after a move
     sync_duration_s: float | None = None  # the median of its disk's recent `fsync` calls
     round_trip_s: float = 0  # the least of its recent calls to the other members
+    is_closed: bool = False  # by evidence of a rollback
 
 
 class StopResponse(Struct, frozen=True):
@@ -79,6 +88,7 @@ class Lineage(Struct, frozen=True):
     is_complete: bool  # False until its restore has ended
     has_served: bool
     restore_version: int  # the first model version after its latest restore, or 0
+    epoch_starts: tuple[EpochStart, ...] = ()  # the latest ones, except those that release 0.3 started
 
 
 class DiskContent(NamedTuple):

@@ -2,7 +2,8 @@
 
 Two disks know every acknowledged write to be committed, and at most one disk is old or empty. So the disk with the
 highest position holds every acknowledged write, among the disks of the current store. A disk from before a restore
-belongs to another store, whatever its position.
+belongs to another store, whatever its position. So does one whose history has forked from that of the other two, which
+happens when members restart from a copy.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import NamedTuple
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.store.etcd.messages import DiskReport
+from dpsplit.store.etcd.messages import DiskContent, DiskReport
 
 
 class RestartPlan(NamedTuple):
@@ -28,6 +29,7 @@ def plan_restart(reports: Mapping[str, DiskReport], blocked_name: str = "", dama
     space nor `blocked_name`, which no learner could join.
     """
     foreign_names = _find_foreign_names(reports) + ((damaged_name,) if damaged_name else ())
+    foreign_names += _find_forked_names({name: item for name, item in reports.items() if name not in foreign_names})
     positions = {
         name: report.position for name, report in reports.items() if report.position and name not in foreign_names
     }
@@ -36,7 +38,7 @@ def plan_restart(reports: Mapping[str, DiskReport], blocked_name: str = "", dama
     new_names = [name for name, report in reports.items() if report.phase == "new"]
     if len(lost_names) > 1 or not (positions or len(new_names) > 1):
         raise InvalidInputError(
-            f"the store is missing: the etcd members {', '.join(sorted(reports.keys() - positions.keys()))} lack their "
+            f"the store is missing: the etcd members {', '.join(sorted(reports.keys() - positions.keys()))} lack its "
             "data, so acknowledged writes may be lost; mount their disks, or run `dpsplit restore`"
         )
     writable_names = [name for name, report in reports.items() if report.is_writable]
@@ -100,6 +102,35 @@ def _is_lost(report: DiskReport, sources: Collection[DiskReport]) -> bool:
         if source.lineage
         else report.awaits_restore
         for source in sources
+    )
+
+
+def _find_forked_names(reports: Mapping[str, DiskReport]) -> tuple[str, ...]:
+    """Return the members whose disks hold writes of another history. The latest `reconcile` decides, or two disks."""
+    contents = {
+        name: DiskContent(report.position, report.lineage)
+        for name, report in reports.items()
+        if report.position and report.lineage
+    }
+    if not contents:
+        return ()
+    latest_name = max(contents, key=lambda name: (contents[name].lineage.restore_version, contents[name].position))
+    latest = contents[latest_name]
+    names = tuple(name for name, content in contents.items() if _has_forked(content, latest))
+    if len(names) == 2 and any(
+        contents[name].lineage.restore_version == latest.lineage.restore_version for name in names
+    ):
+        return latest_name, *_find_forked_names({name: reports[name] for name in names})
+    return names
+
+
+def _has_forked(content: DiskContent, latest: DiskContent) -> bool:
+    """Return whether the position of `content` is known not to lie in the history of `latest`."""
+    identifiers = {start.epoch: start.identifier for start in content.lineage.epoch_starts}
+    return content.position > latest.position or any(
+        start.parent < content.position < (start.epoch, 0)
+        or identifiers.get(start.epoch, start.identifier) != start.identifier
+        for start in latest.lineage.epoch_starts
     )
 
 

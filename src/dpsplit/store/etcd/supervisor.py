@@ -221,7 +221,7 @@ class _Supervisor:
         self._member.learner_id = admission.member_id
         try:
             await self._wait_until_applied(voter, admission.members)
-            await self._member.start_learner(run_id, admission.members)
+            await self._member.start_learner(run_id, admission.members, is_closed=voter_status.is_closed)
         except BaseException:
             self._member.learner_id = None
             raise
