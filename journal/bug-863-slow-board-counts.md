@@ -1,4 +1,4 @@
-# Bug 863: a board at the limit of its CPU counts less than release 0.3 (open)
+# Bug 863: a board at the limit of its CPU counts less than release 0.3
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The lost time is missing, and not miscounted. These are the means of eight RTSP 
 
 **The edge's rule for gaps ([bug 207](bug-207-gaps-count-as-observed.md)) was one cause.** It took four missed ticks of nine for a gap, also if they alternate with frames that the tracker can follow. With 0.11 of a core, two new cameras counted 50 and 65 crossings, two that left out the reserved cell 87 and 79, and two of release 0.3 94 and 79. The test counted 5 of 5 walks without that cell, and none with it.
 
-**The new camera also misses more ticks, and the reason is not isolated.** The deadline of bug 318 does not explain it. Each row has the means of four cameras with 0.108 of a core. The host was busy, and cameras of one row differed by up to 27 percentage points.
+**The new camera also missed more ticks.** The deadline of bug 318 does not explain it. Each row has the means of four cameras with 0.108 of a core. The host was busy, and cameras of one row differed by up to 27 percentage points.
 
 | Run | Camera | Missed ticks | Crossings |
 | --- | --- | --- | --- |
@@ -51,6 +51,20 @@ Cached detections of `pets` went through the mechanism and an edge's worker at t
 
 A centred window alone takes the ends of a long gap for observed time, and so was dropped. Standing people with bug 207's gaps get 5.0 flagged false crossings in 48 s, against 7.7. With every second tick missed they get 2.2, against 0.3. Bug 207's script passes. A decoy of the reserved cell hides at most 0.24% of a healthy camera's releases from the head.
 
+## Fix on the device
+
+Each thread's CPU time per frame showed the rest. Of the 7.2 ms that 0.108 of a core gives, the frames' history (bug 303) took 0.32: 0.16 for the digest and 0.16 for its writer. Once the network is at its lowest rate, a board saves time only by missing ticks, at about 1 ms each. So 0.3 ms cost up to 30 percentage points, and switching off one part at a time had vanished in the noise.
+
+The writer now takes 0.10 ms. The network's lowest rate is one frame in eight instead of one in five, which frees 0.65 ms. These are the means of four cameras per cell, in about 30 s, with the edge's fix:
+
+| Missed ticks; crossings | 0.108 of a core | 0.1 |
+| --- | --- | --- |
+| Release 0.3 | 34%; 117 | 69%; 45 |
+| One frame in five | 37%; 102 | 74%; 25 |
+| One frame in eight | 18%; 124 | 46%; 83 |
+
+The cost is that a board at its limit extrapolates for up to 0.5 s, and returns to every frame within 90 s instead of 80. Writing the digests in batches was rejected: after a kill, a server's cache would release the unwritten frames again.
+
 ## Attempts
 
 None of these was kept.
@@ -60,6 +74,4 @@ None of these was kept.
 
 ## Test
 
-`tests/feed/test_missed_ticks.py` has the edge's tests.
-
-Left to try: a profile of each thread's CPU time per frame against release 0.3.
+`tests/feed/test_missed_ticks.py` has the edge's tests. `test_board_that_is_too_slow_for_one_detection_in_five_frames_keeps_its_ticks` is the device's.

@@ -182,8 +182,13 @@ def test_any_output_of_the_network_gives_cells_of_one_size_and_a_result(value, c
     assert np.isfinite(camera.results[0].boxes).all()
 
 
-@pytest.mark.parametrize("network_duration_s", [0.01, 0.055, 0.09])
-def test_live_camera_keeps_its_ticks_and_extrapolates_only_if_the_network_is_too_slow(network_duration_s):
+def run_slow_board(network_duration_s, extrapolation_duration_s=0):
+    """Return the fractions of the frames that reach their tick, and that the network reads."""
+
+    def extrapolate_observation(timestamp_s):
+        camera.now_s += extrapolation_duration_s
+        return Observation(detector.candidates)
+
     def observe_frame(pixels, *, timestamp_s):
         camera.now_s += network_duration_s
         observed_times_s.append(timestamp_s)
@@ -191,7 +196,7 @@ def test_live_camera_keeps_its_ticks_and_extrapolates_only_if_the_network_is_too
 
     camera, observed_times_s, on_time_count, frame_count = Camera(SourceKind.LIVE), [], 0, 3000
     detector, start_s = camera.machine.detector, camera.now_s
-    detector.observe_frame, detector.extrapolate_observation = observe_frame, lambda _: Observation(detector.candidates)
+    detector.observe_frame, detector.extrapolate_observation = observe_frame, extrapolate_observation
 
     def count_answer(message):
         nonlocal on_time_count
@@ -206,9 +211,19 @@ def test_live_camera_keeps_its_ticks_and_extrapolates_only_if_the_network_is_too
             camera.submit_frame()
         camera.now_s = max(camera.now_s, captured_at_s - LIVE_REQUEST_LEAD_S)
         camera.machine.handle_message(EncodeFrame(index + 1, captured_at_s, 0, 0, False, None))
-    assert on_time_count > 0.98 * frame_count
-    assert (len(observed_times_s) < 0.99 * frame_count) == (network_duration_s > 1 / 15)
-    assert len(observed_times_s) > 0.4 * frame_count
+    return on_time_count / frame_count, len(observed_times_s) / frame_count
+
+
+@pytest.mark.parametrize("network_duration_s", [0.01, 0.055, 0.09])
+def test_live_camera_keeps_its_ticks_and_extrapolates_only_if_the_network_is_too_slow(network_duration_s):
+    on_time_fraction, observed_fraction = run_slow_board(network_duration_s)
+    assert on_time_fraction > 0.98
+    assert (observed_fraction < 0.99) == (network_duration_s > 1 / 15)
+    assert observed_fraction > 0.4
+
+
+def test_board_that_is_too_slow_for_one_detection_in_five_frames_keeps_its_ticks():
+    assert run_slow_board(0.105, extrapolation_duration_s=0.059)[0] > 0.9
 
 
 @pytest.mark.parametrize(("source_kind", "expected_cell"), [(SourceKind.LIVE, None), (SourceKind.FILE, -1)])

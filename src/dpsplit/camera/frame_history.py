@@ -104,10 +104,16 @@ class FrameHistory:
         while write := self._writes.get():
             index, entry = write
             try:
-                with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                    for file_index, value in ((index + 1) % MAX_FRAME_COUNT, 0), (index, entry):
-                        content = value.to_bytes(_ENTRY_SIZE_BYTES, "little")
-                        os.pwrite(file.fileno(), content, file_index * _ENTRY_SIZE_BYTES)
+                descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)  # a file object would double the CPU time
+                try:
+                    content = entry.to_bytes(_ENTRY_SIZE_BYTES, "little")
+                    if index + 1 < MAX_FRAME_COUNT:
+                        content += bytes(_ENTRY_SIZE_BYTES)
+                    else:
+                        os.pwrite(descriptor, bytes(_ENTRY_SIZE_BYTES), 0)
+                    os.pwrite(descriptor, content, index * _ENTRY_SIZE_BYTES)
+                finally:
+                    os.close(descriptor)
             except OSError as error:
                 if not self.has_write_failed:
                     _logger.warning("the frames' digests are not saved, so only a live stream is offloaded: %s", error)

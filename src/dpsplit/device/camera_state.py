@@ -38,7 +38,7 @@ _MAX_HOLD_S = 30.0  # covers a reconnection and the wait for its keyframe
 # A lost tick or a late result lowers the network's frame rate, if a recent detection took this share of the period.
 _MIN_OVERLOAD_SHARE = 0.3
 _MIN_STALL_SHARE = 0.6  # a stall of this share of the period lowers it too, which anticipates a CPU quota
-_NETWORK_FRACTION_INCREASE_PER_S = 0.01
+_NETWORK_FRACTION_INCREASE_PER_S, _MIN_NETWORK_FRACTION = 0.01, 1 / 8
 _ALLOWANCE_DECAY_FACTOR = 0.95  # per detection at the full rate
 # The detection of a frame may start, and must end, this long after its tick. Its cells are drawn before the noise.
 _MAX_START_DELAY_S, _MAX_END_DELAY_S = RELEASE_OFFSET_S / 3, RELEASE_OFFSET_S - 2 * NOISE_ALLOWANCE_S
@@ -108,7 +108,7 @@ class CameraStateMachine:
         self._model_version: int | None = None
         self._timestamp_s = -math.inf
         self._previous_pixels: Pixels | None = None
-        self._network_backoff = OverloadBackoff(_NETWORK_FRACTION_INCREASE_PER_S)
+        self._network_backoff = OverloadBackoff(_NETWORK_FRACTION_INCREASE_PER_S, _MIN_NETWORK_FRACTION)
         self._problems = ProblemLog(_logger)
         self._allowance_s = 0.0  # the longest recent detection
         self._min_duration_s = math.inf

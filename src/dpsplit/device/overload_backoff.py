@@ -14,8 +14,8 @@ MAX_RECOVERY_S = (1 - _MIN_FRACTION) / _INCREASE_PER_S
 class OverloadBackoff:
     """Multiplicative decrease and additive increase of the fraction of frames admitted. It reads no frame."""
 
-    def __init__(self, increase_per_s: float = _INCREASE_PER_S) -> None:
-        self._increase_per_s = increase_per_s
+    def __init__(self, increase_per_s: float = _INCREASE_PER_S, min_fraction: float = _MIN_FRACTION) -> None:
+        self._increase_per_s, self._min_fraction = increase_per_s, min_fraction
         self._fraction_after_refusal = _MAX_FRACTION
         self._refused_at_s = 0.0
         self._credit = 0.0
@@ -23,7 +23,7 @@ class OverloadBackoff:
     def observe_refusal(self, time_s: float) -> None:
         if time_s < self._refused_at_s + _DECREASE_INTERVAL_S:
             return
-        self._fraction_after_refusal = max(self._compute_fraction(time_s) * _DECREASE_FACTOR, _MIN_FRACTION)
+        self._fraction_after_refusal = max(self._compute_fraction(time_s) * _DECREASE_FACTOR, self._min_fraction)
         self._refused_at_s = time_s
 
     def admit_frame(self, time_s: float) -> bool:
