@@ -16,4 +16,6 @@
 
 **Open.** A snapshot with the machine's memory lets the helper answer again. The expected failure in `tests/rounds/test_aggregation_helper.py` shows it.
 
-**Left to try:** the hypervisor's generation identifier as a part of the epoch, where a machine has one.
+**Attempt: the hypervisor's generation counter.** Linux's `vmgenid` driver gives programs no value to read, only an event that arrives after the machine has resumed. The VMClock device has a counter that changes before then, at `/dev/vmclock0`. `experiments/federated/generation_counter.patch` makes it a part of the epoch. With a regular file in the device's place, the expected failure passes if the test changes the counter, and fails if it does not. It was not applied: the test machine has no such device and cannot restore a snapshot, so neither the read nor a refusal could be seen on a real one. The packaged unit hides all devices, too.
+
+**No fix is left to try** without a hypervisor that has this device. Elsewhere, a restored machine has the same state and gets the same inputs as one that has not answered, so no program on it can tell the two apart. A record outside that machine would need a third party.

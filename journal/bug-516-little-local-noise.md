@@ -17,4 +17,6 @@ So rounds would spend their budget and learn nothing. A noised update would also
 
 **Test:** `test_upload_has_the_charged_noise_for_a_party_that_holds_an_edge_and_the_helpers_key`, which is expected to fail.
 
-**Left to try:** nothing with two parties. Several helpers, or pairwise masks between devices, would raise the number that must collude; either is a new protocol.
+A share between the two does not help either. By calculation for the first default round, the norm proof's field admits at most 840 steps. One upload then has a rho of 5.9 where 0.0625 is charged, and one hostile device outweighs 45 honest ones.
+
+**No fix is left to try** with two servers: whoever has both sees the upload, so only the device's own noise protects it. Several helpers, or pairwise masks between devices, would raise the number that must collude. Either is a new protocol with new parties or keys, and so a new feature.

@@ -5,13 +5,17 @@ import pytest
 
 from dpsplit.coordinator import optimizer
 from dpsplit.coordinator.model_builder import ModelBuilder
-from dpsplit.detector.gradients import GradientFunction, build_examples
+from dpsplit.detector.boxes import compute_local_boxes
+from dpsplit.detector.gradients import GradientFunction, build_examples, compute_inputs
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
+from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.teacher import label_frames
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.scenes.training_samples import render_training_sample
+from tests.support.noise import seed_noise
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 GRAPHS, MODEL = load_graphs(), load_packaged_model()
 MECHANISM = UpdateMechanism(
@@ -71,8 +75,8 @@ def test_step_that_raises_the_validation_loss_is_dropped(deployment):
     assert (trained.step_fraction, trained.model.get_trainable_vector().any()) == (0, False)
 
 
-def measure_loss_ratio_in_fog(deployment, *, is_self_labelled):
-    """Run five rounds, and return the loss on the true labels of other clips, relative to the base model's."""
+def run_rounds_in_fog(deployment, *, is_self_labelled):
+    """Return the model after five rounds, and the examples of other clips with their true labels."""
     builder, network, model = ModelBuilder(deployment.configuration), Network(GRAPHS, MODEL), MODEL
     samples = [render_training_sample(seed, is_moving=True, condition="fog") for seed in range(40)]
     if is_self_labelled:
@@ -87,7 +91,12 @@ def measure_loss_ratio_in_fog(deployment, *, is_self_labelled):
         steps = 100 * sum(updates) + MECHANISM.sample_full_noise() + MECHANISM.sample_full_noise()
         model = apply_sum(builder, steps, model, round_index).model
     assert model.get_trainable_vector().any() and model.get_history_digest() == MODEL.get_history_digest()
-    examples = [example for clip in clips[30:] for example in clip]
+    return model, [example for clip in clips[30:] for example in clip]
+
+
+def measure_loss_ratio_in_fog(deployment, *, is_self_labelled):
+    """Return the loss on other clips after five rounds, relative to the base model's."""
+    model, examples = run_rounds_in_fog(deployment, is_self_labelled=is_self_labelled)
     loss, base_loss = (GradientFunction(GRAPHS, entry).compute_gradient(examples)[0] for entry in (model, MODEL))
     return loss / base_loss
 
@@ -99,3 +108,22 @@ def test_rounds_lower_the_loss_on_other_foggy_clips_and_keep_the_history(deploym
 def test_rounds_without_labels_keep_the_loss_in_fog_within_two_percent(deployment):
     """These rounds gain only on real footage, which benchmarks/federated_gain.py measures."""
     assert measure_loss_ratio_in_fog(deployment, is_self_labelled=True) < 1.02
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="bug 518: rounds without labels make the boxes less exact", raises=OpenBugError)
+def test_rounds_without_labels_keep_the_boxes_exact_in_fog(deployment):
+    def measure_mean_iou(model):
+        network, ious = Network(GRAPHS, model), []
+        for sample in samples:
+            for inputs, labels in zip(compute_inputs(network, sample.pairs), sample.labels, strict=True):
+                boxes = compute_local_boxes(network.detect_objects(inputs))
+                ious += [*compute_iou(labels.boxes[:, None, 1:], boxes[boxes[:, 4] > 0.45, :4]).max(1, initial=0)]
+        return np.mean(ious)
+
+    with seed_noise("rounds"):
+        model, _ = run_rounds_in_fog(deployment, is_self_labelled=True)
+    samples = [render_training_sample(seed, is_moving=seed % 2 == 0, condition="fog") for seed in range(100, 140)]
+    iou, base_iou = map(measure_mean_iou, (model, MODEL))
+    with expect_open_bug():
+        assert iou >= base_iou
