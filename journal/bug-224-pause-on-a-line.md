@@ -20,6 +20,21 @@ All variants ran on the same releases: 600 walks per column, and 16 draws at the
 - An earlier prototype only passed the sides on, and removed under half of the errors. It let the fading track count, and matched the new track's first cell, which is often a decoy.
 - Searching for a successor for 25 frames after the end joined different cars: an unseen motorway went from 2% to 6%.
 
-**Cost.** On nine real cameras that guided nothing, the mean error rose from 26.5% to 27.7%: by 0 to 3.6 points each, and only where people overlap. The tracks' mAP50 fell by 0.001.
+**The split rule joined people at a doorway.** A developer scripted one person who vanishes just past a line, and another who appears near it. The first version took them for one. Now one of the two paths must be slower than 0.35 extents per second, as at a stop or a start. `test_two_people_at_a_doorway_are_not_joined` shows it.
 
-Left to try: merging the two tracks in the head, which would also keep the feed's identifier.
+The real cameras are the 15 with labelled crossings of people, with the same 32 draws for each row. *Pooled* weights them by their crossings.
+
+| Version | Wrong doorways, of 900: a follower; the opposite way | Wrong pauses, of 1,200 | Real: pooled; mean |
+| --- | --- | --- | --- |
+| Release 0.3 | 11; 180 | 50 | 27.8%; 30.4% |
+| First version | 374; 198 | 10 | 28.3%; 31.1% |
+| That, without the split rule | | 41 | 28.2%; 30.8% |
+| That, and a head that ends duplicates four times as fast | | 8 | 29.0%; 32.0% |
+| That, and duplicates at twice the distance | | 7 | 29.0%; 31.3% |
+| **With the speed limit** | 17; 179 | 13 | 27.8%; 30.9% |
+
+The rows that start with "That" each change the first version. The rest of the rise of the mean is from two clips with 7 and 4 crossings. Most of it comes from bug 222's flag, which turns off the rule for gaps: without the flag the errors are 27.9% and 30.6%. The tracks' mAP50 changed by under 0.005.
+
+**A lead that was not confirmed.** A tester saw 4 to 8% fewer crossings than release 0.3 in single runs of about 40 s. In 100 s of one RTSP stream, six cameras of release 0.3 counted 432 to 449 on its servers. On the first version's servers, three new cameras counted 430 to 436, and three of release 0.3 426 to 446.
+
+No fix is left to try. Merging tracks in the head also merges people who walk together: `square` went from 24% to 30%, and most of the wrong pauses remained.

@@ -6,6 +6,6 @@
 
 **Fix.** A standing box of another class that is not upright does not count. Moving vehicles still do, since they can hide people. The tester's script then had 0 of 80 s flagged, in one run.
 
-**Cost.** The real cameras of bug 222's table were not measured again. Those with parked vehicles can now be flagged for less of their time.
+**Cost.** Cameras with parked vehicles are flagged for less of their time. In 32 draws at the cap, `square` went from 67% to 56%, `night_street` from 86% to 71%, ETH-Bahnhof from 96% to 88% and KITTI-17 from 15% to 8%. The other rows of [bug 222's table](bug-222-unflagged-counts.md) with labelled crossings changed by at most 3 points; one of its two unseen roads was not run.
 
 **Test.** `test_people_who_pass_parked_vans_are_counted_without_a_flag` in `tests/tracking/test_count_errors.py` fails without the fix.

@@ -144,6 +144,14 @@ def test_right_counts_at_a_low_level_are_not_flagged():
         assert is_flagged.mean() < 0.2, len(counts.crossings)
 
 
+@pytest.mark.parametrize("delay_s", [0, 0.5])
+def test_two_people_at_a_doorway_are_not_joined(delay_s):
+    """One person vanishes just beyond the line, and another appears near it."""
+    segments = [(0, 32, 90), (4, 132, 90)], [(4 + delay_s, 110, 92), (8 + delay_s, 210, 92)]
+    observations = observe_trajectories([build_trajectory(*segment, size=(16, 44)) for segment in segments], 10)
+    assert sum(len(count_session(observations)[0].crossings) != 2 for _ in range(60)) <= 12  # 3 are expected
+
+
 def count_wrong_pauses(noise_fraction):
     """Return how many of 500 people who pause on a line have a net count other than one."""
     walk = build_trajectory((0, 36, 90), (3, 128, 90), (11, 128, 90), (14, 220, 90), size=(11.5, 32.6))

@@ -20,6 +20,8 @@ NO_SUCCESSOR = -1
 _MAX_OVERLAP_MS, _MAX_DELAY_MS, _MAX_DISTANCE, _MAX_SPEED = 1000, 2000, 1.0, 0.6
 _MIN_AGE_DIFFERENCE_MS = 1000
 _MIN_RECEDING_SPEED = 0.3  # in extents per second; a slower successor beyond a line may be another object
+# Only a stop or a start splits a track. If both paths have this speed, in extents per second, they are two people.
+_MIN_WALKING_SPEED = 0.35
 
 PATH_FIELDS = {
     "counted_x": np.float32,  # of its first counted box
@@ -65,7 +67,9 @@ def find_successor(path: Record, layout: Record, paths: Array, frame: Record) ->
         delay_ms = _subtract_timestamps(other.counted_timestamp_ms, path.steady_timestamp_ms)
         age_difference_ms = _subtract_timestamps(other.counted_timestamp_ms, path.counted_timestamp_ms)
         is_present = other.is_counted and not other.absent_count and other.class_index == path.class_index
-        if is_present and age_difference_ms > _MIN_AGE_DIFFERENCE_MS and -_MAX_OVERLAP_MS < delay_ms < _MAX_DELAY_MS:
+        speed = min(abs(path.steady_velocity), abs(other.velocity))
+        is_candidate = is_present and speed < _MIN_WALKING_SPEED * math.sqrt(path.width * path.height)
+        if is_candidate and age_difference_ms > _MIN_AGE_DIFFERENCE_MS and -_MAX_OVERLAP_MS < delay_ms < _MAX_DELAY_MS:
             distance = math.hypot(other.counted_x - path.steady_x, other.counted_y - path.steady_y)
             distance = min(distance, math.hypot(other.x - path.steady_x, other.y - path.steady_y))
             distance /= math.sqrt(path.width * path.height) * (_MAX_DISTANCE + _MAX_SPEED * abs(delay_ms) / 1000)
