@@ -1,10 +1,8 @@
 """A datagram proves only that a device holds its key, so its account records how long that key is certified."""
 
-import contextlib
 import time
 
 import pytest
-from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
@@ -12,12 +10,11 @@ from dpsplit.accountant import ledger, server
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.enrollment import build_default_plan
-from dpsplit.protocol import budget_messages, datagram_calls
+from dpsplit.protocol import budget_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.transport import datagram_client
 from tests.pki.test_certificate_expiry import issue_credentials, shift_clock
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import serve_account_roles
 
 
@@ -55,20 +52,3 @@ def test_stated_expiry_counts_only_until_a_device_has_run_this_release(deploymen
         account = ledger.open_incarnation(account, request)
         assert not ledger.is_certificate_expired(account, admitted_until_s)
         assert ledger.is_certificate_expired(account, admitted_until_s + 1)
-
-
-@pytest.mark.xfail(reason="bug 420: a call's key derives from two lasting keys", raises=OpenBugError)
-async def test_stolen_key_does_not_open_a_recorded_call(deployment, monkeypatch):
-    datagrams, encrypt_request = [], datagram_calls.encrypt_request
-    monkeypatch.setattr(
-        datagram_calls, "encrypt_request", lambda *values: datagrams.append(encrypt_request(*values)) or datagrams[-1]
-    )
-    async with serve_account_roles(deployment, [Role.ACCOUNTANT]):
-        await enroll_devices(deployment, ["camera"])
-        await DeviceRun(deployment.build_runtime(Role.DEVICE, "camera")).open_incarnation()
-    stolen_key, call = deployment.build_runtime(Role.ACCOUNTANT).credentials.private_key, None
-    header = datagram_calls.read_request_header(datagrams[0])
-    with contextlib.suppress(InvalidTag, ValueError):
-        _, call = datagram_calls.decrypt_request(stolen_key, header, datagrams[0])
-    with expect_open_bug():
-        assert call is None

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
@@ -93,23 +94,23 @@ def _split_messages(stream):
         yield head.partition(b"\r\n")[0], bytes(stream[end + 4 : offset])
 
 
-def _decrypt_call(content, accountant_key, calls_by_nonce):
+def _decrypt_call(content, accountant_key, ephemeral_key, calls_by_nonce):
     """Return a request to the accountant or its reply, or None if `content` is neither."""
     anonymous = Connection({"device", "accountant"}, {})
     if header := datagram_calls.read_request_header(content):
         if content == datagram_calls.build_certificate_request(header):
             calls_by_nonce.setdefault(header.nonce, (None, anonymous))
             return Datagram(anonymous, True, content, is_call=True)
-        cipher, call = datagram_calls.decrypt_request(accountant_key, header, content)
-        connection, size = Connection(anonymous.names | {call.device_id}, {}), datagram_calls._REQUEST_STRUCT.size
+        cipher, call = datagram_calls.decrypt_request(accountant_key, ephemeral_key, header, content)
+        connection, size = Connection(anonymous.names | {call.device_id}, {}), len(header.encode_prefix())
         calls_by_nonce[header.nonce] = cipher, connection
         return Datagram(connection, True, cipher.decrypt(header.nonce, content[size:], content[:size]), is_call=True)
     header, body = datagram_calls.split_reply(content)
     if header.nonce not in calls_by_nonce:
         return None
     cipher, connection = calls_by_nonce[header.nonce]
-    if header.kind == datagram_calls.ReplyKind.CERTIFICATE:
-        assert x509.load_der_x509_certificate(body).public_key() == accountant_key.public_key()
+    if signed := datagram_calls.read_certificate_reply(header, body):
+        assert x509.load_der_x509_certificate(signed.certificate).public_key() == accountant_key.public_key()
     else:
         body = datagram_calls.decrypt_reply(cipher, header, body).body
     return Datagram(connection, False, body, is_call=True)
@@ -118,6 +119,7 @@ def _decrypt_call(content, accountant_key, calls_by_nonce):
 def decrypt_datagrams(directory, connections):
     """Return every UDP datagram. Each must decrypt with a key from one of `connections`, or the accountant's."""
     accountant_key, calls_by_nonce = load_pem_private_key((directory / "accountant.pem").read_bytes(), None), {}
+    ephemeral_key = X25519PrivateKey.from_private_bytes((directory / "accountant.x25519").read_bytes())
     ciphers, path = collections.defaultdict(list), f"{OPEN_SESSION.path} ".encode()
     for connection in connections:
         responses, requests = sorted([*connection.streams.values(), b"", b""][:2], key=lambda item: item[:4] == b"POST")
@@ -139,7 +141,9 @@ def decrypt_datagrams(directory, connections):
                 except InvalidTag:
                     continue
                 datagrams.append(Datagram(connection, is_from_device, plaintext))
-        if len(datagrams) == count and (call := _decrypt_call(bytes.fromhex(payload), accountant_key, calls_by_nonce)):
+        if len(datagrams) == count and (
+            call := _decrypt_call(bytes.fromhex(payload), accountant_key, ephemeral_key, calls_by_nonce)
+        ):
             datagrams.append(call)
         assert len(datagrams) == count + 1, f"a datagram from port {source_port} to {destination_port} has no key"
     return datagrams

@@ -5,8 +5,10 @@ import contextlib
 import dataclasses
 import socket
 import time
+import types
 
 import pytest
+from cryptography.exceptions import InvalidTag
 
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.protocol import datagram_calls
@@ -96,7 +98,8 @@ async def test_datagrams_are_encrypted_and_an_altered_or_expired_one_reaches_no_
     for index in 0, 5, 20, 60, 110, MAX_DATAGRAM_BYTES - 1:
         altered = request[:index] + bytes([request[index] ^ 1]) + request[index + 1 :]
         reply = await exchange_datagram(server.endpoint, altered)
-        assert reply[0] == datagram_calls.ReplyKind.CERTIFICATE and len(reply) <= len(altered)
+        expected_kind = datagram_calls.ReplyKind.SIGNED_KEY if index else datagram_calls.ReplyKind.CERTIFICATE
+        assert reply[0] == expected_kind and len(reply) <= len(altered)
     server.clock_offset_s = datagram_calls.MAX_REQUEST_LIFETIME_S
     assert (await exchange_datagram(server.endpoint, request))[0] == datagram_calls.ReplyKind.EXPIRED
     assert len(server.callers) == 2
@@ -156,3 +159,70 @@ async def test_reply_comes_from_the_address_that_the_device_used(deployment, dev
     async with server.serve_requests():
         endpoint = server.endpoint.model_copy(update={"host": "127.0.0.2"})
         assert await device.client.call_method(endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
+
+
+def withhold_signed_key(monkeypatch, **changes):
+    """Make the server send its certificate alone, as release 0.3 does, and as the network can forge."""
+
+    def build_certificate_reply(header, signed):
+        return datagram_calls.build_certificate_reply(header._replace(format_version=1), signed)
+
+    changes["build_certificate_reply"] = build_certificate_reply
+    monkeypatch.setattr(datagram_server, "datagram_calls", types.SimpleNamespace(**vars(datagram_calls) | changes))
+
+
+@pytest.mark.parametrize("is_key_withheld", [False, True])
+async def test_stolen_key_does_not_open_a_recorded_call(server, device, monkeypatch, is_key_withheld):
+    if is_key_withheld:
+        withhold_signed_key(monkeypatch)
+    async with relay_datagrams(server.endpoint, datagrams := []) as endpoint:
+        assert await device.client.call_method(endpoint, ECHO, b"plain text", timeout_s=TIMEOUT_S) == b"plain text"
+    credentials, opened_calls = server.runtime.credentials, []
+    keys = credentials.private_key, datagram_server.generate_ephemeral_key(credentials).private_key
+    for request in datagrams[2::2]:
+        header = datagram_calls.read_request_header(request)
+        with contextlib.suppress(InvalidTag):
+            opened_calls.append(datagram_calls.decrypt_request(*keys, header, request)[1])
+    expected_calls = [(datagram_calls.EPHEMERAL_KEY_PATH, b"")] if is_key_withheld else []
+    assert [(call.path, call.body) for call in opened_calls] == expected_calls
+
+
+async def test_ephemeral_key_that_another_key_has_signed_is_refused(deployment, device, monkeypatch):
+    sign_key = datagram_calls.sign_ephemeral_key
+    monkeypatch.setattr(
+        datagram_calls, "sign_ephemeral_key", lambda _, *values: sign_key(device.credentials.private_key, *values)
+    )
+    async with (server := EchoServer(deployment)).serve_requests():
+        with pytest.raises(UnavailableError, match="has not signed its ephemeral key"):
+            await device.client.call_method(server.endpoint, ECHO, b"a", timeout_s=TIMEOUT_S)
+
+
+async def test_device_follows_the_replacement_of_the_ephemeral_key(deployment, device, monkeypatch):
+    keys, generate_key = [], datagram_server.generate_ephemeral_key
+
+    def record_key(credentials):
+        monkeypatch.setattr(datagram_calls, "EPHEMERAL_KEY_LIFETIME_S", 3600 if keys else 2)
+        keys.append(generate_key(credentials))
+        return keys[-1]
+
+    monkeypatch.setattr(datagram_server, "generate_ephemeral_key", record_key)
+    async with (server := EchoServer(deployment)).serve_requests():
+        for _ in range(2):
+            assert await device.client.call_method(server.endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
+            await wait_until(lambda: len(keys) == 2)
+    assert len(server.callers) == 2
+
+
+@pytest.mark.parametrize(("key_lifetime_s", "expected_format_version"), [(3600, 1), (0.5, 2)])
+async def test_device_uses_format_1_until_it_finds_the_server_upgraded(
+    server, device, monkeypatch, key_lifetime_s, expected_format_version
+):
+    monkeypatch.setattr(datagram_calls, "EPHEMERAL_KEY_LIFETIME_S", key_lifetime_s)
+    async with relay_datagrams(server.endpoint, datagrams := []) as endpoint:
+        with monkeypatch.context() as patch:
+            withhold_signed_key(patch, EPHEMERAL_KEY_PATH="absent")
+            assert await device.client.call_method(endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
+        assert datagrams[-2][0] == 1
+        await asyncio.sleep(0.5)
+        assert await device.client.call_method(endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
+    assert datagrams[-2][0] == expected_format_version

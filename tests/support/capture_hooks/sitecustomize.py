@@ -11,10 +11,12 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.protocol import datagrams, messages
 from dpsplit.simulation import recorder
 from dpsplit.simulation.precomputed import PrecomputedDevice
+from dpsplit.transport import datagram_server
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.rpc_client import _Call
 
 _build_context, _submit_frame = Credentials.build_context, PrecomputedDevice.submit_frame
+_generate_ephemeral_key = datagram_server.generate_ephemeral_key
 
 
 def build_context(credentials, *arguments):
@@ -23,6 +25,12 @@ def build_context(credentials, *arguments):
     if "accountant" in credentials.key_path.parts:  # its key decrypts the devices' datagram calls
         shutil.copyfile(credentials.key_path, Path(context.keylog_filename).with_name("accountant.pem"))
     return context
+
+
+def generate_ephemeral_key(credentials):
+    key = _generate_ephemeral_key(credentials)
+    Path(os.environ["CAPTURE_KEY_LOG"]).with_name("accountant.x25519").write_bytes(key.private_key.private_bytes_raw())
+    return key
 
 
 def submit_frame(device, frame):
@@ -55,3 +63,4 @@ def submit_frame(device, frame):
 
 recorder.RELEASE_SAMPLE_INTERVAL = 1  # the first releases, which are always sampled, hold few clean cells
 Credentials.build_context, PrecomputedDevice.submit_frame = build_context, submit_frame
+datagram_server.generate_ephemeral_key = generate_ephemeral_key
