@@ -77,6 +77,21 @@ def configure_helper(deployment):
     deployment.configuration = deployment.configuration.model_copy(update={"aggregation_helper": helper})
 
 
+async def test_repeated_raise_with_a_lower_frame_rate_keeps_its_lifetime(deployment, backup_path):
+    plan = build_default_plan(deployment.configuration)
+    plan = replace(plan, feature_budget=2 * plan.feature_budget)
+    async with serve_account_roles(deployment), open_operator(deployment) as operator:
+        await operator.raise_budgets({"a": plan})
+        path = await create_backup(deployment, backup_path.with_name("raised"))
+        usage = replace(plan.usage, fps=plan.usage.fps / 3)
+        plan = replace(plan, usage=usage, feature_budget=2 * plan.feature_budget, planned_frame_count=1)
+        await operator.raise_budgets({"a": plan})
+        expected_frame_count = (await read_account(deployment)).planned_frame_count
+    await replace_store(deployment, path)
+    async with serve_account_roles(deployment):
+        assert (await read_account(deployment)).planned_frame_count == expected_frame_count
+
+
 def test_frame_rate_of_a_fast_file_raises_no_charge():
     file_reader = replace(ACCOUNT, weakest_settings=CameraSettings("balanced", 1, 1, 240, "0.3.0"))
     assert restore_account(file_reader).feature_spend == restore_account(ACCOUNT).feature_spend

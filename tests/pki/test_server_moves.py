@@ -7,20 +7,22 @@ import tomli_w
 
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.settings import read_toml_file
+from dpsplit.coordinator.server import run_coordinator
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
+from dpsplit.store.server import reset_store
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.statement_relay import poll_servers
 from tests.pki.test_concurrent_operators import copy_operator_directory
 from tests.support.command import run_command_async
-from tests.support.deployment import wait_until
+from tests.support.deployment import run_role, wait_until
 
 
-async def move_server(fleet, role):
+async def move_server(fleet, role, port=None):
     """Restart the first server of `role` on a new port. `fleet.configuration` keeps the old one."""
     path, name = fleet.directory / "dpsplit.toml", fleet.configuration.get_endpoints(role)[0].name
     table = read_toml_file(path)
-    (table["store"]["members"] if role is Role.STORE else table["feed_services"])[0]["port"] = next(
+    (table["store"]["members"] if role is Role.STORE else table["feed_services"])[0]["port"] = port or next(
         generate_free_ports()
     )
     path.write_text(tomli_w.dumps(table))
@@ -57,6 +59,36 @@ async def test_accountant_that_was_down_learns_the_stores_new_address(fleet):
         assert not accountant.fleet.current.is_set()
         await fleet.start_server(Role.STORE, store.name)
         await wait_until(accountant.fleet.current.is_set)
+
+
+async def test_coordinator_that_was_down_learns_the_stores_new_address(fleet):
+    await fleet.enroll_device()
+    await fleet.stop_server("coordinator-0")
+    await move_server(fleet, Role.STORE)
+    await fleet.run_command("fleet", "publish", "--yes")
+    coordinator = fleet.deployment.build_runtime(Role.COORDINATOR)
+    coordinator.configuration = fleet.configuration
+    async with asyncio.timeout(60), run_role(run_coordinator, coordinator):
+        assert coordinator.fleet.get_endpoints(Role.STORE) != list(fleet.configuration.store.members)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_store_returns_to_its_earlier_address(fleet, tmp_path, is_restored):
+    [first] = fleet.configuration.store.members
+    await move_server(fleet, Role.STORE)
+    await fleet.run_command("fleet", "publish", "--yes")
+    if is_restored:
+        await fleet.run_command("backup", tmp_path / "backup", "--without-counts")
+        await fleet.stop_server(first.name)
+        reset_store(fleet.configuration, first.name)
+        await fleet.start_server(Role.STORE, first.name)
+    await move_server(fleet, Role.STORE, first.port)
+    if is_restored:
+        await fleet.run_command("restore", tmp_path / "backup")
+    assert f"add store {first.name} at {first.host}:{first.port}" in await fleet.run_command(
+        "fleet", "publish", "--yes"
+    )
+    await fleet.run_command("offloading", "stop")
 
 
 async def test_commands_on_another_machine_use_the_published_address(fleet, tmp_path):

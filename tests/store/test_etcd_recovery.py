@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import hashlib
 import os
 import shutil
 import signal
@@ -11,9 +12,12 @@ import subprocess
 import psutil
 import pytest
 from aetcd import rpc
+from msgspec.structs import replace
 
+from dpsplit.administration.statement_publisher import list_configured_addresses
 from dpsplit.common.errors import UnavailableError
 from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.protocol.fleet_statement import FleetStatement, sign_fleet_statement
 from dpsplit.protocol.identity import Role
 from dpsplit.store.client import find_leader_name
 from dpsplit.store.etcd.directory import MemberDirectory
@@ -264,6 +268,27 @@ async def test_member_rejoins_at_a_new_peer_port_while_the_others_run(deployment
         await wait_until(lambda: MemberDirectory(members[0].directory).read_state().phase == "voter", timeout_s=120)
         await members[1].kill()
         await load.wait_for_progress()
+
+
+async def test_all_members_return_to_retired_addresses(deployment, members, store):
+    await start_members(members)
+    await write_values(store, {"accounts/0": b"1"})
+    await kill_members(members)
+    credentials = deployment.build_runtime(Role.OPERATOR).credentials
+    addresses = list_configured_addresses(deployment.configuration)
+    retired = tuple(address for address in addresses if address.role is Role.STORE)
+    statement = FleetStatement(
+        deployment_id=credentials.trust.deployment_id,
+        number=1,
+        servers=tuple(replace(address, host="127.0.0.2") if address in retired else address for address in addresses),
+        retired_servers=retired,
+        revoked_devices_digest=hashlib.sha256().digest(),
+    )
+    signed = sign_fleet_statement(statement, b"", credentials.private_key, credentials.certificate_der)
+    for member in members:
+        await deployment.build_runtime(Role.STORE, member.name).fleet.adopt_statement(signed)
+    await start_members(members)
+    assert await read_value(store, "accounts/0") == b"1"
 
 
 async def test_compaction_continues_after_a_member_that_is_down(deployment, members, store):

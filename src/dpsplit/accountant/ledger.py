@@ -323,15 +323,19 @@ def raise_budget(account: Account, plan: BudgetPlan) -> Account:
     if not is_raised:  # the profile also limits each release, so it applies without a higher total
         usage = replace(account.usage, profile=plan.usage.profile) if account.usage and plan.usage else account.usage
         return replace(account, usage=usage)
-    frame_count = account.planned_frame_count
-    if plan.usage and account.usage and plan.usage.frames_per_day < account.usage.frames_per_day:
-        frame_count = round(frame_count * plan.usage.frames_per_day / account.usage.frames_per_day)  # the same lifetime
     return replace(
         account,
         feature_budget=max(account.feature_budget, plan.feature_budget),
-        planned_frame_count=max(frame_count, plan.planned_frame_count),
+        planned_frame_count=max(rescale_frame_count(account, plan.usage), plan.planned_frame_count),
         usage=plan.usage or account.usage,
     )
+
+
+def rescale_frame_count(account: Account, usage: Usage | None) -> int:
+    """Return the planned frame count that keeps the account's lifetime, if `usage` has fewer frames per day."""
+    if usage and account.usage and usage.frames_per_day < account.usage.frames_per_day:
+        return round(account.planned_frame_count * usage.frames_per_day / account.usage.frames_per_day)
+    return account.planned_frame_count
 
 
 def revoke_device(account: Account) -> Account:

@@ -146,18 +146,24 @@ def _run_restore(
     from dpsplit.protocol.identity import Role
     from dpsplit.store.server import is_member_running, reset_store
     from dpsplit.transport.credentials import Credentials
+    from dpsplit.transport.statement_relay import prefer_configured_store
+
+    async def restore_at_configured_address() -> "RestoreResult":
+        if resets_data:
+            await prefer_configured_store(runtime)
+        return await restore()
 
     async def restore_with_store() -> "RestoreResult":
         configuration, members = runtime.configuration, runtime.configuration.store.members
         if any(member.host != LOOPBACK_HOST or is_member_running(member) for member in members):
-            return await restore()
+            return await restore_at_configured_address()
         for member in members:
             Credentials(configuration.get_credentials_directory(member.role, member.name))  # fails before any reset
         for member in members:
             if resets_data and (kept_path := reset_store(configuration, member.name)):
                 print_note(f"The previous data is kept in {kept_path}")
         async with run_servers(configuration_path, roles=[Role.STORE]):
-            return await restore()
+            return await restore_at_configured_address()
 
     if (result := run_until_terminated(restore_with_store())) is None:
         raise DpsplitError("the restore was interrupted; the store serves no other role until it is repeated")

@@ -93,6 +93,7 @@ def publish_servers(
         list_configured_addresses,
         read_initial_addresses,
     )
+    from dpsplit.transport.statement_relay import prefer_configured_store
 
     fleet, servers = runtime.fleet, list_configured_addresses(runtime.configuration)
 
@@ -140,6 +141,7 @@ def publish_servers(
             is_forced=True,
         )
 
+    run_calls(runtime, prefer_configured_store(runtime))
     run_with_client(runtime, publish_statement)
     number = fleet.statement.number
     return Result({"number": number}, f"published statement {number} with {len(servers)} servers")

@@ -43,6 +43,7 @@ from dpsplit.store.interface import Store, Transaction
 from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import synchronize_server
 
 _RESTORE_POLL_INTERVAL_S = 2
 _RECENT_OUTCOME_COUNT = 20
@@ -115,6 +116,7 @@ class _Coordinator:
                 break
             except UnavailableError as error:
                 _logger.warning("waiting for the store: %s", error)
+                await synchronize_server(self._runtime)  # the store may have moved
                 await asyncio.sleep(next(delays_s))
         try:
             await self._check_health()

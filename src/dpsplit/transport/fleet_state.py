@@ -53,6 +53,7 @@ class FleetState:
         self._write_lock = threading.Lock()
         self._listeners: list[Callable[[], None]] = []
         self._endpoints: dict[Role, list[Endpoint]] = {}
+        self.returned_members: frozenset[str] = frozenset()  # of the store, whose configured address stays in use
         self.signed: SignedFleetStatement | None = None
         self.statement = FleetStatement()
         self.revoked_credential_keys = self._trusted_revocations = credentials.trust.revoked_key_digests
@@ -104,8 +105,13 @@ class FleetState:
     def get_endpoints(self, role: Role) -> Sequence[Endpoint]:
         """Return the servers of `role`, in a list that later statements update in place."""
         if role not in self._endpoints:
-            self._endpoints[role] = merge_endpoints(self._configuration, self.statement, role)
+            self._endpoints[role] = self._merge_endpoints(role)
         return self._endpoints[role]
+
+    def set_returned_members(self, names: Iterable[str]) -> None:
+        """Call these store members at their configured addresses, even if a statement retires those."""
+        self.returned_members = frozenset(names)
+        self._update_endpoints()
 
     async def adopt_statement(self, signed: SignedFleetStatement, *, admits_unsigned: bool = False) -> None:
         """Apply and save `signed` if its number is higher. Raise a DpsplitError if it is higher but not genuine.
@@ -154,10 +160,18 @@ class FleetState:
         self.signed, self.statement = signed, statement
         self.revoked_credential_keys = self._trusted_revocations.union(credential_keys, omitted.credential_keys)
         self.revoked_device_keys = device_keys.union(omitted.device_keys) if omitted.device_keys else device_keys
-        for role, endpoints in self._endpoints.items():
-            endpoints[:] = merge_endpoints(self._configuration, statement, role)
+        self._update_endpoints()
         for listener in self._listeners:
             listener()
+
+    def _update_endpoints(self) -> None:
+        for role, endpoints in self._endpoints.items():
+            endpoints[:] = self._merge_endpoints(role)
+
+    def _merge_endpoints(self, role: Role) -> list[Endpoint]:
+        members = self._configuration.get_endpoints(role) if role is Role.STORE else ()
+        returned = {member.name: member for member in members if member.name in self.returned_members}
+        return [returned.get(item.name, item) for item in merge_endpoints(self._configuration, self.statement, role)]
 
     def _load_statement(self) -> None:
         """The signature is not verified again: the revocations must outlast a rotation of the authority."""

@@ -20,7 +20,7 @@ from dpsplit.protocol.fleet_statement import (
     StatementResponse,
 )
 from dpsplit.protocol.identity import Identity, Role
-from dpsplit.transport.fleet_state import FleetState
+from dpsplit.transport.fleet_state import FleetState, merge_endpoints
 from dpsplit.transport.rpc_client import generate_backoff_delays, hedge_calls
 from dpsplit.transport.runtime import Runtime
 
@@ -105,6 +105,41 @@ async def refresh_statement(runtime: Runtime) -> None:
     await hedge_calls(
         servers, lambda server: fetch_statement(runtime, server), delay_s=_HEDGE_DELAY_S, error_types=(DpsplitError,)
     )
+
+
+async def prefer_configured_store(runtime: Runtime) -> None:
+    """For a command that publishes or restores: use each configured store member that answers, even if it is retired.
+
+    No other command may, because the earlier host of a moved store can still run with outdated data.
+    """
+    runtime.fleet.set_returned_members(await _list_answering_names(runtime, runtime.configuration.store.members))
+
+
+async def follow_returned_members(runtime: Runtime) -> None:
+    """On an etcd member: call another at its retired, configured address while only that one answers.
+
+    Otherwise members that all return to earlier addresses could never form the quorum that publishes them.
+    """
+    while True:
+        published = merge_endpoints(runtime.configuration, runtime.fleet.statement, Role.STORE)
+        retired = [member for member in runtime.configuration.store.members if member not in published]
+        names = await _list_answering_names(runtime, retired)
+        names -= await _list_answering_names(runtime, [member for member in published if member.name in names])
+        runtime.fleet.set_returned_members(names)
+        await asyncio.sleep(_SERVER_POLL_INTERVAL_S)
+
+
+async def _list_answering_names(runtime: Runtime, endpoints: Sequence[Endpoint]) -> set[str]:
+    names = set()
+
+    async def call_server(endpoint: Endpoint) -> None:
+        with contextlib.suppress(DpsplitError):
+            request = StatementRequest(2**63 - 1)
+            await runtime.client.call_method(endpoint, GET_STATEMENT, request, timeout_s=_PUSH_TIMEOUT_S)
+            names.add(endpoint.name)
+
+    await asyncio.gather(*map(call_server, endpoints))
+    return names
 
 
 async def push_statement(runtime: Runtime, endpoints: Iterable[Endpoint]) -> list[Endpoint]:

@@ -388,7 +388,7 @@ class LocalMember:
             any((server.role, server.name, server.host.lower()) == (Role.STORE, name, host) for server in servers)
             for servers in (statement.retired_servers, statement.servers)
         )
-        if is_retired and not is_published:
+        if is_retired and not is_published and name not in self._runtime.fleet.returned_members:
             raise ConflictError(f"the fleet statement has moved {name} away from {host}")
 
     async def _set_data_aside(self) -> None:

@@ -31,6 +31,7 @@ from dpsplit.store.interface import Transaction
 from dpsplit.store.service import StoreService
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import follow_returned_members
 
 _SERVING_POLL_INTERVAL_S = 0.25
 _RECOVERY_POLL_INTERVAL_S = 0.05
@@ -86,6 +87,7 @@ async def run_supervisor(runtime: Runtime) -> None:
                     watch_disk_latency(runtime, member),
                     watch_link_latency(runtime, member),
                     guard.remove_revoked_members(),
+                    follow_returned_members(runtime),
                 )
 
         try:
