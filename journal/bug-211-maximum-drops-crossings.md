@@ -10,4 +10,6 @@
 
 **Open.** That remainder loses crossings of which a copy exists. The expected failure in `tests/feed/test_stored_counts.py` shows it.
 
-**Left to try:** sums by edge and run, with the duplicates of two sessions resolved before they are summed. That is a new format of the counts.
+A prototype kept the sums by run. It gave the right 5 instead of 3 for the test's two parts. But where two sessions had reported one crossing, and the services had read them in different orders, a copy turned 1 into 2. That breaks F2 in an ordinary takeover.
+
+**No fix is left to try.** Only each crossing's range of sequences can resolve such duplicates, and those ranges are the reports. Keeping them all would take 110 GB a day for 40,000 cameras, at the measured 32 bytes per camera and second.

@@ -11,4 +11,6 @@
 **Test.** `test_a_minute_that_is_counted_twice_is_flagged` in `tests/edge/test_feed_time.py`.
 An expected failure there shows the rest.
 
-**Left to try.** Store the repeated seconds as a series of their own, so that `observed_s` can exceed the interval.
+A prototype stored the repeated seconds as a series of their own. The repeated minute then had 120 crossings in 117 observed seconds, instead of 60, and after a second step 180 in 117. It still held another minute's crossings, and its `observed_s` exceeded the interval, which `missing_s` and its readers rely on.
+
+**No fix is left to try.** The first pass has the wrong date, and no clock says since when.

@@ -52,3 +52,14 @@ def test_the_time_of_any_edge_is_continued_although_a_restarted_edge_votes_first
     clock.add_vote("edge-0", 1e9 + 900, None)
     clock.add_vote("edge-1", 1e9 + 900, 1e9)
     assert clock.get_time_s() == 1e9
+
+
+@pytest.mark.parametrize("outage_s", [50, 5000])
+def test_a_service_that_is_cut_off_does_not_return_to_its_outvoted_clock(outage_s):
+    time_s = 0
+    clock = FeedClock(lambda: 1e9 + time_s - 3600, lambda: time_s)
+    for time_s in range(outage_s + 100):
+        for index in range(0 if 10 < time_s < 10 + outage_s else 3):
+            clock.add_vote(f"edge-{index}", 1e9 + time_s, 1e9 + time_s)
+        clock.update_time()
+        assert clock.get_time_s() == 1e9 + time_s

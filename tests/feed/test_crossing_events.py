@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import resource
 import shutil
+import signal
 import threading
 from types import SimpleNamespace
 
@@ -231,3 +232,27 @@ async def test_crossings_that_wait_for_the_broker_outlast_the_disk_of_their_serv
     assert (
         len({item["sequence"] for message in messages for item in message["crossings"]}) == count_events(messages) == 2
     )
+
+
+@requires_mosquitto
+async def test_crossings_that_the_broker_refuses_are_a_problem_and_wait_until_it_takes_them(room):
+    def fetch_health():
+        return room.call_method(GET_HEALTH, Empty())
+
+    async with (
+        serve_broker(room, room.directory) as broker,
+        subscribe_to_topic(room, "dpsplit/crossings/+") as (_, messages),
+        room.run_scripted_edge() as worker,
+    ):
+        rules = (path := room.directory / "access.acl").read_text()
+        path.write_text(rules.replace("write dpsplit/crossings", "write other/crossings"))
+        broker.send_signal(signal.SIGHUP)
+        while b"Reloading" not in await broker.stderr.readline():
+            pass
+        await count_walk(room, worker)
+        await poll_until(fetch_health, lambda health: "refuses crossings: Not authorized" in (health.problem or ""), 20)
+        path.write_text(rules)
+        broker.send_signal(signal.SIGHUP)
+        await wait_until(lambda: messages)
+        await poll_until(fetch_health, lambda health: not health.problem)
+    assert count_events(messages) == 1

@@ -1,6 +1,7 @@
 """F1 and F2, with a feed service that is a real process."""
 
 import asyncio
+import contextlib
 import resource
 import shutil
 import subprocess
@@ -20,6 +21,7 @@ from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport.rpc_client import retry_unavailable
 from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_topic
 from tests.support.command import COMMAND
 from tests.support.control_room import ControlRoom, poll_until, run_in_background
@@ -232,3 +234,31 @@ async def test_stored_crossings_reach_the_broker_once_from_two_services(tmp_path
         for item in message["crossings"]
     ]
     assert rows == [("camera", "gate", "pedestrian", "forward"), ("camera", "gate", "pedestrian", "backward")]
+
+
+@pytest.mark.slow
+async def test_a_service_that_has_stopped_starts_and_answers_on_a_full_disk(room):
+    prefix = ["unshare", "--user", "--map-root-user", "--mount"]
+    if (await asyncio.to_thread(subprocess.run, [*prefix, "mount", "-t", "tmpfs", "none", room.directory])).returncode:
+        pytest.skip("this user cannot mount a file system")
+    async with room.run_scripted_edge() as worker:
+        worker.add_frames(WALK)
+        await poll_until(room.count_crossings)
+    await room.kill_server()
+    (log_path := room.directory / "second.log").touch()
+    script = """
+        set -e; mv data/feed saved; mkdir data/feed; mount -t tmpfs -o size=32m none data/feed; cp -a saved/. data/feed
+        "$@" 2>first.log & until grep -q "is ready" first.log; do kill -0 $!; sleep 0.1; done; kill $!; wait $! || true
+        cat /dev/zero >data/feed/ballast || exec "$@" 2>second.log
+    """
+    process = await asyncio.create_subprocess_exec(
+        *prefix, "sh", "-c", script, "sh", *COMMAND, "serve", "feed", cwd=room.directory
+    )
+    try:
+        await wait_until(lambda: process.returncode is not None or "is ready" in log_path.read_text())
+        assert process.returncode is None, log_path.read_text()
+        assert await retry_unavailable(room.count_crossings) == 1
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()

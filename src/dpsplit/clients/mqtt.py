@@ -117,20 +117,30 @@ class FeedClient(mqtt.Client):
                 )
         return message_ids
 
-    async def deliver_payloads(self, batches: list[tuple[str, list[bytes]]]) -> None:
-        """Return once the broker has acknowledged each topic's payloads. paho sends them again after a reconnection."""
+    async def deliver_payloads(self, batches: list[tuple[str, list[bytes]]]) -> list[tuple[str, bytes, str]]:
+        """Wait until the broker has answered each topic's payloads. paho sends them again after a reconnection.
 
-        def handle_acknowledgement(_client: Any, _data: Any, message_id: int, _code: Any, _properties: Any) -> None:
-            pending_ids.discard(message_id)
-            if not pending_ids:
-                is_delivered.set()
+        Returns:
+            The topic, the payload and the broker's reason of each refusal.
+        """
 
-        is_delivered, self.on_publish = asyncio.Event(), handle_acknowledgement
-        pending_ids = {
-            item for topic, payloads in batches for item in self.publish_payloads(topic, payloads, self.max_qos)
+        def handle_acknowledgement(_client: Any, _data: Any, message_id: int, code: Any, _properties: Any) -> None:
+            if (message := pending_messages.pop(message_id, None)) and code.is_failure:
+                refusals.append((*message, str(code)))
+            if not pending_messages:
+                is_answered.set()
+
+        is_answered, self.on_publish = asyncio.Event(), handle_acknowledgement
+        refusals: list[tuple[str, bytes, str]] = []
+        pending_messages = {
+            message_id: (topic, payload)
+            for topic, payloads in batches
+            for payload in payloads
+            for message_id in self.publish_payloads(topic, [payload], self.max_qos)
         }
-        if pending_ids and self.max_qos:
-            await is_delivered.wait()
+        if pending_messages and self.max_qos:
+            await is_answered.wait()
+        return refusals
 
 
 def encode_items(

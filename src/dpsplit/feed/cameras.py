@@ -98,6 +98,9 @@ class CameraTable:
         self.changed_ids: set[str] = set()
         self.changed_alert_ids: set[str] = set()
         self.new_move_ids = {device_id for device_id, record in records.items() if record.moved_at_s}
+        self.move_intervals: dict[str, tuple[float, float]] = {}  # from each camera's move to its acknowledgement
+        for device_id in self.new_move_ids:
+            self._update_move_interval(device_id)
         self.unreachable_edges: set[str] = set()
         self.accounts_problem: str | None = "The accounts have not been read yet."
         self.resumed_at_s = self._updated_at_s = self._started_at_s = now_s
@@ -151,6 +154,7 @@ class CameraTable:
         for device_id, acknowledged_at_s in times_s.items():
             if acknowledged_at_s or device_id in self.cameras:
                 self._get_camera(device_id).acknowledged_at_s = acknowledged_at_s
+                self._update_move_interval(device_id)
 
     def record_move(self, device_id: str, moved_at_s: float, now_s: float) -> None:
         """Take a start of the state `moved` from a report or from the store. Order and repetition have no effect."""
@@ -160,6 +164,7 @@ class CameraTable:
             record.moved_at_s = moved_at_s
             self.changed_ids.add(device_id)
             self.new_move_ids.add(device_id)
+        self._update_move_interval(device_id, moved_at_s)
 
     def end_flag(self, device_id: str, kind: AlertKind, ended_at_s: float, now_s: float) -> None:
         """Take a flag's end from a report. If the flag has returned, the next update begins a new alert.
@@ -303,6 +308,19 @@ class CameraTable:
         alert_counts = collections.Counter(kind for _, kind in self.list_alerts())
         state_counts = {name: self._state_counts[name] for name in get_args(CameraState)}
         return state_counts, {name: alert_counts[name] for name in ALERT_DESCRIPTIONS}
+
+    def _update_move_interval(self, device_id: str, other_move_s: float = math.inf) -> None:
+        """The interval begins with the first move that no earlier acknowledgement has ended."""
+        camera = self.cameras[device_id]
+        if not (moved_at_s := camera.record.moved_at_s):
+            return
+        acknowledged_at_s = camera.acknowledged_at_s.get("moved", 0)
+        start_s, _ = self.move_intervals.get(device_id, (moved_at_s, 0))
+        if acknowledged_at_s >= moved_at_s:
+            self.move_intervals[device_id] = min(start_s, moved_at_s), acknowledged_at_s
+        else:
+            start_s = min(time_s for time_s in (start_s, other_move_s, moved_at_s) if time_s > acknowledged_at_s)
+            self.move_intervals[device_id] = start_s, math.inf
 
     def _save_record(self, device_id: str, now_s: float, *, is_urgent: bool) -> None:
         if is_urgent or abs(now_s - self.cameras[device_id].saved_at_s) > _SAVE_INTERVAL_S:

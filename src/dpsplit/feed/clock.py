@@ -68,8 +68,13 @@ class FeedClock:
         return [self._get_wall_time_s() - now_s, *offsets_s]
 
     def _compute_median_offset(self, now_s: float) -> float:
-        """The clock's own time breaks a tie. Votes arrive with a delay, so this machine's replaces a close one."""
+        """The clock's own time breaks a tie. Votes arrive with a delay, so this machine's replaces a close one.
+
+        A service that has lost its edges keeps its time, since they may have outvoted this machine's clock.
+        """
         offsets_s = self._list_offsets(now_s)
+        if self._votes and len(offsets_s) == 1:
+            offsets_s.append(self._offset_s)
         median_s = statistics.median(offsets_s if len(offsets_s) % 2 else [*offsets_s, self._offset_s])
         return offsets_s[0] if abs(median_s - offsets_s[0]) <= _MAX_CORRECTION_S else median_s
 

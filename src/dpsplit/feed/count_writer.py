@@ -17,6 +17,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.feed import count_records
 from dpsplit.feed.count_records import RECORD_DTYPE, SHARD_COUNT, Records
 from dpsplit.feed.crossing_claims import CrossingClaims
+from dpsplit.feed.move_flags import Interval, build_move_flags
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.count_messages import (
     MAX_DEFERRED_REPORT_COUNT,
@@ -51,6 +52,7 @@ class CountWriter:
         self._execute = connection.execute
         self._claims = CrossingClaims(connection)
         self._cameras: dict[bytes, bytes] = {}  # results of `_add_camera`, which join into an array
+        self._device_ids: dict[int, str] = {}  # by layout
         self._class_set_ids: dict[tuple[str, ...], int] = {}
         self._records: list[bytes] = []
 
@@ -101,6 +103,16 @@ class CountWriter:
         self._records.append(records.tobytes())
         return StoredReport(report, source)
 
+    def add_records(self, records: Records) -> None:
+        self._records.append(records.tobytes())
+
+    def flag_moves(self, intervals: Mapping[str, Interval]) -> None:
+        """Flag the unwritten records of each device within its interval."""
+        records = count_records.join_records(self._records)
+        layout_ids = records["layout_id"][records["series"] == OBSERVATION_SERIES].tolist() if intervals else []
+        if moved_ids := [item for item in layout_ids if self._device_ids[item] in intervals]:
+            self.add_records(build_move_flags(records, {item: intervals[self._device_ids[item]] for item in moved_ids}))
+
     def write_changes(self, min_claim_minute: int) -> None:
         records, self._records = count_records.join_records(self._records), []
         shards = records["layout_id"] % SHARD_COUNT
@@ -136,6 +148,7 @@ class CountWriter:
         if camera not in self._cameras:
             device_id, names = decode_camera(camera)
             self.add_layout(layout_id := count_records.compute_layout_id(device_id, names), device_id, names)
+            self._device_ids[layout_id] = device_id
             device_key = count_records.compute_layout_id(device_id, ShapeNames((), ()))
             self._cameras[camera] = _CAMERA_STRUCT.pack(layout_id, self._claims.get_device_index(device_key))
         return self._cameras[camera]

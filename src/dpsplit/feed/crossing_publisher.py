@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -15,9 +16,12 @@ from dpsplit.protocol.count_messages import CountReport, decode_camera, decompre
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 0.5
+_REFUSAL_RETRY_INTERVAL_S = 2
 _SUBSCRIPTION_DELAY_S = 3  # for the readers of a restarted broker, which keeps nothing for them
 
 ResultT = TypeVar("ResultT")
+
+_logger = logging.getLogger(__name__)
 
 
 class CrossingPublisher:
@@ -29,11 +33,12 @@ class CrossingPublisher:
     def __init__(self, thread: StateThread, on_dropped: Callable[[str, int], None]) -> None:
         self._thread, self._on_dropped = thread, on_dropped
         self._broker: FeedClient | None = None
+        self.problem = ""  # the broker's refusal of the oldest events
         self.has_reports = asyncio.Event()
 
     def is_ready(self) -> bool:
         """Return whether the events of a new report would be published at once."""
-        return bool(self._broker and self._broker.is_connected() and not self._thread.write_error)
+        return bool(self._broker and self._broker.is_connected() and not (self._thread.write_error or self.problem))
 
     async def run_forever(self, runtime: Runtime) -> None:
         if not (settings := runtime.configuration.feed):
@@ -57,9 +62,25 @@ class CrossingPublisher:
                         batches.append((prefix + edge_name, payloads := await anext(results)))
                         if not payloads:
                             self._on_dropped(edge_name, crossing_count)
-                    await _wait_for_connection(self._broker)
-                    await self._broker.deliver_payloads(batches)
+                    await self._deliver_batches(self._broker, batches, reports[-1].position)
                     await self._retry_transaction(functools.partial(queue.delete_reports, reports[-1].position))
+
+    async def _deliver_batches(self, broker: FeedClient, batches: list[tuple[str, list[bytes]]], position: int) -> None:
+        """Repeat the refused payloads until the broker takes them, or the reports up to `position` have expired."""
+        has_report = functools.partial(self._thread.state.unpublished_reports.has_report, position)
+        await _wait_for_connection(broker)
+        while refusals := await broker.deliver_payloads(batches):
+            is_queued = await self._retry_transaction(has_report)
+            if not is_queued:
+                break
+            topic, _, reason = refusals[0]
+            problem = f"the MQTT broker refuses crossings: {reason} for {topic}; check its access rules and quotas"
+            if not self.problem:
+                _logger.error("%s", problem)
+            self.problem, batches = problem, [(topic, [payload]) for topic, payload, _ in refusals]
+            await asyncio.sleep(_REFUSAL_RETRY_INTERVAL_S)
+            await _wait_for_connection(broker)
+        self.problem = ""
 
     async def _retry_transaction(self, operation: Callable[[], ResultT]) -> ResultT:
         while True:

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import logging
+import secrets
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,6 +16,7 @@ FILE_NAME = "feed.sqlite"
 FORMAT_VERSION = 3
 DELETION_STEP_ROW_COUNT = 2000  # per table and maintenance pass
 _APPLICATION_ID = int.from_bytes(b"dpfd")
+_RESERVE_NAME, _RESERVE_BYTES = "reserve", 2**17
 _SERVICE = "a running feed service"
 _SUBJECT = "the feed's database"
 # Tables that exist already are those of format version 1, which `migration` has not set aside.
@@ -127,6 +129,19 @@ def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
                         migration.convert_tables(connection)
                 connection.executescript(f"BEGIN; {_OPTIONAL_SCHEMA} COMMIT;")
             yield connection
+
+
+@contextlib.contextmanager
+def reserve_start_space(directory: Path) -> Iterator[None]:
+    """SQLite deletes its shared memory file when it closes, and cannot read without room for a new one."""
+    path = directory / _RESERVE_NAME
+    with contextlib.suppress(OSError):
+        path.unlink()
+    try:
+        yield
+    finally:
+        with contextlib.suppress(OSError):
+            path.write_bytes(secrets.token_bytes(_RESERVE_BYTES))
 
 
 @contextlib.contextmanager

@@ -73,6 +73,9 @@ class ReportQueue:
         """
         return dict(json.loads(self._execute(query).fetchone()[0]))
 
+    def has_report(self, position: int) -> bool:
+        return bool(self._execute(f"SELECT 1 FROM {self._name} WHERE position = ?", [position]).fetchone())
+
     def delete_reports(self, last_position: int) -> None:
         self._execute(f"DELETE FROM {self._name} WHERE position <= ?", [last_position])
 

@@ -17,7 +17,7 @@ import prometheus_client
 from dpsplit.clients.device_list import fetch_device_records
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
 from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, operators
 from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
@@ -61,6 +61,7 @@ _METRICS_INTERVAL_S = 5
 _ACCOUNT_READS_PER_S = 2000
 _MAX_CONCURRENT_QUERY_COUNT = 2
 _MAX_QUERY_WAIT_S = 2
+_MAX_SETUP_WAIT_S = 2
 _MAX_LINK_OUTAGE_S = 10
 _MAX_LINK_PROBLEM_COUNT, _MAX_LINK_ERROR_LENGTH = 64, 300  # so that they fit into a health response
 # SQLite releases the interpreter lock for each row, and the default interval of 5 ms would then stall the state thread.
@@ -78,6 +79,7 @@ async def run_feed_service(runtime: Runtime) -> None:
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
     with contextlib.ExitStack() as stack:
+        stack.enter_context(database.reserve_start_space(runtime.data_directory))
         connection = stack.enter_context(database.open_writer(runtime.data_directory / database.FILE_NAME))
         state = FeedState(connection, endpoint.retention_days, clock.get_time_s)
         thread = StateThread(state, stack.enter_context(ThreadPoolExecutor(1)))
@@ -153,14 +155,19 @@ class _FeedService:
                 self._follow_accounts(),
                 self._setups.run_forever(),
                 self._camera_copies.run_forever(),
-                watch_servers(self._runtime, self._thread, self._catch_up),
+                self._watch_servers(),
             )
+
+    async def _watch_servers(self) -> NoReturn:
+        """The acknowledgements that this service has missed decide which of the backlog's time is flagged `moved`."""
+        await wait_with_timeout(self._setups.is_first_read_done.wait(), _MAX_SETUP_WAIT_S)
+        await watch_servers(self._runtime, self._thread, self._catch_up)
 
     async def _check_health(self) -> None:
         self._thread.check_progress()
         if self._thread.write_error:
             raise UnavailableError(str(self._thread.write_error))
-        if problem := self._damage_problem or self._setups.problem:
+        if problem := self._damage_problem or self._setups.problem or self._publisher.problem:
             raise UnavailableError(problem)
         self._check_links()
         if self._store_outage_s > _MAX_LINK_OUTAGE_S and self._setups.read_count == self._setup_read_count:

@@ -34,6 +34,7 @@ class SetupFollower:
         self.layouts, self.is_current = LayoutTable(), False
         self.problem = ""  # an error that no retry ends
         self.read_count = 0
+        self.is_first_read_done = asyncio.Event()  # also if it has failed
 
     async def run_forever(self) -> NoReturn:
         while True:
@@ -46,6 +47,7 @@ class SetupFollower:
                 self.is_current = False
             except DpsplitError as error:
                 self.is_current, self.problem = False, f"the lines and zones reach no edge: {error}"
+            self.is_first_read_done.set()
             with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
                 while self._unsaved_setups:
                     await self._save_setups()
@@ -88,10 +90,11 @@ class SetupFollower:
 
         def update_table() -> None:
             state = self._thread.state
-            state.table.set_acknowledgements({name: setup.acknowledged_at_s for name, setup in changes.items()})
             for name, setup in changes.items():
                 if setup.moved_at_s:
                     state.table.record_move(name, setup.moved_at_s, state.get_time_s())
+            # After the moves, so that a new acknowledgement prolongs the flag of no earlier move.
+            state.table.set_acknowledgements({name: setup.acknowledged_at_s for name, setup in changes.items()})
 
         await self._thread.run_function(update_table)
         self._contents = contents

@@ -18,6 +18,7 @@ from dpsplit.feed.count_records import SHARD_COUNT
 from dpsplit.feed.count_writer import CountWriter, StoredReport
 from dpsplit.feed.database import run_transaction
 from dpsplit.feed.incidents import IncidentLog
+from dpsplit.feed.move_flags import read_move_flags
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import AlertKind
@@ -37,6 +38,7 @@ _CLOCK_SETTLING_S = 60
 _SUM_INTERVAL_S = 60  # per shard
 _MAX_LISTED_RUN_COUNT = 100
 _MAX_LOST_GRANT_COUNT = 5
+_MAX_MOVE_DELAY_S = 10  # until which no time after a move is stored, since the camera still reports that state
 _MIN_OUTAGE_DURATION_S = 5  # between two maintenance passes
 _MAX_PENDING_SHARD_BYTES = 2**22
 
@@ -109,6 +111,7 @@ class FeedState:
     def store_reports(self, items: Sequence[tuple[str, list[NumberedReport] | bytes]]) -> list[list[StoredReport]]:
         """Store some edges' numbered reports or tails, and return for each item the reports that were new."""
         results: list[list[StoredReport]] = []
+        late_moves: set[tuple[str, float]] = set()
         for edge_name, reports in items:
             if isinstance(reports, bytes):
                 self.counts.add_tail(edge_name, reports)
@@ -125,8 +128,14 @@ class FeedState:
                     self.relayed_reports.add_report(edge_name, stored.source, crossing_count, self.get_time_s())
                 for device_id, moved_at_s in list_moves(stored.report):
                     self.table.record_move(device_id, moved_at_s, self.get_time_s())
+                    if moved_at_s < self.get_time_s() - _MAX_MOVE_DELAY_S:
+                        late_moves.add((device_id, moved_at_s))
                 for device_id, flag, ended_at_s in list_flag_ends(stored.report):
                     self.table.end_flag(device_id, cast(AlertKind, flag), ended_at_s, self.get_time_s())
+        self.counts.flag_moves(self.table.move_intervals)
+        for device_id, moved_at_s in late_moves:
+            if (interval := self.table.move_intervals[device_id])[0] == moved_at_s:  # the interval's first move
+                self.counts.add_records(read_move_flags(self.connection, device_id, interval, self.get_time_s()))
         self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)
         if count_tables.count_pending_bytes(self.connection, self._next_shard) > _MAX_PENDING_SHARD_BYTES:
             self._sum_next_shard()
