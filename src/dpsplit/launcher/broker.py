@@ -1,7 +1,8 @@
 """Runs Mosquitto behind a TLS proxy that applies the fleet statement's revocations, also to open connections.
 
 Mosquitto's own revocation list takes serial numbers, where the statement has key digests. So it listens only on one
-private Unix socket per role, each with that role's access rule.
+private Unix socket, and the proxy gives each client its role as the user name. A socket per role would not do:
+Mosquitto finds a saved session's listener by its port, and queues nothing for a session without one.
 """
 
 import asyncio
@@ -15,7 +16,9 @@ from pathlib import Path
 
 from dpsplit.common.child_process import build_child_command
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.files import create_private_directory
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
+from dpsplit.launcher import mqtt_packets
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.fleet_state import FleetState
 from dpsplit.transport.runtime import Runtime
@@ -26,7 +29,10 @@ _ACCESS_RULES = {Role.EDGE: "write {}/detections/+", Role.FEED: "write {}/crossi
 _POLL_INTERVAL_S = 1.0
 _POLLED_EDGE_COUNT = 2
 _CONNECT_TIMEOUT_S = 90
-_MAX_LENGTH_BYTES, _CONTINUATION_BIT, _WILL_FLAG = 4, 0x80, 0x04  # of MQTT's CONNECT packet
+_SOCKET_NAME = "socket"
+_SAVE_INTERVAL_S = 60  # each save writes every queue, and serves no client meanwhile
+_STOP_TIMEOUT_S = 15
+_MAX_QUEUED_COUNT = 2**31 - 1  # so that only the limit in bytes applies
 
 _logger = logging.getLogger(__name__)
 
@@ -48,7 +54,12 @@ async def run_broker(runtime: Runtime, listen_host: str | None = None) -> None:
         settings_path = _write_settings(directory, settings.topic_prefix)
         # In its own session, Mosquitto does not receive the terminal's SIGINT before this process.
         command = build_child_command(program, "-c", str(settings_path))
-        process = await asyncio.create_subprocess_exec(*command, start_new_session=True)
+        try:  # Mosquitto keeps `mosquitto.db` in its working directory.
+            create_private_directory(state_directory := runtime.data_directory)
+        except OSError as error:
+            _logger.warning("the readers' sessions will not outlast a restart: %s", error)
+            state_directory = directory
+        process = await asyncio.create_subprocess_exec(*command, cwd=state_directory, start_new_session=True)
 
         async def watch_process() -> None:
             raise DpsplitError(f"mosquitto has exited with status {await process.wait()}")
@@ -57,17 +68,28 @@ async def run_broker(runtime: Runtime, listen_host: str | None = None) -> None:
             await run_concurrently(watch_process(), _follow_statement(runtime))
         finally:
             with contextlib.suppress(ProcessLookupError):
-                process.kill()
+                process.terminate()  # it saves the sessions
+                if not await wait_with_timeout(process.wait(), _STOP_TIMEOUT_S):
+                    process.kill()
             await process.wait()
 
 
 def _write_settings(directory: Path, topic_prefix: str) -> Path:
-    lines = ["per_listener_settings true", "retain_available false", "connection_messages false"]
+    rules = (f"user {role}\ntopic {rule.format(topic_prefix)}\n" for role, rule in _ACCESS_RULES.items())
+    (rules_path := directory / "access.acl").write_text("".join(rules))
+    lines = [
+        "retain_available false",
+        "connection_messages false",
+        "persistence true",
+        f"autosave_interval {_SAVE_INTERVAL_S}",
+        f"max_queued_messages {_MAX_QUEUED_COUNT}",
+        f"max_queued_bytes {mqtt_packets.MAX_QUEUED_BYTES}",
+        "allow_anonymous true",  # which admits a user name without a password
+        f"acl_file {rules_path}",
+        f"listener 0 {directory / _SOCKET_NAME}",
+    ]
     if os.geteuid() == 0:  # Mosquitto would change to a user that cannot open `directory`
         lines.append("user root")
-    for role, rule in _ACCESS_RULES.items():
-        (directory / f"{role}.acl").write_text(f"topic {rule.format(topic_prefix)}\n")
-        lines += [f"listener 0 {directory / role}", "allow_anonymous true", f"acl_file {directory / role}.acl"]
     (path := directory / "mosquitto.conf").write_text("\n".join(lines) + "\n")
     return path
 
@@ -91,20 +113,14 @@ async def _follow_statement(runtime: Runtime) -> None:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-async def _read_connect_header(client: Identity, reader: asyncio.StreamReader) -> bytes | None:
-    """Return CONNECT up to its flags, or None if it has a will, which Mosquitto would publish after a revocation."""
-    if client.role is Role.MONITOR:  # its access rule permits no will's topic
-        return b""
-    with contextlib.suppress(asyncio.IncompleteReadError, TimeoutError):
+async def _read_connect_packet(client: Identity, reader: asyncio.StreamReader) -> bytes | None:
+    try:
         async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-            header = await reader.readexactly(2)  # the packet's type, and the first byte of its remaining length
-            while header[-1] & _CONTINUATION_BIT and len(header) <= _MAX_LENGTH_BYTES:
-                header += await reader.readexactly(1)
-            name_length = await reader.readexactly(2)
-            header += name_length + await reader.readexactly(int.from_bytes(name_length) + 2)  # name, version, flags
-        if not header[-1] & _WILL_FLAG:
-            return header
-        _logger.info("%s %s is refused: its CONNECT packet has a will", client.role, client.name)
+            return await mqtt_packets.rewrite_connect_packet(client.role, reader)
+    except InvalidInputError as error:
+        _logger.info("%s %s is refused: %s", client.role, client.name, error)
+    except (asyncio.IncompleteReadError, TimeoutError):
+        pass
     return None
 
 
@@ -119,8 +135,13 @@ def _build_proxy(fleet: FleetState, socket_directory: Path) -> TlsProxy:
         except DpsplitError as error:
             _logger.info("%s %s is refused: %s", client.role, client.name, error)
             return None
-        return socket_directory / client.role
+        return socket_directory / _SOCKET_NAME
 
-    proxy = TlsProxy(choose_socket=choose_socket, is_revoked=fleet.is_revoked, read_header=_read_connect_header)
+    proxy = TlsProxy(
+        choose_socket=choose_socket,
+        is_revoked=fleet.is_revoked,
+        read_header=_read_connect_packet,
+        copy_responses=mqtt_packets.forward_packets,
+    )
     fleet.add_listener(proxy.abort_revoked_connections)
     return proxy

@@ -13,6 +13,8 @@ from dpsplit.transport.listener import open_listeners
 
 _CHUNK_BYTES = 2**18
 
+_Copier = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
+
 
 class TlsProxy:
     def __init__(
@@ -21,11 +23,14 @@ class TlsProxy:
         choose_socket: Callable[[Identity], Awaitable[Path | None]],
         is_revoked: Callable[[Identity], bool],
         read_header: Callable[[Identity, asyncio.StreamReader], Awaitable[bytes | None]] | None = None,
+        copy_responses: _Copier | None = None,
     ) -> None:
         """`choose_socket` returns the path of a client's Unix socket, or None to refuse that client.
 
-        `read_header` returns the bytes that it has read from the client, which are forwarded, or None to refuse it.
+        `read_header` reads from the client, and returns the bytes to forward in their place, or None to refuse it.
+        `copy_responses` replaces the plain copy of the program's stream to the client.
         """
+        self._copy_responses = copy_responses or _copy_bytes
         self._read_header = read_header
         self._choose_socket = choose_socket
         self._is_revoked = is_revoked
@@ -58,14 +63,21 @@ class TlsProxy:
                         return
                     inner_reader, inner_writer = await asyncio.open_unix_connection(path)
                     inner_writer.write(header)
-                    await asyncio.gather(_forward_stream(reader, inner_writer), _forward_stream(inner_reader, writer))
+                    await asyncio.gather(
+                        _forward_stream(reader, inner_writer, _copy_bytes),
+                        _forward_stream(inner_reader, writer, self._copy_responses),
+                    )
             finally:
                 del self._clients[writer]
 
 
-async def _forward_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def _forward_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, copy_stream: _Copier) -> None:
     # uvloop raises RuntimeError for a write to a closed transport.
     with contextlib.closing(writer), contextlib.suppress(OSError, RuntimeError):
-        while content := await reader.read(_CHUNK_BYTES):
-            writer.write(content)
-            await writer.drain()
+        await copy_stream(reader, writer)
+
+
+async def _copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    while content := await reader.read(_CHUNK_BYTES):
+        writer.write(content)
+        await writer.drain()
