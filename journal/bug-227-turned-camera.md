@@ -18,4 +18,11 @@ The trials use 32 real fixed cameras and 15 moving ones. Turns are computed shif
 
 The first drives last 3 to 8 s between two stops, after the device's start. Such a drive looks like a turn, so every variant that finds more turns also accuses more buses.
 
-Left to try: an enrolled setting that says whether a camera is fixed, which would remove that conflict, and a stored reference, without which a turn while the device is off stays unnoticed.
+Two further remedies were prototyped on 35 fixed cameras and 10 moving ones.
+
+| Prototype | Gain | Loss |
+| --- | --- | --- |
+| Every camera counts as fixed, as a setting could say | Turns of 8 and 20 s: 34 of 35 each, against 2 and 1. Slight shifts: 77 of 105, against 76. | Buses after a long drive: 65 false reports in 90 trials, against none |
+| The monitor keeps its state across a restart | A tilt of 10% while off: 31 of 35 | 9 of 10 buses that stood, and restarted elsewhere, were `moved`. A change of light while off could not be tested. |
+
+No fix is left to try. Both are safe only with a new setting that declares a camera fixed, and the second also needs a new stored file. Those are new features, and a camera is meant to need no type.

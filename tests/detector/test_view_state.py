@@ -7,6 +7,7 @@ from PIL import Image, ImageDraw
 from dpsplit.detector.frames import INPUT_SHAPE, Letterbox
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.detector.view_state import ViewMonitor
+from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
@@ -163,14 +164,54 @@ def test_bus_that_starts_at_a_stop_and_soon_stops_again_is_not_moved():
         assert not stopped[:, 1].any()
 
 
-@pytest.mark.xfail(reason="bug 759: a message that blinks or moves hides a cover", raises=OpenBugError)
-def test_blinking_message_does_not_hide_a_cover():
+def observe_two_turns(fps, delay_s):
+    """Return `moved_probability` in the 40 s after a second turn, which follows the first by `delay_s`."""
+    monitor, frames = ViewMonitor(CameraView(fps=fps, warp_secret=None)), render_frames(is_moving=False)
+    probabilities = []
+    for time_s in np.arange(0, 60 + delay_s, 1 / fps):
+        turn_count = sum(time_s > start_s for start_s in (20, 20 + delay_s))
+        frame = frames[int(time_s / INTERVAL_S) % len(frames)]
+        monitor.observe_frame(np.roll(frame, (24 * turn_count, 30 * turn_count), (0, 1)), time_s)
+        probabilities.append(monitor.moved_probability)
+    return np.array(probabilities[-40 * fps :])
+
+
+@pytest.mark.parametrize(("fps", "delay_s"), [(15, 10), (5, 10), (5, 30)])
+def test_second_turn_interrupts_the_state_moved_for_several_status_cells(fps, delay_s):
+    probabilities = observe_two_turns(fps, delay_s)
+    assert (probabilities < 0.5).sum() >= 4 * STATUS_INTERVAL and probabilities[-1] == 1
+
+
+@pytest.mark.xfail(reason="bug 208: a slow camera takes two close turns for a drive", raises=OpenBugError)
+def test_second_turn_of_a_slow_camera_is_reported():
+    probabilities = observe_two_turns(2, 10)
+    with expect_open_bug():
+        assert probabilities[-1] > 0.5
+
+
+def observe_message(get_left, background=add_noise):
+    """Return `covered_probability` from 10 s on. `get_left` gives the message's x by frame index, or None."""
+
     def draw_message(frame, index):
-        image = Image.fromarray(add_noise(20, index).copy())
-        if index // 4 % 2:
-            ImageDraw.Draw(image).text((100, 170), "VIDEO LOSS", "white", font_size=40)
+        image = Image.fromarray(background(20, index).copy())
+        if (left := get_left(index)) is not None:
+            ImageDraw.Draw(image).text((left, 170), "VIDEO LOSS", "white", font_size=40)
         return np.asarray(image)
 
-    (states,) = observe_stages((30, draw_message))
+    return observe_stages((30, draw_message))[0][40:, 0]
+
+
+@pytest.mark.parametrize("phase_length", [1, 2, 4, 12])
+def test_blinking_message_does_not_hide_a_cover(phase_length):
+    assert (observe_message(lambda index: 100 if index // phase_length % 2 else None) == 1).all()
+
+
+def test_jumping_message_does_not_hide_a_cover():
+    assert (observe_message(lambda index: index // 4 * 37 % 250) == 1).all()
+
+
+@pytest.mark.xfail(reason="bug 759: a scrolling message hides a cover", raises=OpenBugError)
+def test_scrolling_message_does_not_hide_a_cover():
+    probabilities = observe_message(lambda index: 2 * index, lambda level, _: np.full(INPUT_SHAPE, level, np.uint8))
     with expect_open_bug():
-        assert (states[40:, 0] == 1).all()
+        assert (probabilities == 1).all()

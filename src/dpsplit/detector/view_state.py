@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.detector.view import CameraView
 from dpsplit.privacy.emission import compute_ramp
+from dpsplit.privacy.layout import STATUS_INTERVAL
 
 Tiles = NDArray[np.float32]  # one row of edge strengths per tile
 
@@ -30,8 +31,10 @@ _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this 
 # `_DRIVE_RANGE_S`, they may have been turns by hand, and the camera is fixed again once still for `_SETTLING_RANGE_S`.
 _TRIP_END_RANGE_S, _DRIVE_RANGE_S, _SETTLING_RANGE_S = (5.0, 15.0), (35.0, 45.0), (80.0, 90.0)
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
+_CONFIRMATION_RANGE_S = (4.0, 6.0)  # from then on, traffic does not prolong the report of a new view
+_CERTAIN_MOVE_RANGE = (0.9, 1.0)  # the motion of a turn with this probability does not count as a drive
 _STEADY_RANGE_S = (5.0, 10.0)  # a camera is fixed once it has kept one view for this long
-# A message such as "VIDEO LOSS" marks two adjacent rows of tiles on a uniform background, and does not change.
+# A message such as "VIDEO LOSS" marks two adjacent rows of tiles on a uniform background. It may blink or jump.
 _MARK_CONTRAST_RANGE, _STRAY_MARK_RANGE, _MESSAGE_CHANGE_RANGE = (3.0, 6.0), (0.5, 1.5), (3.0, 6.0)
 _MIN_MESSAGE_SCREEN_ROW_COUNT = 3
 _MIN_USUAL_DETAIL = 0.08
@@ -39,6 +42,8 @@ _MIN_TILE_COUNT = 10
 _RECENT_TIME_CONSTANT_S, _REFERENCE_TIME_CONSTANT_S, _MOTION_TIME_CONSTANT_S = 1.0, 20.0, 4 * 3600.0
 # A new view is reported for this long, which gives a slow camera several status cells, and is then the reference.
 _MOVED_DURATION_RANGE_S = (60.0, 70.0)
+# A further turn suspends that report for this many status cells, so that the edge sees its end and a new start.
+_SUSPENDED_STATUS_COUNT, _MAX_SUSPENSION_S = 6, 30.0
 
 
 class ViewMonitor:
@@ -55,7 +60,9 @@ class ViewMonitor:
         is_inner = (tile_rows > 0) & (tile_rows < len(is_visible) // _TILE_SIZE - 1)
         self._shows_cover = is_inner | (is_inner.sum() < _MIN_TILE_COUNT)
         self._inner_indexes, self._inner_rows = self._tile_indexes[is_inner], tile_rows[is_inner]
-        self._inner_levels = np.zeros(self._inner_indexes.shape, np.float32)
+        self._inner_levels = self._other_levels = np.zeros(self._inner_indexes.shape, np.float32)
+        self._message_change = self._suspended_s = 0.0
+        self._suspension_s = min(_SUSPENDED_STATUS_COUNT * STATUS_INTERVAL / view.fps, _MAX_SUSPENSION_S)
         self._checked_at_s = -math.inf
         self._reference = self._recent = np.zeros(self._tile_indexes.shape, np.float32)
         self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
@@ -83,10 +90,13 @@ class ViewMonitor:
         self._observe_motion(is_unsteady, step_s)
         self._steady_s += is_open * (1 - is_displaced) * step_s
         is_fixed = _step(self._steady_s, _STEADY_RANGE_S) * (1 - _step(self._motion_s, _MOTION_RANGE_S))
-        self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + (1 - is_unsteady) * step_s)
+        is_steady = max(1 - is_unsteady, _step(self._moved_s, _CONFIRMATION_RANGE_S))
+        self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + is_steady * step_s)
         is_adopted = _step(self._moved_s, _MOVED_DURATION_RANGE_S)
         self.covered_probability = _step(self._covered_s, _PERSISTENCE_RANGE_S)
-        self.moved_probability = is_fixed * _step(self._moved_s, _PERSISTENCE_RANGE_S)
+        self._suspended_s = max(self._suspended_s - step_s, self.moved_probability * is_changing * self._suspension_s)
+        is_reported = 1 - min(self._suspended_s, 1)
+        self.moved_probability = is_fixed * is_reported * _step(self._moved_s, _PERSISTENCE_RANGE_S)
 
         # The reference waits while the view is covered, or displaced and not yet adopted.
         weight = is_open * max(step_s / min(self._age_s, _REFERENCE_TIME_CONSTANT_S), is_adopted)
@@ -100,18 +110,26 @@ class ViewMonitor:
         if len(np.unique(self._inner_rows)) < _MIN_MESSAGE_SCREEN_ROW_COUNT:
             return 0.0
         levels = thumbnail[1:-1, 1:-1].take(self._inner_indexes)
-        change, self._inner_levels = float(np.abs(levels - self._inner_levels).max()), levels
+        has_changed, is_new = (
+            _step(float(np.abs(levels - old_levels).max()), _MESSAGE_CHANGE_RANGE)
+            for old_levels in (self._inner_levels, self._other_levels)
+        )
+        # `_other_levels` is the picture before the latest change. Movement gives new pictures in consecutive checks.
+        self._other_levels = self._other_levels + has_changed * (self._inner_levels - self._other_levels)
+        is_moving = min(has_changed, is_new, self._message_change)
+        self._inner_levels, self._message_change = levels, min(has_changed, is_new)
         marks = compute_ramp(np.abs(levels - np.median(levels)).max(1), _MARK_CONTRAST_RANGE)
         row_marks = np.bincount(self._inner_rows, marks)
         stray_count = float(row_marks.sum() - (row_marks[1:] + row_marks[:-1]).max())
-        return (1 - _step(stray_count, _STRAY_MARK_RANGE)) * (1 - _step(change, _MESSAGE_CHANGE_RANGE))
+        return (1 - _step(stray_count, _STRAY_MARK_RANGE)) * (1 - is_moving)
 
     def _observe_motion(self, is_unsteady: float, step_s: float) -> None:
         decay = math.exp(-step_s / _MOTION_TIME_CONSTANT_S)
         self._still_s = (1 - is_unsteady) * (self._still_s + step_s)
         self._trip_s = self._trip_s * decay + (1 - _step(self._still_s, _TRIP_END_RANGE_S)) * step_s
         is_settled = _step(self._still_s, _SETTLING_RANGE_S) * (1 - _step(self._trip_s, _DRIVE_RANGE_S))
-        self._motion_s = self._motion_s * decay + (is_unsteady - is_settled) * step_s
+        is_turned = _step(self.moved_probability, _CERTAIN_MOVE_RANGE) * (1 - is_unsteady)
+        self._motion_s = self._motion_s * decay + (is_unsteady - max(is_settled, is_turned)) * step_s
         self._motion_s = min(max(self._motion_s, 0), 100 * _MOTION_RANGE_S[1])
 
 
