@@ -15,6 +15,7 @@ A frame is recognised by exact digests, which the device's key protects, and whi
 | Case | Attempt | Result |
 | --- | --- | --- |
 | A re-encoded file | Compare thumbnails of 64 x 48 within a tolerance | On a busy view of `vtest.avi`, a copy differs by 0.6 to 1.2 levels (RMS), and the frames 10 s later by over 16. On a quiet part, the copy differs by 1.25 to 1.56, and the later frames by 1.12 to 1.77. No tolerance separates them, so a quiet camera's new files would be refused. |
+| A re-encoded file | The same, on the pixels that move | On the busy view, a copy differs by up to 3.3 levels, and the nearest other frame by over 21. On the quiet part, 53 of 795 frames have motion; a copy differs by up to 2.3, and the nearest other frame by 1.1 or more. A crop of 4% gives 28 to 68, like another frame. |
 | A frozen picture | Treat an identical picture as repeated | The fix of bug 303 did this by accident, and a black picture lost its `covered` alert (bug 752). An encoder also repeats a still street exactly. |
 | A replaced board | A digest without the device's key | Rejected on paper: an accountant could then test which video a camera has read. |
 | A restore | None | The device's own disk still holds the limit. If that is lost too, no record remains. |
@@ -25,4 +26,6 @@ A damaged keyframe, and a file that is extended after a start of only one pictur
 
 `test_segment_under_new_timestamps_is_repeated_unless_it_is_still`. The expected failure is `test_reencoded_file_is_recognised`.
 
-Left to try: a tolerance that applies only to the frames with motion, with thumbnails on the device's disk.
+The digests read masked pixels too. That was kept: a new mask would otherwise release every frame again. The verdict changes only a release's clean value, and a file's digest is keyed.
+
+No fix is left to try. The tolerance fails on quiet views and on crops, and it would store pictures on the camera's disk, which otherwise holds none.

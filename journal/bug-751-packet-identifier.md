@@ -10,14 +10,12 @@ FFmpeg takes the second part for another stream.
 
 ## Fix
 
-The option `merge_pmt_versions` continues the first stream. One frame is still lost at the change.
+The option `merge_pmt_versions` continues the first stream. One frame then still seemed lost at each change.
+
+The packets' positions showed that it was late instead. FFmpeg holds the last packet of an identifier until that identifier returns or the file ends, and the frame was then decoded against other references, or dropped for its timestamp. A first pass now collects such packets, and the reader puts them back at their positions. Turning the parser off changed nothing.
+
+The cost is two more passes over the packets of a transport stream.
 
 ## Test
 
-`test_transport_stream_is_read_beyond_a_change_of_its_packet_identifier`
-
-## Open
-
-One frame is lost at the change. The expected failure in `tests/camera/test_source_faults.py` shows it.
-
-Left to try: flush FFmpeg's parser at the change, or read each identifier as a stream of its own.
+`test_change_of_the_packet_identifier_loses_no_frame` compares every image with those of the parts.

@@ -4,8 +4,10 @@
 
 **Cause.** A file's repeated frame releases the empty list. A live one is a missed tick (bug 752), whose time is missing.
 
-**Open.** A missed tick here was rejected on paper: the reported misses would double the period of a file's ticks for the rest of its run, so the service would no longer play in real time.
+**Fix.** A service releases such a frame as a missed tick. Reported misses double a file's period, which in a long segment would have reached 64 times. So the release also holds a status cell, after which the link ignores misses for 80 ticks. The lowest level keeps one cell, so every 14th release has that cell first. A slowdown that still occurs now ends ([bug 864](bug-864-file-stays-slow.md)).
 
-**Test.** The expected failure in `tests/device/test_camera_state.py`.
+A file with 30 s of video and 15 repeated seconds had 45 observed seconds before, and 31 and 32 in two runs after, at an unchanged rate.
 
-**Left to try.** Missed ticks, with a period that returns once the misses have ended. The file's case of `test_repeated_live_frame_keeps_its_tick_and_releases_no_cell` then needs `is_recording=True`.
+**Cost.** The segment releases no object count, so the level falls. 12 and 24 observed seconds were flagged, on a busy host.
+
+**Test.** `test_repeated_frame_of_a_file_that_a_service_plays_is_a_missed_tick_and_keeps_the_period`

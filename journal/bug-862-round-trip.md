@@ -55,7 +55,7 @@ The costs: a correction replaces one cell in three releases, which at `strict` i
 
 ## Open
 
-Each period has one tick, so the last of three frames that arrive together waits two periods. A keyframe that misses its tick moves later frames too, and a skip repairs that within 4% of the releases, whereas 5 frames/s need 10%. While the reserve of skips lasted, that camera offloaded 80% of its frames and lost 10% of its releases. A late result loses nothing from the counts, so the limit stays.
+Each period has one tick, so the last of three frames that arrive together waits two periods. A keyframe that misses its tick moves later frames too, and a skip repairs that within 4% of the releases, whereas 5 frames/s need 10%, as do keyframes that are 200 ms late at 15 frames/s. While the reserve of skips lasted, that camera offloaded 80% of its frames and lost 10% of its releases. A late result loses nothing from the counts, so the limit stays.
 
 No fix is left to try: further ticks would exceed the token bucket, and a tick at each frame's arrival would show its size. An alert for late replies is a new feature.
 

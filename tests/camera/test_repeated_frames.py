@@ -78,6 +78,19 @@ def test_overlapping_parts_of_a_recording_are_recognised_without_a_writable_disk
     assert caplog.text.count("not saved") == 1
 
 
+def test_playback_without_a_duration_is_recognised_at_any_later_keyframe():
+    history = FrameHistory(None)
+    for numbers in (range(4000, 4070), range(2000, 2025)):
+        assert list_repeated_numbers(history, numbers) == []
+    assert list_repeated_numbers(history, range(4200)) == [*range(2000, 2025), *range(4000, 4070)]
+
+
+def test_looping_live_stream_loses_one_cycle_at_a_reconnection():
+    history, get_picture = FrameHistory(None), lambda number: b"%d" % (number % 2000)
+    assert list_repeated_numbers(history, range(4505), get_picture=get_picture) == []
+    assert 0 < len(list_repeated_numbers(history, range(4600, 12_000), get_picture=get_picture)) <= 2000
+
+
 def test_still_street_loses_at_most_one_keyframe_interval_at_a_reconnection():
     history = FrameHistory(None)
     assert list_repeated_numbers(history, range(95), get_picture=lambda _: b"still") == []

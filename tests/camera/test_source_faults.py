@@ -1,10 +1,12 @@
 """Cameras that boot slowly, stall, or state their orientation in only some frames."""
 
+import dataclasses
 import os
 import socket
 import subprocess
 import sys
 import threading
+import time
 from unittest import mock
 
 import av
@@ -13,12 +15,11 @@ import pytest
 from av.video.reformatter import VideoReformatter
 
 from dpsplit.camera.video import VideoSource, _convert_frame, parse_source, probe_source, read_frames
-from dpsplit.camera.video_schedule import BacklogError
+from dpsplit.camera.video_schedule import BacklogError, SourceClock, plan_frames
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.device.video_pipeline import open_source
+from dpsplit.device.video_pipeline import VideoJob, open_source
 from dpsplit.launcher.local_configuration import generate_free_ports
 from tests.support.command import run_command
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
 
 V4L2_PROGRAM = """
@@ -105,7 +106,7 @@ def test_transport_stream_is_read_beyond_a_change_of_its_packet_identifier(tmp_p
         for pid in (256, 300)
     ]
     (path := tmp_path / "joined.ts").write_bytes(b"".join(part.read_bytes() for part in parts))
-    assert len(read_images(path)) >= 299  # FFmpeg loses one frame at the change
+    assert len(read_images(path)) == 300
 
 
 @pytest.mark.parametrize("text", ["rtsp://me@example:top/secret@camera/street", "rtsp:/me:top?secret@camera/street"])
@@ -124,13 +125,52 @@ def test_only_a_backlog_is_reported_before_a_reconnection(monkeypatch):
     assert not list(read_frames(source, 15, threading.Event())) and call_counts == [2]
 
 
-@pytest.mark.xfail(reason="bug 751: FFmpeg drops one frame at a change of the packet identifier", raises=OpenBugError)
-def test_change_of_the_packet_identifier_loses_no_frame(tmp_path):
+@pytest.mark.parametrize("pids", [(256, 300), (256, 300, 256, 400)])
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+def test_change_of_the_packet_identifier_loses_no_frame(tmp_path, pids, b_frame_count):
     parts = [
-        write_test_pattern(tmp_path / f"{pid}.ts", duration_s=10, options=("-mpegts_start_pid", pid))
-        for pid in (256, 300)
+        write_test_pattern(
+            tmp_path / f"{index}.ts",
+            duration_s=10,
+            options=("-mpegts_start_pid", pid, "-bf", b_frame_count, "-vf", f"hue=h={60 * index}"),
+        )
+        for index, pid in enumerate(pids)
     ]
     (path := tmp_path / "joined.ts").write_bytes(b"".join(part.read_bytes() for part in parts))
-    frame_count = len(read_images(path))
-    with expect_open_bug():
-        assert frame_count == 300
+    assert np.array_equal(read_images(path), np.concatenate([read_images(part) for part in parts]))
+    assert len(
+        plan_frames(probe_source(parse_source(str(path))).frame_times_s, nominal_fps=15, max_fps=None)[0]
+    ) == 150 * len(pids)
+
+
+def test_password_that_is_refused_during_a_run_is_tried_at_growing_intervals(tmp_path):
+    stop = mock.Mock(is_set=lambda: stop.wait.call_count == 5)
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4")) as server:
+        assert not list(read_frames(parse_source(server.url.replace("viewer", "unknown")), 15, stop))
+    assert [call.args[0] for call in stop.wait.call_args_list] == [10, 60, 600, 1800, 1800]
+
+
+def test_service_of_systemd_waits_after_a_refused_password_instead_of_restarting(tmp_path, monkeypatch):
+    monkeypatch.setenv("SYSTEMD_EXEC_PID", str(os.getpid()))
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4")) as server, monkeypatch.context() as patches:
+        patches.setattr("dpsplit.camera.video.time", clock := mock.Mock(wraps=time))
+        clock.sleep.side_effect = [None, InterruptedError]
+        with pytest.raises(InterruptedError):
+            open_source(parse_source(server.url.replace("viewer", "unknown")), None, is_service=True)
+    assert [call.args[0] for call in clock.sleep.call_args_list] == [10, 60]
+
+
+def test_sender_reports_of_an_rtsp_server_reach_the_clock(tmp_path, monkeypatch):
+    monkeypatch.setattr(SourceClock, "observe_report", observe_report := mock.Mock())
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=60)) as server:
+        assert any(observe_report.called for _ in read_frames(parse_source(server.url), 15, threading.Event()))
+    ntp_time_s = time.time() + 2_208_988_800
+    assert observe_report.call_args.args[0] == pytest.approx(time.monotonic() - ntp_time_s, abs=30)
+
+
+@pytest.mark.parametrize("is_service", [False, True])
+def test_rtsp_source_with_a_duration_is_a_recording_unless_a_service_plays_it(tmp_path, is_service):
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4")) as server:
+        job = VideoJob(*open_source(parse_source(server.url), None), is_service=is_service, min_score=0)
+    assert job.is_recording != is_service
+    assert not dataclasses.replace(job, properties=job.properties._replace(duration_s=None)).is_recording

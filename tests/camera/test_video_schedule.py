@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from dpsplit.camera.video_schedule import STALL_TIMEOUT_S, WARM_UP_S, LiveSchedule
+from dpsplit.camera.video_schedule import STALL_TIMEOUT_S, WARM_UP_S, LiveSchedule, RecordedSchedule
 from dpsplit.common.errors import UnavailableError
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile
@@ -59,6 +59,23 @@ def test_rate_is_the_lower_of_the_source_and_the_device(source_fps):
     assert len(admit_frames(times_s, START_S + times_s)) == pytest.approx(60 * min(source_fps, 15), abs=1)
 
 
+@pytest.mark.parametrize(("fps", "sensor_fps"), [(15, 25), (10, 25), (12, 30), (20, 30), (14.98, 25)])
+@pytest.mark.parametrize("first_index", range(6))
+def test_frames_at_uneven_intervals_all_pass_at_their_mean_rate(fps, sensor_fps, first_index):
+    times_s = np.round(np.arange(first_index, 1800) / fps * sensor_fps) / sensor_fps
+    recorded, max_fps = RecordedSchedule(round(fps)), round(fps)
+    assert sum(recorded.admit_frame(time_s, 1 / fps) is None for time_s in times_s) < 18
+    assert len(admit_frames(times_s, START_S + times_s, fps=max_fps)) > len(times_s) - max_fps - 18
+
+
+@given(st.lists(st.floats(0.001, 0.2), max_size=300))
+def test_no_intervals_pass_more_frames_than_periods(intervals_s):
+    schedule = RecordedSchedule(15)
+    times_s = np.array([time_s for time_s in np.cumsum(intervals_s) if schedule.admit_frame(time_s, 1) is not None])
+    excesses = np.arange(len(times_s)) - 15 * times_s
+    assert (excesses - np.minimum.accumulate(excesses) <= 1 + 1e-9).all()
+
+
 @given(st.lists(st.tuples(st.floats(-2, 2), st.floats(0, 1)), max_size=200))
 def test_indexes_and_source_times_rise_for_any_timestamps(steps):
     schedule, time_s, now_s, previous = LiveSchedule(15), 0.0, START_S, (-1, 0)
@@ -112,13 +129,15 @@ def test_burst_of_one_cap_pays_for_every_frame_that_passes(source_fps, expected_
     assert set(costs[1:]) == {limits.cap} and len(costs) == pytest.approx(60 * expected_fps, abs=2)
 
 
-def list_reconnection_times_s(intervals_s):
+def list_reconnection_times_s(intervals_s, get_report_time_s=None):
     """Return the source's times at which frames that arrive at these intervals end a connection."""
     (schedule := LiveSchedule(25)).start_connection(START_S)
     times_s = []
     for index, (interval_s, now_s) in enumerate(zip(intervals_s, START_S + np.cumsum(intervals_s), strict=True)):
         schedule.add_idle_time(interval_s)
         try:
+            if get_report_time_s and index % 125 == 0:
+                schedule.clock.observe_report(now_s - get_report_time_s(index / 25, now_s))
             schedule.admit_frame(index / 25, now_s)
         except UnavailableError:
             times_s.append(index / 25)
@@ -143,7 +162,17 @@ def test_link_that_has_caught_up_is_not_taken_for_a_slow_clock_again():
     assert list_reconnection_times_s([*slow_intervals_s, *[0.001] * 150, *slow_intervals_s])
 
 
-@pytest.mark.xfail(reason="bug 753: a slow link with frames of one size reads as a slow clock", raises=OpenBugError)
+def test_sender_reports_tell_a_backlog_of_frames_of_one_size_from_a_slow_clock():
+    intervals_s = [1 / 25 / 0.7] * 1500
+    assert np.diff([0, *list_reconnection_times_s(intervals_s, lambda time_s, _: time_s), 60]).max() < 20
+    assert list_reconnection_times_s(intervals_s, lambda _, now_s: now_s) == []
+
+
+def test_step_of_the_wall_clock_in_the_sender_reports_is_no_backlog():
+    assert list_reconnection_times_s([1 / 25] * 1500, lambda time_s, _: time_s - 3600 * (time_s > 20)) == []
+
+
+@pytest.mark.xfail(reason="bug 753: without sender reports, frames of one size hide a slow link", raises=OpenBugError)
 def test_backlog_of_frames_of_one_size_ends_the_connection():
     times_s = list_reconnection_times_s([1 / 25 / 0.7] * 1500)
     with expect_open_bug():

@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from dpsplit.camera.video_schedule import FramePlan
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
 from dpsplit.detector.frames import PADDING_VALUE
 from dpsplit.detector.graphs import load_graphs
@@ -14,8 +15,9 @@ from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.camera_state import CameraStateMachine, SourceKind
 from dpsplit.device.frames import Frame, Reason
-from dpsplit.device.link_messages import TicksPaused
+from dpsplit.device.link_messages import StartTicks, TicksPaused
 from dpsplit.device.pacing import LIVE_REQUEST_LEAD_S, Pacing
+from dpsplit.device.ticker import Ticker
 from dpsplit.device.training_data import UpdateSource
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, draw_objects
@@ -24,7 +26,6 @@ from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.scenes.clips import SceneSettings, render_clip
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 PROFILE = get_profile("balanced")
 LIMITS = compute_limits(PROFILE, fps=15)
@@ -48,7 +49,7 @@ class ConstantDetector:
 
 
 class Camera:
-    def __init__(self, source_kind=SourceKind.FILE, candidates=((9, 9, 30, 60, 0.9, 0),)):
+    def __init__(self, source_kind=SourceKind.FILE, candidates=((9, 9, 30, 60, 0.9, 0),), *, is_recording=False):
         self.now_s, self.results, self.messages = time.monotonic(), [], []
         self.frame_count = self.tick_count = self.outcome_count = 0
         self.machine = CameraStateMachine(
@@ -59,6 +60,7 @@ class Camera:
             send_message=self.messages.append,
             on_result=self.results.append,
             get_time_s=lambda: self.now_s,
+            is_recording=is_recording,
         )
 
     def submit_frame(self, fps=15):
@@ -229,7 +231,7 @@ def test_board_that_is_too_slow_for_one_detection_in_five_frames_keeps_its_ticks
 @pytest.mark.parametrize(("source_kind", "expected_cell"), [(SourceKind.LIVE, None), (SourceKind.FILE, -1)])
 def test_repeated_live_frame_keeps_its_tick_and_releases_no_cell(source_kind, expected_cell):
     """None is a missed tick, whose time an edge does not count as observed."""
-    camera = Camera(source_kind, candidates=[(9, 9, 30, 60, 1, 0)])
+    camera = Camera(source_kind, candidates=[(9, 9, 30, 60, 1, 0)], is_recording=source_kind is SourceKind.FILE)
     for index in range(20):
         camera.issue_request()
         camera.machine.submit_frame(Frame(index, index / 15, camera.now_s, np.zeros((192, 256, 3)), is_repeated=True))
@@ -246,11 +248,21 @@ def test_negative_timestamps_fill_the_token_bucket():
     assert [answer.clean_cells is not None for answer in camera.list_answers()] == [True] * 20
 
 
-@pytest.mark.xfail(reason="bug 842: a service releases a file's repeated frame as an empty street", raises=OpenBugError)
-def test_repeated_frame_of_a_file_that_a_service_plays_is_a_missed_tick():
+@pytest.mark.parametrize(("cost", "min_missed_count"), [(8000, 280), (32_000, 320)])
+def test_repeated_frame_of_a_file_that_a_service_plays_is_a_missed_tick_and_keeps_the_period(cost, min_missed_count):
     camera = Camera(SourceKind.FILE)  # with `is_recording` False, as in `serve device FILE`
-    camera.issue_request()
-    camera.machine.submit_frame(Frame(0, 0, camera.now_s, np.zeros((192, 256, 3)), is_repeated=True))
-    (answer,) = camera.list_answers()
-    with expect_open_bug():
-        assert answer.clean_cells is None
+    ticker = Ticker(FramePlan(np.arange(400), np.arange(400) / 15), wall_offset_s=0, is_real_time=True)
+    ticker.start_ticks(StartTicks(100, 1 / 15, 0.8))
+    layout, missed_count = camera.machine.detector.model.spec.layout, 0
+    for number in range(1, 321):
+        ticker.record_encoded_frame(ticker.request_at_s)
+        assert ticker.take_tick(ticker.request_at_s).captured_at_s == pytest.approx(100 + (number - 1) / 15)
+        camera.issue_request()
+        camera.machine.submit_frame(Frame(number, number / 15, camera.now_s, np.zeros((192, 256, 3)), is_repeated=True))
+        kept_cells = camera.list_answers()[-1].clean_cells[: layout.get_level(cost).max_cell_count]
+        assert kept_cells.min() >= (layout.grid.cell_count if number % 8 else layout.cell_count)
+        if layout.cell_count in kept_cells:
+            missed_count += 1
+            ticker.observe_reported_miss(number)
+        ticker.observe_statuses((kept_cells - layout.grid.cell_count).tolist(), number, number)
+    assert missed_count >= min_missed_count

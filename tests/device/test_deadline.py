@@ -72,7 +72,7 @@ def run_source(
             machine.handle_message(outcome := outcomes.pop(0)[1])
             if (kept_cells := cells.pop(outcome.tick_number, None)) is not None and not is_dropped:
                 statuses = kept_cells[:1] - layout.grid.cell_count
-                ticker.observe_statuses(statuses[statuses >= 0].tolist(), outcome.sequence)
+                ticker.observe_statuses(statuses[statuses >= 0].tolist(), outcome.sequence, outcome.tick_number)
         machine.expire_frames(now_s)
     assert [result.frame_index for result in camera.results] == list(range(len(arrivals_s)))
     assert max(result.latency_ms for result in camera.results) <= 150

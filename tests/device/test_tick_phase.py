@@ -49,6 +49,6 @@ def test_shift_keeps_half_a_period_and_the_shortest_interval(fps):
     for sequence in range(400):
         ticker.record_encoded_frame(ticker.request_at_s)
         times_s.append(ticker.take_tick(ticker.request_at_s).captured_at_s)
-        ticker.observe_statuses([sequence // 40], sequence)
+        ticker.observe_statuses([sequence // 40], sequence, sequence)
     assert np.diff(times_s).min() > max(MIN_PERIOD_S, 0.5 / fps) - 1e-9
     assert 1 / fps + 0.005 < np.diff(times_s).max() < 1.5 / fps

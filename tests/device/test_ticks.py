@@ -96,6 +96,28 @@ def test_only_a_recording_slows_down_and_once_for_a_run_of_reported_misses(plan,
     assert measure_period_s() == pytest.approx(expected_period_s)
 
 
+def list_real_time_periods_s(is_missed):
+    """Play a file of 10 frames/s as a service. `is_missed` takes a tick's number and period."""
+    ticker = Ticker(FramePlan(np.arange(6000), np.arange(6000) / 10), wall_offset_s=0, is_real_time=True)
+    ticker.start_ticks(StartTicks(100, 0.1, 1.2))
+    times_s = [take_ticks(ticker, 1)[0].captured_at_s]
+    for tick_number in range(2, 6001):
+        times_s.append(take_ticks(ticker, 1)[0].captured_at_s)
+        if is_missed(tick_number, times_s[-1] - times_s[-2]):
+            ticker.observe_reported_miss(tick_number)
+    return np.diff(times_s)
+
+
+def test_file_returns_to_real_time_after_a_passing_overload():
+    periods_s = list_real_time_periods_s(lambda tick_number, _: 100 < tick_number < 130)
+    assert periods_s[140] == pytest.approx(0.8)
+    assert periods_s[600:] == pytest.approx(0.1)
+
+
+def test_file_on_a_slow_board_rarely_tries_real_time_again():
+    assert (list_real_time_periods_s(lambda _, period_s: period_s < 0.15) < 0.15).mean() < 0.01
+
+
 def test_live_period_follows_a_slow_clock_and_shows_no_arrival_time():
     def list_periods_s(arrivals_s, decoding_s=0.01):
         pacing, clock, changes = Pacing(period_s=1 / 15, lead_s=0.04), SourceClock(), []

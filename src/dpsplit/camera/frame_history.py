@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 MAX_FRAME_COUNT = 2**19  # 5.8 hours at 25 frames/s
 _ENTRY_SIZE_BYTES = 8
-_MAX_UNMATCHED_FRAME_COUNT = 1500  # after which a connection counts as live, and is searched no further
+_MAX_QUEUED_WRITE_COUNT = 1500
 _MAX_LOST_FRAME_COUNT = 8  # that an earlier connection has skipped between those that it has recorded
 _CLOSE_TIMEOUT_S = 1
 _MIN_MOTION_LEVEL = 32  # the least change of a pixel that counts as motion
@@ -41,13 +41,14 @@ class FrameHistory:
             self._writer.start()
         self._next_index = int(self._entries.argmin())
         self.start_connection(is_recording=False)
-        self._is_searching = False
 
     def start_connection(self, *, is_recording: bool) -> None:
-        self._is_recording, self._is_searching = is_recording, True
-        self._new_frame_count = self._unmatched_frame_count = self._still_frame_count = 0
+        self._is_recording = is_recording
+        self._new_frame_count = self._still_frame_count = 0
+        self._follows_match = True  # otherwise only a keyframe is searched for
         self._picture_digest = b""
-        self._matched_entries: set[int] = set()
+        self._sorted_entries = np.sort(self._entries[self._entries != 0])  # those of the earlier connections
+        self._is_matched = np.zeros(MAX_FRAME_COUNT, np.bool_)
         self._following_count = 0  # of the earlier connection's frames after the latest match
 
     def record_frame(self, picture_digest: bytes, *, is_keyframe: bool) -> bool:
@@ -57,37 +58,35 @@ class FrameHistory:
         self._picture_digest, self._still_frame_count = picture_digest, self._still_frame_count + 1 if is_still else 0
         digest = hashlib.sha256(picture_digest + b"%d" % self._still_frame_count).digest()
         entry = int.from_bytes(digest[:_ENTRY_SIZE_BYTES]) | 1
-        if self._is_searching and entry in self._matched_entries:  # a constant picture would match without end
-            self._following_count = 0
-            return False
-        is_searched = (self._is_searching or self._is_recording) and (is_keyframe or not self._unmatched_frame_count)
-        if is_searched and self._match_entry(entry):
+        if (is_keyframe or self._follows_match) and self._match_entry(np.uint64(entry)):
             return True
         # After a lost packet, the earlier connection has decoded other pixels, up to the next keyframe.
         if self._following_count and not is_keyframe:
             self._following_count -= 1
             return True
-        self._following_count = 0
+        self._following_count, self._follows_match = 0, False
         self._new_frame_count += 1
-        self._unmatched_frame_count += 1
-        self._is_searching &= self._unmatched_frame_count < _MAX_UNMATCHED_FRAME_COUNT
         index, self._next_index = self._next_index, (self._next_index + 1) % MAX_FRAME_COUNT
         self._entries[index], self._entries[self._next_index] = entry, 0
-        if self._writer and self._writes.qsize() < _MAX_UNMATCHED_FRAME_COUNT:
+        if self._writer and self._writes.qsize() < _MAX_QUEUED_WRITE_COUNT:
             self._writes.put((index, entry))
         return False
 
-    def _match_entry(self, entry: int) -> bool:
-        ages = (self._next_index - 1 - np.flatnonzero(self._entries == np.uint64(entry))) % MAX_FRAME_COUNT
-        if not len(ages := ages[ages >= self._new_frame_count] - self._new_frame_count):
+    def _match_entry(self, entry: np.uint64) -> bool:
+        position = self._sorted_entries.searchsorted(entry)
+        if position == len(self._sorted_entries) or self._sorted_entries[position] != entry:
             return False
-        # A cache ends at the newest frame, so a picture that stays identical is not taken for one for ever.
-        self._is_searching, self._unmatched_frame_count = 0 not in ages, 0
-        self._following_count = int(ages.min()) + _MAX_LOST_FRAME_COUNT if self._is_searching else 0
-        if not self._is_recording:
-            if len(self._matched_entries) == _MAX_UNMATCHED_FRAME_COUNT:
-                self._matched_entries.clear()
-            self._matched_entries.add(entry)
+        indexes = np.flatnonzero(self._entries == entry)
+        ages = (self._next_index - 1 - indexes) % MAX_FRAME_COUNT - self._new_frame_count
+        if not len(indexes := indexes[ages >= 0]):
+            return False
+        if self._is_matched[indexes].any():  # a constant or looping picture would match without end
+            self._following_count = 0
+            return False
+        self._is_matched[indexes] = not self._is_recording
+        # A cache ends at the newest frame, so the frames after it are new even if their picture is identical.
+        age = int(ages[ages >= 0].min())
+        self._follows_match, self._following_count = self._is_recording or age > 0, age and age + _MAX_LOST_FRAME_COUNT
         return True
 
     def close(self) -> None:

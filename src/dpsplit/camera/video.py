@@ -9,6 +9,7 @@ import math
 import os
 import re
 import ssl
+import struct
 import threading
 import time
 import warnings
@@ -43,6 +44,9 @@ _FILE_PREFIX_BYTES = 2**16
 _DURATION_TOLERANCE_S = 2
 _OPEN_TIMEOUT_S = 10
 _RECONNECT_DELAY_S = 1
+# After successive refusals of the password. Cameras lock an account after about five in half an hour.
+_REFUSAL_DELAYS_S = (10, 60, 600, 1800)
+_SENDER_REPORT_STRUCT = struct.Struct("IQ")  # the start of FFmpeg's `AVRTCPSenderReport`: the source and the NTP time
 _POLL_INTERVAL_S = 0.005
 _TRANSPOSED, _ROWS_REVERSED, _COLUMNS_REVERSED = 1, 2, 4  # the bits of an orientation
 _DEFAULT_FPS = 25
@@ -110,7 +114,7 @@ class SourceFrame(NamedTuple):
 class VideoProperties(NamedTuple):
     letterbox: Letterbox
     fps: float  # of a file, at least the mean rate during any one appearance
-    duration_s: float | None
+    duration_s: float | None  # a live source has one only if it plays a recording
     nominal_fps: float
     frame_times_s: Sequence[float | None] = ()  # of a file's packets, in presentation order
     orientation: int = 0
@@ -147,26 +151,50 @@ def probe_source(source: VideoSource) -> VideoProperties:
     with _open_stream(source) as stream:
         _, letterbox, orientation = _decode_first_image(source, stream)
         if source.is_live:
-            return VideoProperties(letterbox, _get_fps(stream), None, _get_fps(stream), orientation=orientation)
+            fps = _get_fps(stream)
+            return VideoProperties(letterbox, fps, _get_duration_s(stream) or None, fps, orientation=orientation)
+    with _open_stream(source) as stream:
+        late_packets = _find_late_packets(stream)
     with _open_stream(source) as stream:
         duration_s = _get_duration_s(stream)
-        frame_times_s, nominal_fps = sort_packet_times(list(_read_packet_times_s(stream))), _get_fps(stream)
+        frame_times_s, nominal_fps = (
+            sort_packet_times(list(_read_packet_times_s(stream, late_packets))),
+            _get_fps(stream),
+        )
     fps = compute_peak_fps(frame_times_s, nominal_fps)
     return VideoProperties(letterbox, fps, duration_s, nominal_fps, frame_times_s, orientation)
 
 
 def wait_for_source(source: VideoSource) -> VideoProperties:
-    """Probe a source until it answers. A refused password is not tried again, since a camera may lock its account."""
-    last_message = None
+    """Probe a source until it answers. A refused password is an error, unless systemd would try it again at once."""
+    last_message, refusal_delays_s = None, _generate_refusal_delays()
     while True:
         try:
             return probe_source(source)
         except UnavailableError as error:
-            if re.search(r"Server returned 40[13]", str(error)):
+            if _is_password_refused(error) and os.environ.get("SYSTEMD_EXEC_PID") != str(os.getpid()):
                 raise
-            if str(error) != last_message:
-                _logger.warning("%s; reconnecting", last_message := str(error))
-        time.sleep(_RECONNECT_DELAY_S)
+            delay_s, last_message = _report_failure(error, last_message, refusal_delays_s), str(error)
+        time.sleep(delay_s)
+
+
+def _is_password_refused(error: DpsplitError) -> bool:
+    return bool(re.search(r"Server returned 40[13]", str(error)))
+
+
+def _generate_refusal_delays() -> Iterator[float]:
+    return itertools.chain(_REFUSAL_DELAYS_S, itertools.repeat(_REFUSAL_DELAYS_S[-1]))
+
+
+def _report_failure(error: DpsplitError, last_message: str | None, refusal_delays_s: Iterator[float]) -> float:
+    """Log why a connection has failed, and return the delay before the next one."""
+    if _is_password_refused(error):
+        delay_s = next(refusal_delays_s)
+        _logger.warning("%s; check the password; reconnecting in %g s", error, delay_s)
+        return delay_s
+    if str(error) != last_message:
+        _logger.warning("%s; reconnecting", error)
+    return _RECONNECT_DELAY_S
 
 
 def identify_recording(source: VideoSource) -> RecordingIdentity:
@@ -205,20 +233,20 @@ def read_frames(source: VideoSource, fps: float | None, stop: threading.Event) -
         return
     assert fps is not None
     schedule, last_message = LiveSchedule(fps, source.max_fps, has_min_interval=source.has_min_interval), None
+    refusal_delays_s = _generate_refusal_delays()
     with contextlib.closing(FrameHistory(source.history_path)) as history:
         while not stop.is_set():
             try:
                 for frame in _read_connection(source, schedule, history, stop):
-                    last_message = None
+                    if last_message:
+                        last_message, refusal_delays_s = None, _generate_refusal_delays()
                     yield frame
                 return
             except DpsplitError as error:
                 if isinstance(error, BacklogError) and source.on_backlog:
                     source.on_backlog()
-                if str(error) != last_message:
-                    last_message = str(error)
-                    _logger.warning("%s; reconnecting", last_message)
-            stop.wait(_RECONNECT_DELAY_S)
+                delay_s, last_message = _report_failure(error, last_message, refusal_delays_s), str(error)
+            stop.wait(delay_s)
 
 
 def _combine_first_digests(image_digests: Iterable[bytes]) -> bytes:
@@ -257,11 +285,15 @@ def _read_rows(frame: av.VideoFrame, row_step: int) -> NDArray[np.uint8]:
 def _read_recorded_frames(
     source: VideoSource, schedule: RecordedSchedule, stop: threading.Event
 ) -> Iterator[SourceFrame]:
-    with _open_file(source) as file, _open_stream(source, file) as stream:
+    with _open_file(source) as file, contextlib.ExitStack() as stack:
+        with _open_stream(source, file) as stream:
+            late_packets = _find_late_packets(stream)
+        file.seek(0)
+        stream = stack.enter_context(_open_stream(source, file))
         period_s, reformatter, checked_prefix = 1 / _get_fps(stream), VideoReformatter(), None
         orientation, history, previous_time_s = source.orientation, FrameHistory(None), -math.inf
         segments = SegmentHistory()
-        for frame_index, frame in enumerate(_decode_frames(source, stream)):
+        for frame_index, frame in enumerate(_decode_frames(source, stream, _demux_in_order(stream, late_packets))):
             if stop.is_set():
                 return
             orientation = _choose_orientation(frame, orientation)
@@ -303,6 +335,9 @@ def _read_connection(
             if stop.is_set():
                 return
             schedule.add_idle_time((read_at_s := time.monotonic()) - start_s)
+            if packet.has_sidedata("rtcp_sr"):
+                ntp_time = _SENDER_REPORT_STRUCT.unpack_from(bytes(packet.get_sidedata("rtcp_sr")))[1]
+                schedule.clock.observe_report(read_at_s - ntp_time / 2**32)
             yield packet
             start_s = time.monotonic()
 
@@ -428,6 +463,30 @@ def _demux_packets(stream: av.VideoStream) -> Iterator["av.Packet[av.VideoStream
                 time.sleep(_POLL_INTERVAL_S)
 
 
+def _find_late_packets(stream: av.VideoStream) -> list["av.Packet[Any]"]:
+    """Return the packets of a transport stream that FFmpeg delivers after later ones, in the order of the file.
+
+    It holds the last packet before a change of the identifier until that identifier returns, or the file ends.
+    """
+    late_packets, max_position = [], -1
+    with contextlib.suppress(av.FFmpegError, OSError):  # `read_frames` raises it after the preceding frames
+        for packet in _demux_packets(stream) if stream.container.format.name == "mpegts" else ():
+            if packet.pos is not None and packet.pos < max_position:
+                late_packets.append(packet)
+            max_position = max(max_position, packet.pos or 0)
+    return sorted(late_packets, key=lambda packet: packet.pos or 0)
+
+
+def _demux_in_order(stream: av.VideoStream, late_packets: Sequence["av.Packet[Any]"]) -> Iterator["av.Packet[Any]"]:
+    """Move the result of `_find_late_packets`, for an earlier pass over the same file, to its positions."""
+    remaining_packets, late_positions = list(late_packets), {packet.pos for packet in late_packets}
+    for packet in _demux_packets(stream):
+        while remaining_packets and (remaining_packets[0].pos or 0) < (packet.pos or 0):
+            yield remaining_packets.pop(0)
+        if packet.pos not in late_positions:
+            yield packet
+
+
 def _decode_frames(
     source: VideoSource, stream: av.VideoStream, packets: Iterable["av.Packet[Any]"] | None = None
 ) -> Iterator[av.VideoFrame]:
@@ -472,10 +531,10 @@ def _get_fps(stream: av.VideoStream) -> float:
     return float(stream.guessed_rate or stream.average_rate or _DEFAULT_FPS)
 
 
-def _read_packet_times_s(stream: av.VideoStream) -> Iterator[float | None]:
+def _read_packet_times_s(stream: av.VideoStream, late_packets: Sequence["av.Packet[Any]"]) -> Iterator[float | None]:
     presentation_times, decoding_times = [], []
     with contextlib.suppress(av.FFmpegError, OSError):  # `read_frames` raises it after the preceding frames
-        for packet in _demux_packets(stream):
+        for packet in _demux_in_order(stream, late_packets):
             if packet.size:
                 presentation_times.append(packet.pts)
                 decoding_times.append(packet.dts)

@@ -19,6 +19,7 @@ _CLOCK_WINDOW_S, _MIN_CLOCK_SAMPLE_COUNT = 3.0, 8  # real seconds
 # The delay may grow this much faster than the clock's measured drift, and by the drift of any oscillator.
 _DRIFT_MARGIN_FACTOR, _MIN_DRIFT = 1.1, 0.001
 _MIN_MEDIAN_FRACTION = 0.92  # of the mean interval, above which the intervals count as alike
+_MIN_SUSPECT_RATIO = 1.01  # up to which a camera's wall clock may drift too
 _MIN_IDLE_S = 0.002  # a read that finds its data takes less
 _MAX_REORDERING_S = 1.0
 _MIN_GAP_S = 0.9  # a missing segment is at least this long
@@ -26,6 +27,8 @@ _RATE_WINDOW_S, _RATE_TOLERANCE = 5.0, 1.1
 _TIMESTAMP_TOLERANCE_S = 0.002  # Matroska rounds timestamps to milliseconds
 # The first frame lies this far inside its frame period, so that rounded timestamps do not cross a period's boundary.
 _PERIOD_PHASE = 0.25
+# A frame that has come just after an empty period lies this far inside that period from then on.
+_LATE_PERIOD_PHASE = 0.9
 _ROUNDING_TOLERANCE = 1e-6  # in periods; a token bucket's rate has more slack than this
 
 
@@ -40,6 +43,25 @@ class FramePlan(NamedTuple):
     timestamps_s: NDArray[np.float64]
 
 
+class _PeriodGrid:
+    """Gives each frame a period. Its boundaries move if uneven intervals fill one period twice, and another never."""
+
+    def __init__(self) -> None:
+        self._shift = 0.0  # below one period
+        self._index = -math.inf
+        self._has_shared_period = False  # since the last shift
+
+    def locate_frame(self, position: float) -> int:
+        """Take a frame's time in periods, and return the index of its period."""
+        index, phase = divmod(position - self._shift, 1)
+        if self._has_shared_period and index == self._index + 2 and phase < 0.5:
+            self._shift, self._has_shared_period = (self._shift + phase + 1 - _LATE_PERIOD_PHASE) % 1, False
+            index = (position - self._shift) // 1
+        self._has_shared_period |= index == self._index
+        self._index = index
+        return int(index)
+
+
 class RecordedSchedule:
     """Passes every frame of a file, or the first of each period of `fps`. A repeated timestamp is the same frame."""
 
@@ -47,7 +69,7 @@ class RecordedSchedule:
         self._fps = fps
         self._offset_s = 0.0
         self._previous_time_s: float | None = None
-        self._period_index = -1
+        self._period_index, self._grid = -1, _PeriodGrid()
 
     def admit_frame(self, time_s: float | None, period_s: float) -> float | None:
         """Return the frame's time since the start, or None to skip it. Time continues across a timestamp reset."""
@@ -63,7 +85,7 @@ class RecordedSchedule:
             self._offset_s += previous_time_s + period_s - time_s
         timestamp_s = max(time_s + self._offset_s, 0)
         if self._fps is not None:
-            period_index = math.floor(timestamp_s * self._fps + _PERIOD_PHASE)
+            period_index = self._grid.locate_frame(timestamp_s * self._fps + _PERIOD_PHASE)
             if period_index <= self._period_index:
                 return None
             self._period_index = period_index
@@ -123,6 +145,18 @@ class SourceClock:
     def start_connection(self) -> None:
         self._intervals_s: list[tuple[float, float]] = []
         self._window_s = self._real_window_s = self._drift_s = self._max_drift_s = self._lag_s = 0.0
+        self._min_report_delay_s = math.inf
+
+    def observe_report(self, delay_s: float) -> None:
+        """Take the arrival time of an RTCP sender report, minus the time on the camera's wall clock that it states.
+
+        A backlog delays the reports like the frames. A slow clock of the frames' timestamps does not.
+        """
+        self._min_report_delay_s = min(self._min_report_delay_s, delay_s)
+        backlog_s = min(delay_s - self._min_report_delay_s, self._drift_s)
+        if self.ratio > _MIN_SUSPECT_RATIO and backlog_s > _MAX_BACKLOG_S:
+            self._is_trusted, self.ratio = False, 1
+            raise BacklogError(f"the source's reports arrive more than {_MAX_BACKLOG_S:g} s late")
 
     def measure_lag_s(self, source_interval_s: float, interval_s: float, *, idle_s: float) -> float:
         """Take the times between two frames, and return the delay that the clock does not explain."""
@@ -167,6 +201,7 @@ class LiveSchedule:
         self._idle_s = 0.0
         self._window_start_s, self._window_frame_count, self._was_faster = -math.inf, 0, False
         self._index_offset: float | None = None
+        self._grid = _PeriodGrid()
 
     @property
     def arrived_at_s(self) -> float:
@@ -197,8 +232,8 @@ class LiveSchedule:
         self._follow_rate(time_s)
         if self._index_offset is None:
             first_index = max(math.floor(max(now_s, self.source_time_s) * self.fps), self._frame_index + 1)
-            self._index_offset = first_index + _PERIOD_PHASE - time_s * self.fps
-        frame_index = math.floor(self._index_offset + time_s * self.fps)
+            self._index_offset, self._grid = first_index + _PERIOD_PHASE - time_s * self.fps, _PeriodGrid()
+        frame_index = self._grid.locate_frame(self._index_offset + time_s * self.fps)
         source_time_s = self._index_offset / self.fps + time_s
         is_early = self._has_min_interval and (source_time_s - self.source_time_s) * self.fps < 1 - _ROUNDING_TOLERANCE
         if frame_index <= self._frame_index or is_early:

@@ -132,7 +132,7 @@ def detect_objects(
 
     from dpsplit.launcher.device_runtime import open_device_runtime
 
-    if configuration_path and not job.source.is_live:
+    if configuration_path and job.is_recording:
         print_note("note: a recording's crossings are not stored in the deployment's counts")
     counts: collections.Counter[str | None] = collections.Counter()
 

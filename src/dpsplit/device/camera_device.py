@@ -72,7 +72,7 @@ class CameraDevice:
             send_message=lambda message: self._link.send_message(message),
             on_result=self._set_result,
             get_time_s=time.monotonic,
-            is_recording=camera.is_recording,
+            is_recording=camera.is_recording and (camera.plan is not None or camera.awaits_results),  # else a stream
         )
         self._model_work = ModelWork(self._machine, graphs, camera)
         self._results: collections.deque[asyncio.Future[DetectionResult]] = collections.deque()

@@ -23,10 +23,12 @@ from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.pacing import Pacing
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.tick_phase import PhaseSelector
+from dpsplit.device.ticker import REPEATED_STATUS
 from dpsplit.device.training_data import TrainingFrame
 from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameEncoded
 from dpsplit.privacy.emission import Observation, encode_objects
 from dpsplit.privacy.guarantees import FULL_RATE_FPS, compute_limits
+from dpsplit.privacy.layout import STATUS_INTERVAL, ReleaseLayout
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import Profile
 from dpsplit.privacy.release import NO_CELL, CleanCells
@@ -48,6 +50,7 @@ _RESPONSE_MARGIN_S = 0.005
 # A skip that an empty tick follows has cost a release. Each frame earns this fraction of one, so the frames of a link
 # that keeps stalling stay late, and are counted.
 _SKIP_FRACTION, _MAX_SKIP_COUNT, _MAX_RECENT_SKIP_COUNT = 0.04, 10, 5
+_REPEATED_STATUS_INTERVAL = 14
 _SINGLE_TICK_REASONS = (Reason.RATE_LIMITED, Reason.EDGE_OVERLOADED, Reason.REPEATED_FRAME)
 
 _logger = logging.getLogger(__name__)
@@ -89,6 +92,7 @@ class CameraStateMachine:
     ) -> None:
         # A recording's frame has no capture time on this clock, so its deadline counts from its tick.
         self._has_capture_times = source_kind is not SourceKind.FILE and not is_recording
+        self._is_recording, self._repeated_count = is_recording, 0
         self._recent_skip_count, self._skip_credit = 0, float(_MAX_SKIP_COUNT)
         self.detector = detector
         self._bucket = TokenBucket(compute_limits(profile, fps=detector.view.fps))
@@ -337,12 +341,28 @@ class CameraStateMachine:
             return None
         self._bucket.spend_tokens(request.release_cost)
         if frame.is_repeated:
-            # A missed tick makes the time missing from the counts. In a file it would also slow down the ticks.
-            return np.full(MAX_CELL_COUNT, NO_CELL, np.int32) if self._source_kind is SourceKind.FILE else None
+            return self._build_repeated_cells(pending.model.spec.layout, request.sequence)
+        self._repeated_count = 0
         objects, layout = self.detector.draw_objects(pending.observation), pending.model.spec.layout
         cells = encode_objects(objects, layout=layout, sequence=request.sequence)
         status = self._phase.take_status(request.sequence)
         return cells if status is None else np.insert(cells[:-1], 0, layout.grid.cell_count + status)
+
+    def _build_repeated_cells(self, layout: ReleaseLayout, sequence: int) -> CleanCells | None:
+        """Return the cells of a missed tick, whose time is missing from the counts. A recording has no counts.
+
+        A file's ticks slow down after misses, unless a second cell says that a repeated frame has caused them.
+        """
+        if self._source_kind is not SourceKind.FILE:
+            return None
+        if self._is_recording:
+            return np.full(MAX_CELL_COUNT, NO_CELL, np.int32)
+        cells = layout.missed_cells.copy()
+        if sequence % STATUS_INTERVAL:
+            self._repeated_count += 1
+            is_first = self._repeated_count % _REPEATED_STATUS_INTERVAL == 3  # the lowest level keeps only one cell
+            cells[0 if is_first else 1] = layout.grid.cell_count + REPEATED_STATUS
+        return cells
 
     def _observe_next_frame(self) -> None:
         frame, previous_pixels = self._frames[len(self._observed)], self._previous_pixels

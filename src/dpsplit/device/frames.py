@@ -32,7 +32,7 @@ class Camera:
     rgb_digest: bytes | None = None  # of the first images in RGB, by which releases 0.2 and 0.3 identify a recording
     hidden_frame_count: int = 0  # frames that the file's edit list hides, and that a remuxed copy can show
     absent_frame_counts: NDArray[np.int64] | None = None  # see `count_absent_frames`
-    is_recording: bool = False  # a file that is not paced like a camera
+    is_recording: bool = False  # its frames have no time of day, so a deployment stores no counts of them
     plan: FramePlan | None = None  # None for a live source
     awaits_results: bool = False  # the source gives a frame only after the previous frame's result
     label_directory: Path | None = None

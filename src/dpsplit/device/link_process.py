@@ -175,7 +175,7 @@ class _LinkProcess:
             if message.reports_miss:
                 self._ticker.observe_reported_miss(message.tick_number)
             if message.sequence is not None:
-                self._ticker.observe_statuses(message.statuses, message.sequence)
+                self._ticker.observe_statuses(message.statuses, message.sequence, message.tick_number)
             if message.is_served and message.sequence is not None:
                 self._last_served_release = message.incarnation, message.sequence
 

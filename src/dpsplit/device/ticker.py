@@ -9,6 +9,7 @@ from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.link_messages import StartTicks
 from dpsplit.device.tick_phase import PhaseReader
 from dpsplit.device.transitions import FrameDue
+from dpsplit.privacy.layout import STATUS_INTERVAL
 
 # The charge of a restore assumes this limit.
 MIN_PERIOD_S = 1 / MAX_FPS
@@ -16,6 +17,11 @@ MIN_PERIOD_S = 1 / MAX_FPS
 IDLE_TIMEOUT_S = 2.0
 _MAX_MISS_COUNT, _MISS_WINDOW_TICK_COUNT = 8, 128
 _MAX_SLOWDOWN_FACTOR = 64
+# A file that plays in real time halves a slowdown after this many ticks. The number doubles if the slowdown returns.
+_MIN_RECOVERY_TICK_COUNT, _MAX_RECOVERY_TICK_COUNT = 128, 8192
+# In a file's release that has no status, this status cell says that the misses around it are repeated frames.
+REPEATED_STATUS = 0
+_REPEATED_TICK_COUNT = 80
 _MIN_CLOCK_STEP_S = 5.0  # a step of the timestamps ends the edge's tracks
 _MAX_REAL_TIME_GAP_S = 30.0  # a longer gap between a file's timestamps is shortened to this
 
@@ -35,6 +41,8 @@ class Ticker:
         self._capture_s = math.inf
         self._missed_tick_numbers: collections.deque[int] = collections.deque(maxlen=_MAX_MISS_COUNT)
         self._slowdown_factor, self._slowdown_tick_number = 1, 0
+        self._reported_tick_number = self._repeated_tick_number = -_MAX_MISS_COUNT
+        self._recovery_tick_count, self._recovery_tick_number = _MIN_RECOVERY_TICK_COUNT, -math.inf
         self._phase, self._phase_shift_s = PhaseReader(), 0.0
 
     @property
@@ -57,11 +65,12 @@ class Ticker:
         self._capture_s = self._encoded_at_s = max(capture_s, self._previous_capture_s + MIN_PERIOD_S)
 
     def observe_reported_miss(self, tick_number: int) -> None:
-        """Double a recording's period if its releases keep reporting missed ticks. It never becomes shorter again.
+        """Double a recording's period if its releases keep reporting missed ticks.
 
         No measured duration enters, so the schedule depends on the video's decoding time only through the releases.
         """
-        if self._plan is None or tick_number <= self._slowdown_tick_number:
+        self._reported_tick_number = tick_number
+        if self._plan is None or tick_number <= max(self._slowdown_tick_number, self._repeated_tick_number):
             return
         (tick_numbers := self._missed_tick_numbers).append(tick_number)
         is_frequent = len(tick_numbers) == _MAX_MISS_COUNT and tick_number <= tick_numbers[0] + _MISS_WINDOW_TICK_COUNT
@@ -73,14 +82,21 @@ class Ticker:
             self._period_s, self._lead_s = 2 * self._period_s, 2 * self._lead_s
             self.delay_request(resume_at_s)
             tick_numbers.clear()
+            has_returned = self._tick_count < self._recovery_tick_number + self._recovery_tick_count
+            tick_count = 2 * self._recovery_tick_count if has_returned else _MIN_RECOVERY_TICK_COUNT
+            self._recovery_tick_count = min(tick_count, _MAX_RECOVERY_TICK_COUNT)
 
-    def observe_statuses(self, statuses: Sequence[int], sequence: int) -> None:
+    def observe_statuses(self, statuses: Sequence[int], sequence: int, tick_number: int) -> None:
         """Take a release's noised statuses. A shift that they request applies after the next tick of a live source."""
         if (
             self._plan is None
             and 0 < abs(shift_s := self._phase.read_shift_s(statuses, sequence)) <= self._period_s / 2
         ):
             self._phase_shift_s = shift_s
+        follows_miss = self._reported_tick_number > tick_number - _MAX_MISS_COUNT  # otherwise it is probably a decoy
+        if self._is_real_time and follows_miss and REPEATED_STATUS in statuses and sequence % STATUS_INTERVAL:
+            self._repeated_tick_number = tick_number + _REPEATED_TICK_COUNT
+            self._missed_tick_numbers.clear()
 
     def delay_request(self, min_order_at_s: float) -> None:
         """Shift the schedule, if necessary. The caller's reason must not depend on pixels."""
@@ -121,4 +137,13 @@ class Ticker:
             self._lag_s += self._period_s - gap_s
             self.delay_request(self.request_at_s - self._lag_s)
             self._lag_s = max(self._lag_s, 0)
+            self._end_slowdown()
         return tick
+
+    def _end_slowdown(self) -> None:
+        """Halve the period, if it is due. The file goes on from its present position, and does not catch up."""
+        changed_tick_number = max(self._slowdown_tick_number, self._recovery_tick_number)
+        if self._slowdown_factor > 1 and self._tick_count >= changed_tick_number + self._recovery_tick_count:
+            self._slowdown_factor, self._recovery_tick_number = self._slowdown_factor // 2, self._tick_count
+            self._period_s, self._lead_s, self._lag_s = self._period_s / 2, self._lead_s / 2, 0
+            self._encoded_at_s += self._lead_s  # the next request is later by that time

@@ -98,6 +98,11 @@ class VideoJob:
         if self.video_path:
             check_video_path(self.video_path)
 
+    @property
+    def is_recording(self) -> bool:
+        """Whether the frames have no time of day. A service plays a recording as a camera."""
+        return not self.is_service and (not self.source.is_live or self.properties.duration_s is not None)
+
     def read_frames(self, fps: float | None, stop: threading.Event) -> Generator[video.SourceFrame]:
         return video.read_frames(self.source, fps, stop)
 
@@ -142,7 +147,7 @@ class VideoPipeline:
             absent_frame_counts=count_absent_frames(job.properties.frame_times_s, job.properties.fps),
             rgb_digest=None if source.is_live else video.compute_rgb_digest(source),
             file_digest=None if source.is_live else video.compute_file_digest(source),
-            is_recording=not (source.is_live or job.is_service),
+            is_recording=job.is_recording,
             plan=job.plan,
             label_directory=job.label_directory,
             capture_lead_s=LIVE_LEAD_S * source.is_live,

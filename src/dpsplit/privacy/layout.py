@@ -9,7 +9,7 @@ from dpsplit.privacy.cell_grid import CellGrid
 from dpsplit.privacy.levels import MAX_CELL_COUNT, Level, build_levels
 
 # A release whose sequence number is a multiple of this has one status cell, inside the same clip as its boxes.
-# In any other release, a status cell can request a shift of the device's ticks, and an edge ignores it.
+# In any other release, a status cell is a request to the device's own `Ticker`, and an edge ignores it.
 STATUS_INTERVAL = 8
 # The first statuses are ranges of the object count, which start at these counts.
 MIN_OBJECT_COUNTS = (0, 1, 2, 4, 7, 12, 20, 34)
