@@ -7,9 +7,11 @@ import types
 import pytest
 
 from dpsplit.common.errors import UnavailableError
+from dpsplit.edge import worker_pool
 from dpsplit.pki import authority
 from dpsplit.protocol.identity import Role
 from dpsplit.transport import certificate_validity
+from tests.support.deployment import wait_until
 from tests.support.edge_cluster import EdgeCluster
 
 
@@ -41,6 +43,23 @@ async def test_devices_leave_an_edge_whose_certificate_expires(tmp_path, monkeyp
         await wait_for_edge("edge-1")
         with pytest.raises(UnavailableError, match="expired"):
             await cluster.open_session(await cluster.enroll_device("other"))
+
+
+async def test_edge_closes_the_session_of_a_device_whose_certificate_expires(tmp_path, monkeypatch):
+    cluster = EdgeCluster(tmp_path)
+    issue_credentials(cluster.deployment, Role.DEVICE, "camera", lifetime_days=1)
+    closed_ids, close_session = [], worker_pool.WorkerPool._close_session
+    monkeypatch.setattr(
+        worker_pool.WorkerPool,
+        "_close_session",
+        lambda pool, device_id: closed_ids.append(device_id) or close_session(pool, device_id),
+    )
+    shift_clock(monkeypatch, worker_pool, days=2)  # TLS keeps the real time
+    async with cluster.run_servers():
+        for device in [await cluster.enroll_device(name) for name in ("other", "camera")]:
+            await cluster.open_session(device)
+        await wait_until(lambda: closed_ids)
+        assert closed_ids == ["camera"]
 
 
 async def test_status_warns_of_an_idle_operators_certificate(fleet, tmp_path):

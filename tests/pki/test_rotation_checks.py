@@ -8,6 +8,7 @@ from dpsplit.pki.authority import Authority
 from dpsplit.pki.certificate_requests import renew_local_credentials
 from dpsplit.pki.rotation import advance_rotation, list_lagging_hosts
 from dpsplit.protocol.budget_messages import Grant
+from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, EdgeListing
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signer, verify_statement
 from tests.pki.test_concurrent_operators import copy_operator_directory, open_client, restart_store
@@ -30,6 +31,16 @@ async def test_host_renewed_by_an_old_authority_counts_as_lagging(fleet, tmp_pat
             await poll_until(fleet.read_account, lambda account: account.incarnation > incarnation)  # noqa: B023
         async with open_client(fleet) as client:
             assert hosts.intersection(await list_lagging_hosts(client, current_authority.rotation)) == expected_hosts
+
+
+async def test_edge_that_only_its_announcement_lists_counts_as_lagging(fleet, monkeypatch):
+    monkeypatch.setattr("dpsplit.clients.edge_list.LISTING_LIFETIME_S", 600)
+    edge, listing = fleet.deployment.build_runtime(Role.EDGE, "edge-9"), EdgeListing("edge-9", "127.0.0.1", 1, 0, 1)
+    await edge.client.call_method(fleet.configuration.accountants[0], ANNOUNCE_EDGE, listing, timeout_s=60)
+    async with open_client(fleet) as client:
+        authority = await advance_rotation(client, fleet.deployment.authority, "start")
+        names = await list_lagging_hosts(client, authority.rotation)
+    assert [name for name in names if name.startswith("edge")] == ["edge edge-0", "edge edge-1", "edge edge-9"]
 
 
 async def test_finish_fails_while_a_revoked_server_holds_the_new_signing_key(fleet):

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
@@ -36,6 +37,7 @@ _START_TIMEOUT_S = 600.0  # the first start compiles the head
 _REPORT_INTERVAL_S = 0.5
 _RESTART_DELAY_S = 0.5
 _FEED_TIMEOUT_S = 0.2
+_EXPIRY_CHECK_INTERVAL_S = 1.0
 _MAX_UPDATE_COSTS = {name: get_profile(name).max_update_cost for name in PROFILE_EPSILONS}
 
 _logger = logging.getLogger(__name__)
@@ -47,6 +49,7 @@ class _Assignment(NamedTuple):
     incarnation: int
     key_digest: bytes
     max_update_cost: int
+    expires_at_s: float  # of the device's certificate
 
 
 class _Run(NamedTuple):
@@ -81,7 +84,7 @@ class WorkerPool:
 
     async def run_workers(self) -> None:
         """Run until cancelled. Raise DpsplitError if a worker's first start fails."""
-        await run_concurrently(*map(self._supervise_worker, range(self.worker_count)))
+        await run_concurrently(self._close_expired_sessions(), *map(self._supervise_worker, range(self.worker_count)))
 
     def list_serving_workers(self) -> list[WorkerState]:
         return [worker for worker in self._workers.values() if not worker.is_stalled]
@@ -132,7 +135,7 @@ class WorkerPool:
             self._close_session(device.name)
         max_update_cost = _MAX_UPDATE_COSTS.get(request.camera.profile, 0) if request.joins_rounds else 0
         self._assignments[device.name] = _Assignment(
-            worker, session_id, grant.incarnation, device.key_digest, max_update_cost
+            worker, session_id, grant.incarnation, device.key_digest, max_update_cost, device.expires_at_s
         )
         command = worker_messages.AddSession(
             session_id=session_id,
@@ -217,6 +220,13 @@ class WorkerPool:
     def _close_session(self, device_id: str) -> None:
         assignment = self._assignments.pop(device_id)
         assignment.worker.client.send_command(worker_messages.RemoveSessions([assignment.session_id]))
+
+    async def _close_expired_sessions(self) -> None:
+        while True:
+            await asyncio.sleep(_EXPIRY_CHECK_INTERVAL_S)
+            now_s = time.time()
+            for device_id in [name for name, item in self._assignments.items() if item.expires_at_s < now_s]:
+                self._close_session(device_id)
 
     def _send_served_spend(self, device_id: str) -> None:
         """Make the device's session continue from the spend that its run's closed sessions have reached."""

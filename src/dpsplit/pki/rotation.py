@@ -5,6 +5,7 @@ set alone. Hosts at two adjacent steps work together, so each can be renewed and
 """
 
 import asyncio
+import itertools
 import time
 from collections.abc import Callable
 
@@ -12,11 +13,13 @@ import msgspec
 
 from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.administration.statement_publisher import list_servers
+from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.coordinator.registry import Registry, SigningKeys
 from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation, Step, get_step
 from dpsplit.pki.authority_checks import check_authority, check_authority_keys, check_authority_number
+from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
@@ -118,7 +121,15 @@ async def list_lagging_hosts(client: OperatorClient, rotation: Rotation) -> list
             return True
         return is_outdated(health.credential_number, health.certificate_expires_at_s)
 
-    endpoints = list_servers(runtime)
+    async def list_announced_edges(accountant: Endpoint) -> list[EdgeListing]:
+        try:
+            return await runtime.client.call_method(accountant, LIST_EDGES, Empty())
+        except DpsplitError:  # that accountant is reported
+            return []
+
+    answers = await asyncio.gather(*map(list_announced_edges, runtime.fleet.get_endpoints(Role.ACCOUNTANT)))
+    edges = merge_edges(runtime.fleet.get_endpoints(Role.EDGE), itertools.chain(*answers))
+    endpoints = list(dict.fromkeys(list_servers(runtime) + edges))
     results = await asyncio.gather(*map(is_lagging, endpoints))
     names = [f"{endpoint.role} {endpoint.name}" for endpoint, result in zip(endpoints, results, strict=True) if result]
     return names + [

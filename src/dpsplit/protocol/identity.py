@@ -2,6 +2,7 @@
 
 import enum
 import hashlib
+import math
 from collections.abc import Container
 from dataclasses import dataclass, field
 
@@ -39,6 +40,7 @@ class Identity:
     key_digest: bytes
     # The certificate is from a release whose authority did not record every key.
     may_be_unrecorded: bool = field(default=False, compare=False)
+    expires_at_s: float = field(default=math.inf, compare=False)  # infinite unless it was read from a certificate
 
     def is_listed(self, revoked_keys: Container[bytes]) -> bool:
         return self.key_digest in revoked_keys or (
@@ -68,4 +70,9 @@ def read_identity(certificate: x509.Certificate | x509.CertificateSigningRequest
     key_digest = compute_key_digest(certificate.public_key())
     role = Role(attributes[NameOID.COMMON_NAME])
     is_unmarked = isinstance(certificate, x509.Certificate) and NameOID.ORGANIZATIONAL_UNIT_NAME not in attributes
-    return Identity(role, attributes[NameOID.USER_ID], key_digest, is_unmarked and role is not Role.DEVICE)
+    expires_at_s = (
+        certificate.not_valid_after_utc.timestamp() if isinstance(certificate, x509.Certificate) else math.inf
+    )
+    return Identity(
+        role, attributes[NameOID.USER_ID], key_digest, is_unmarked and role is not Role.DEVICE, expires_at_s
+    )
