@@ -10,4 +10,6 @@
 
 **Tests.** `test_services_that_all_read_a_backlog_answer_together_with_every_returned_count`, and the expected failure `test_services_that_all_start_with_a_backlog_answer`, in `tests/feed/test_peers.py`.
 
-**Left to try.** Answer the queries whose cameras and intervals no backlog touches. Answering the others would break F2.
+A prototype let each edge state the first minute of its unread reports, and answered the queries that end before it. With both services started on a backlog, it answered a query that ended an hour earlier, and still refused one that reached the present, as `dpsplit counts` and the page do by default. A first version, which ignored that an edge may be down, refused both. It was not kept, since it decodes an edge's whole backlog in every poll.
+
+**Left to try:** the same with each report's first minute in the edge's log, which helps only queries of earlier intervals. No fix is left for the others, since answering them would break F2.
