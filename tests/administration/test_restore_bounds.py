@@ -83,7 +83,7 @@ async def test_repeated_raise_with_a_lower_frame_rate_keeps_its_lifetime(deploym
     async with serve_account_roles(deployment), open_operator(deployment) as operator:
         await operator.raise_budgets({"a": plan})
         path = await create_backup(deployment, backup_path.with_name("raised"))
-        usage = replace(plan.usage, fps=plan.usage.fps / 3)
+        usage = replace(plan.usage, frames_per_day=plan.usage.frames_per_day / 3)
         plan = replace(plan, usage=usage, feature_budget=2 * plan.feature_budget, planned_frame_count=1)
         await operator.raise_budgets({"a": plan})
         expected_frame_count = (await read_account(deployment)).planned_frame_count

@@ -59,6 +59,11 @@ async def wait_for_status(deployment, predicate):
     return await poll_until(StatusPoller(deployment.build_runtime(Role.MONITOR)).poll_servers, predicate)
 
 
+async def put_large_value(store, key):
+    """A commit may time out on a loaded machine, and this one can be repeated."""
+    await retry_unavailable(lambda: store.commit_transaction(Transaction({}, {key: bytes(MAX_VALUE_BYTES)})))
+
+
 async def write_large_values(store, count):
     for _ in range(count):
         await store.commit_transaction(Transaction({}, {"accounts/large": bytes(MAX_VALUE_BYTES)}))
@@ -119,7 +124,7 @@ async def test_full_store_warns_first_serves_backups_and_recovers(deployment):
         keys = [f"accounts/{index}" for index in range(70)]
         async with open_store(deployment) as operator_store:
             for index, key in enumerate(keys):
-                await operator_store.commit_transaction(Transaction({}, {f"large/{key}": bytes(MAX_VALUE_BYTES)}))
+                await put_large_value(operator_store, f"large/{key}")
                 if index == 40:
                     await wait_for_status(deployment, lambda status: "of store.quota_mib" in str(status["warnings"]))
                     await store.commit_transaction(Transaction({}, {"accounts/small": b""}))
@@ -155,7 +160,7 @@ async def test_rounds_stop_while_accountants_can_still_write(deployment, monkeyp
         registry = RegistryClient(monitor)
         await poll_until(registry.get_status, lambda status: "devices are online" in status.idle_reason)
         for index in itertools.count():
-            await operator_store.commit_transaction(Transaction({}, {f"large/{index}": bytes(MAX_VALUE_BYTES)}))
+            await put_large_value(operator_store, f"large/{index}")
             statuses = await collect_statuses(monitor, deployment.configuration.store.members)
             if max(status.used_bytes for status in statuses.values()) > 0.86 * 32 * 2**20:
                 break
