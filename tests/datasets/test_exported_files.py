@@ -11,6 +11,7 @@ from PIL import ExifTags, Image
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.datasets.dataset import load_dataset
 from dpsplit.datasets.labelled_images import read_image, read_image_size
+from dpsplit.datasets.yolo_format import read_yolo
 from tests.datasets.test_datasets import LABEL, NAMES, assert_expected_content, build_coco_document, write_yolo_dataset
 from tests.support.datasets import write_file, write_image
 
@@ -57,6 +58,23 @@ def test_label_file_matches_another_spelling_of_its_image_name(tmp_path, image_n
     write_file(tmp_path / "labels" / label_name, LABEL)
     assert_expected_content(write_file(tmp_path / "data.yaml", "val: images\n" + NAMES))
     assert not caplog.records
+
+
+@pytest.mark.parametrize(
+    ("image_name", "label_name"),
+    [("images/Night/a.jpg", "labels/night/a.txt"), ("images/a.jpg", "Labels/a.txt"), ("Images/a.jpg", "Labels/a.txt")],
+)
+def test_label_directory_matches_in_another_letter_case(tmp_path, image_name, label_name):
+    write_image(tmp_path / image_name)
+    write_file(tmp_path / label_name, LABEL)
+    assert_expected_content(write_file(tmp_path / "data.yaml", "val: images\n" + NAMES))
+
+
+def test_hidden_directory_holds_no_images(tmp_path):
+    for name in "a.jpg", ".ipynb_checkpoints/a-checkpoint.jpg":
+        write_image(tmp_path / "images" / name)
+    write_file(tmp_path / "labels/a.txt", LABEL)
+    assert len(read_yolo(write_file(tmp_path / "data.yaml", "val: images\n" + NAMES), None).images) == 1
 
 
 @pytest.mark.parametrize(

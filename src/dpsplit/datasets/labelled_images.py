@@ -19,6 +19,7 @@ from dpsplit.common.files import read_bounded_file
 from dpsplit.detector.frames import INPUT_SCALE, Boxes, LabelledFrame, Letterbox
 
 MAX_IMAGE_PIXEL_COUNT = 2**26
+_MAX_DEPTH = 100  # of a path whose directories are matched by `normalize_file_name`
 _IMAGE_SUFFIXES = {".avif", ".bmp", ".jpeg", ".jpg", ".png", ".ppm", ".tif", ".tiff", ".webp"}
 
 _logger = logging.getLogger(__name__)
@@ -88,7 +89,8 @@ class FileFinder:
     def list_directory(self, directory: Path) -> dict[str, list[Path]]:
         if directory not in self._listings:
             listing = self._listings.setdefault(directory, {})
-            for path in sorted(directory.iterdir()) if os.path.isdir(directory) else ():  # noqa: PTH112
+            match = self.find_path([directory.parent], [directory.name]) if len(directory.parts) < _MAX_DEPTH else None
+            for path in sorted(match.iterdir()) if match and os.path.isdir(match) else ():  # noqa: PTH112
                 listing.setdefault(normalize_file_name(path.name), []).append(path)
         return self._listings[directory]
 
@@ -112,13 +114,14 @@ def is_image_name(path: Path) -> bool:
 
 
 def list_images(directory: Path) -> Iterator[Path]:
-    """Yield the images below `directory`. Follow symbolic links, but enter no directory twice."""
+    """Yield the images below `directory`. Follow symbolic links, but enter no directory twice, and no hidden one."""
     visited_directories = set()
     for parent, subdirectories, names in os.walk(directory, followlinks=True):
         if (real_parent := os.path.realpath(parent)) in visited_directories:
             subdirectories.clear()
         else:
             visited_directories.add(real_parent)
+            subdirectories[:] = [name for name in subdirectories if name[0] != "."]
             yield from filter(is_image_name, (Path(parent, name) for name in names))
 
 

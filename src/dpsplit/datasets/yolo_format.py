@@ -1,6 +1,7 @@
 """Reads a YOLO `data.yaml` with its label files, as Ultralytics, Roboflow and CVAT lay them out."""
 
 import logging
+import re
 import reprlib
 from pathlib import Path
 from typing import Any
@@ -75,8 +76,10 @@ def _find_images(finder: FileFinder, path: Path, key: str, entry: Any, roots: li
 
 
 def _list_label_directories(image_directory: Path) -> list[Path]:
-    head, separator, tail = f"/{image_directory}/".rpartition("/images/")
-    return [Path(f"{head}/labels/{tail}"[1:]), image_directory] if separator else [image_directory]
+    path = f"/{image_directory}/"
+    # An exact `images` has priority over a subdirectory such as `Images`.
+    match = re.fullmatch("(.*)/images/(.*)", path, re.DOTALL) or re.fullmatch("(?is)(.*)/images/(.*)", path)
+    return [Path(f"{match[1]}/labels/{match[2]}"[1:]), image_directory] if match else [image_directory]
 
 
 def _warn_of_unmatched_labels(finder: FileFinder, image_directories: set[Path]) -> None:
