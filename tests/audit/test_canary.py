@@ -79,6 +79,8 @@ def resize_frame(frame, size, resampling):
 
 TRANSFORMS = {
     "cropped": lambda frame: frame[64:, 64:],
+    "small crop": lambda frame: frame[64:112, 64:112],
+    "unaligned small crop": lambda frame: frame[77:85, 101:148],
     "resized": lambda frame: frame[::2, ::2],
     "column order": lambda frame: frame.transpose(1, 0, 2),
     "wide crop": lambda frame: frame[77:85, 101:196],
@@ -102,7 +104,7 @@ def test_transformed_frame_is_reported(transform, condition, has_canary):
 @pytest.mark.xfail(reason="bug 604: the scan misses a small crop or an interpolated frame", raises=OpenBugError)
 @pytest.mark.parametrize(
     "transform",
-    [lambda frame: frame[64:112, 64:112], lambda frame: resize_frame(frame, (160, 120), Image.Resampling.BILINEAR)],
+    [lambda frame: frame[64:96, 64:96], lambda frame: resize_frame(frame, (160, 120), Image.Resampling.BILINEAR)],
     ids=["small crop", "interpolated"],
 )
 def test_small_or_interpolated_copy_is_reported(transform):

@@ -1,8 +1,8 @@
 """Finds the canary pixels in plaintext.
 
 The scan matches which neighbouring values are equal, not the values. It therefore holds for any number format, byte
-order, channel order and per-channel normalisation. A match fixes 28 byte equalities, so uniformly random bytes match
-with probability below 1e-60 per position.
+order, channel order and per-channel normalisation. A match fixes at least 17 byte equalities, so uniformly random bytes
+match with probability below 1e-39 per position.
 """
 
 import base64
@@ -18,8 +18,11 @@ from dpsplit.scenes.canary_pixels import CANARY_BITS
 
 # Bytes per pixel: 1, 3 or 4 interleaved channels of 1, 2, 4 or 8 bytes, and MessagePack lists of floats.
 _PIXEL_STRIDES = (1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 16, 24, 27, 28, 32)
-_IS_EQUAL_TO_NEXT = (CANARY_BITS[1:] == CANARY_BITS[:-1]).tolist()
-_MIN_SIZE_BYTES = len(CANARY_BITS)
+# The pattern is sought from every fourth pixel of its period, so any 47 pixels of a stripe have a match.
+_MATCH_LENGTH, _START_INDEXES = 44, range(0, 32, 4)
+_WINDOWS = [np.roll(CANARY_BITS, -start)[:_MATCH_LENGTH] for start in _START_INDEXES]
+_EQUALITY_PATTERNS = [(bits[1:] == bits[:-1]).tobytes() for bits in _WINDOWS]
+_MIN_CHANGE_COUNT = min(int(np.diff(bits[1:] == bits[:-1]).sum()) for bits in _WINDOWS)  # skips padding quickly
 _MAX_DECODED_SIZE_BYTES = 2**24
 _MAX_NESTING_DEPTH = 3
 
@@ -40,7 +43,7 @@ _NUMBER_PATTERN = re.compile(rb"-?[0-9][0-9.e+-]*")
 
 def find_canary(data: bytes, depth: int = 0) -> str | None:
     """Return the encoding in which `data` contains the canary pixels, such as "base64, png, ...", or None."""
-    if len(data) < _MIN_SIZE_BYTES:
+    if len(data) < _MATCH_LENGTH:
         return None
     if stride := _find_pixel_stride(data):
         return f"array with a {stride}-byte pixel stride"
@@ -55,19 +58,21 @@ def _find_pixel_stride(data: bytes) -> int | None:
     """Match all offsets at once: bit i of `candidates` is set while the canary can still start at byte i."""
     values = np.frombuffer(data, np.uint8)
     for stride in _PIXEL_STRIDES:
-        offset_count = len(values) - stride * len(_IS_EQUAL_TO_NEXT)
+        offset_count = len(values) - stride * (_MATCH_LENGTH - 1)
         if offset_count <= 0:
             break
         equal_bits = int.from_bytes(np.packbits(values[stride:] == values[:-stride], bitorder="little"), "little")
-        candidates = (1 << offset_count) - 1
-        for is_equal in _IS_EQUAL_TO_NEXT:
-            matches = candidates & equal_bits
-            candidates = matches if is_equal else candidates ^ matches
-            if not candidates:
-                break
-            equal_bits >>= stride
-        else:
-            return stride
+        change_count = (equal_bits ^ equal_bits >> stride).bit_count()
+        for pattern in _EQUALITY_PATTERNS if change_count >= _MIN_CHANGE_COUNT else ():
+            candidates, shifted_bits = (1 << offset_count) - 1, equal_bits
+            for is_equal in pattern:
+                matches = candidates & shifted_bits
+                candidates = matches if is_equal else candidates ^ matches
+                if not candidates:
+                    break
+                shifted_bits >>= stride
+            else:
+                return stride
     return None
 
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from dpsplit.detector.frames import Pixels
 
-# The pattern repeats after 32 pixels, so any 95 pixels of a stripe contain it.
+# The pattern repeats after 32 pixels.
 CANARY_BITS = np.unpackbits(np.frombuffer(bytes.fromhex("b38e4d1a") * 2, np.uint8))
 # Both levels take one byte in MessagePack.
 CANARY_VALUES = np.array((11, 125), np.uint8)[CANARY_BITS]
