@@ -29,7 +29,13 @@ from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.pki.helper_keys import HelperKeys
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.account_messages import CameraSettings
-from dpsplit.protocol.budget_messages import MAX_GRANT_S, OPEN_INCARNATION, OpenIncarnationRequest
+from dpsplit.protocol.budget_messages import (
+    CLOSE_INCARNATION,
+    MAX_GRANT_S,
+    OPEN_INCARNATION,
+    CloseIncarnationRequest,
+    OpenIncarnationRequest,
+)
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import run_store
 from dpsplit.transport.runtime import Runtime
@@ -289,6 +295,37 @@ async def test_waiting_board_outwaits_a_lease_that_a_restore_has_lost(
             is_opened = task.done()
             task.cancel()
     assert is_opened == (lost_lease_s == 0)
+
+
+@pytest.mark.parametrize(("is_later_run", "is_reopening"), [(True, True), (True, False), (False, True)])
+async def test_running_successor_does_not_wait_for_the_lease_of_a_backup(
+    deployment, backup_path, is_later_run, is_reopening
+):
+    runtime, grants = deployment.build_runtime(Role.DEVICE, "a"), []
+    async with serve_account_roles(deployment):
+        for board_id in b"1" * 32, b"2" * 32:
+            await (run := DeviceRun(runtime)).open_incarnation(board_id=board_id)
+            grants.append((await run.reserve_budget(10, lease_s=MAX_GRANT_S))[1].grant)
+            if len(grants) == 1:
+                path = await create_backup(deployment, backup_path.with_name("leased"))
+                await run.call_method(CLOSE_INCARNATION, CloseIncarnationRequest(run.incarnation))
+    await replace_store(deployment, path)
+    request = OpenIncarnationRequest(
+        run.incarnation, bytes(32), is_reopening=is_reopening, board_id=board_id, stored_grant=grants[is_later_run]
+    )
+    async with serve_account_roles(deployment):
+        first = await run.call_method(OPEN_INCARNATION, request)
+        second = await run.call_method(OPEN_INCARNATION, replace(request, expected_incarnation=first.incarnation))
+    assert second.is_opened == (not first.is_leased) == (is_later_run and is_reopening)
+
+
+async def test_damaged_line_of_a_change_log_is_refused(deployment, backup_path):
+    async with serve_account_roles(deployment):
+        await enroll_devices(deployment, ["c"])
+    [log_path] = deployment.configuration.data_directory.glob("operator/*/changes.jsonl")
+    log_path.write_bytes(log_path.read_bytes().replace(b'"accounts/c":', b'"accounts/c"\0'))
+    with pytest.raises(InvalidInputError, match="its own line is damaged or missing"):
+        await replace_store(deployment, backup_path)
 
 
 @pytest.mark.xfail(reason="bug 804: a restore accepts an outdated copy of a change log", raises=OpenBugError)

@@ -87,6 +87,7 @@ class Account(Struct, frozen=True, kw_only=True):
     hardware_id: bytes | None = None  # of the same board
     lease_s: int = 0  # the longest that the open run was given
     restore_version: int = 0  # of the open run's grants
+    restored_incarnation: int = 0  # the backup's, until a run opens after the restore; else 0
     certificate_expires_at_s: int = 0
     # From the enrolment, a certificate that the device has shown, or its first run after release 0.3; else 0.
     admitted_until_s: int = 0
@@ -194,6 +195,7 @@ def open_incarnation(
         hardware_id=request.hardware_id,
         lease_s=0,
         restore_version=restore_version,
+        restored_incarnation=0,
         certificate_expires_at_s=request.certificate_expires_at_s or account.certificate_expires_at_s,
         admitted_until_s=account.admitted_until_s
         or (request.certificate_expires_at_s if request.credential_number else 0),

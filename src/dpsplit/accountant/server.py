@@ -117,10 +117,23 @@ class _Accountant:
             await self._report_rollback(
                 f"device {caller.name} holds model version {model.version}; the store's latest is {required_version}"
             )
+
+        def is_lease_outdated(account: Account) -> bool:
+            """A process that still runs, with a grant of a later run than the backup's, has succeeded its holder."""
+            if not (request.is_reopening and account.restored_incarnation and ledger.is_leased(account, request)):
+                return False
+            grant = self._find_evidence(
+                request.stored_grant, budget_messages.Grant, lambda grant: grant.device_id == caller.name
+            )
+            return grant is not None and grant.incarnation > account.restored_incarnation
+
         account, is_lease_expired = await self._update_account(
             caller,
-            lambda account, is_lease_expired: ledger.open_incarnation(
-                account, request, is_lease_expired=is_lease_expired, restore_version=restore_version
+            lambda account, is_expired: ledger.open_incarnation(
+                account,
+                request,
+                is_lease_expired=is_expired or is_lease_outdated(account),
+                restore_version=restore_version,
             ),
             stored_grant=request.stored_grant,
         )
@@ -130,7 +143,7 @@ class _Accountant:
             incarnation=account.incarnation,
             latest_version=serving_version,
             frame_limit=max(account.frame_limits.get(key or b"", 0) for key in source_ids),
-            is_leased=ledger.is_leased(account, request) and not is_lease_expired,
+            is_leased=ledger.is_leased(account, request) and not (is_lease_expired or is_lease_outdated(account)),
             required_profile=ledger.find_required_profile(account, request),
             restore_version=restore_version,
         )

@@ -168,6 +168,7 @@ def _restore_account(
         frame_limits=dict.fromkeys(account.frame_limits, ledger.MAX_COUNT),
         last_round_number=max(account.last_round_number, period.last_round_number),
         lease_s=MAX_GRANT_S,
+        restored_incarnation=account.restored_incarnation or account.incarnation,
         last_parameters_digest=b"",
         last_upload_digest=b"",
         has_unreported_runs=True,  # the settings of runs since the backup are lost

@@ -58,6 +58,7 @@ async def start_fenced_writer(store: Store) -> FencedWriter:
     if revision is None:
         raise ConflictError(
             "the store is in service, and a restore never overwrites one: stop the servers first, and on several "
-            "machines run `dpsplit reset-store` for each member and start it again"
+            "machines run `dpsplit reset-store` for each member and start it again. If an interrupted restore has "
+            "already completed, run `dpsplit feed restore FILE` instead, for its counts"
         )
     return FencedWriter(store, {FENCE_KEY: revision})

@@ -95,6 +95,13 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
             if version := confirmation.restore_version:
                 restore_times_s[version] = min(change.time_s, restore_times_s.get(version, math.inf))
 
+    if (unreadable_keys := lost_keys - logged_actions.keys()) and not options.is_change_log_lost:
+        raise InvalidInputError(
+            f"a change log in {runtime.data_directory.parent} confirms the action {min(unreadable_keys)}, which the "
+            "backup lacks, but its own line is damaged or missing; copy an intact log there, or pass "
+            "--change-log-lost and repeat the lost actions"
+        )
+
     def is_recent(time_s: float) -> bool:
         return any(start_s <= time_s <= end_s + CLOCK_MARGIN_S for start_s, end_s in intervals)
 
