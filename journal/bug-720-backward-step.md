@@ -4,13 +4,13 @@
 
 **Cause.** Edges used the same minutes again. Totals add, but sets of seconds unite.
 
-**Partly fixed.** An edge saves the spans of time in which it has dated counts, and gives the flag `clock_step` to seconds that it observes again, also after a restart. The counts before the step had the wrong date, and nothing says since when, so they cannot be moved. Counting nothing until the clock has caught up was rejected: it discards right counts for as long as the step was. Steps of up to 2.5 s, and a span's last 2.5 s, have no flag. The edge's context is now written with every report.
+**Partly fixed.** An edge saves the spans of time in which it has dated counts, and gives the flag `clock_step` to seconds that it observes again, also after a restart. The counts before the step had the wrong date, and nothing says since when, so they cannot be moved. Counting nothing until the clock has caught up was rejected: it discards right counts for as long as the step was. Steps of up to 2.5 s, and a span's last 2.5 s, have no flag. A tester found that time in which the edge itself was down had no flag, although its standby had counted then: 24 crossings were added with 2 flagged seconds. A span now includes the downtime before it, after a reboot only up to an hour. The edge's context is now written with every report.
 
-**Open.** The flagged row still has the crossings of both passes, with the `observed_s` of one.
+**Open.** The flagged row still has the crossings of both passes, with the `observed_s` of one. An edge flags no repeated time from before its disk was new, or from a reboot of over an hour.
 
 **Test.** `test_a_minute_that_is_counted_twice_is_flagged` in `tests/edge/test_feed_time.py`.
-An expected failure there shows the rest.
+Expected failures there show the rest.
 
 A prototype stored the repeated seconds as a series of their own. The repeated minute then had 120 crossings in 117 observed seconds, instead of 60, and after a second step 180 in 117. It still held another minute's crossings, and its `observed_s` exceeded the interval, which `missing_s` and its readers rely on.
 
-**No fix is left to try.** The first pass has the wrong date, and no clock says since when.
+**Left to try:** feed services that keep such spans too, and pass them to a new edge. No fix is left for the row itself: the first pass has the wrong date, and no clock says since when.

@@ -83,6 +83,35 @@ async def test_a_minute_that_is_counted_twice_is_flagged(edge, step_s, expected_
     assert step_s >= 0 or series.flagged_s[1] >= 57
 
 
+async def test_time_in_which_the_edge_was_stopped_is_flagged_when_it_is_repeated(edge, monkeypatch):
+    boot_clock = SimpleNamespace(CLOCK_BOOTTIME=0, clock_gettime=lambda _: edge.monotonic_time_s)
+    monkeypatch.setattr("dpsplit.edge.reporting.saved_context.time", boot_clock)
+    edge.add_seconds(START_S, 60)
+    await edge.feed._write_report()
+    edge.feed._outbox.close()
+    edge.feed, edge.monotonic_time_s = None, edge.monotonic_time_s + 60  # another edge counts the camera meanwhile
+    await edge.restart()
+    edge.add_seconds(START_S + 120, 10)
+    edge.add_seconds(START_S + 60, 60)
+    assert edge.query_minutes().flagged_s[:2] == [0, 60]
+
+
+async def test_a_reboot_with_a_fast_clock_flags_none_of_the_time_that_it_has_skipped(edge, monkeypatch):
+    edge.add_seconds(START_S, 10)
+    await reboot_edge(edge, monkeypatch, START_S + 86400)
+    edge.set_time(round(edge.monotonic_time_s + edge.feed._build_command(needs_snapshot=False).clock_offset_s))
+    edge.add_seconds(START_S + 60, 60)
+    assert not edge.query_minutes().flags
+
+
+@pytest.mark.xfail(reason="bug 720: an edge knows no time from before its disk", raises=OpenBugError)
+async def test_a_new_edge_flags_repeated_time_from_before_its_first_start(edge):
+    edge.add_seconds(START_S + 120, 10)
+    edge.add_seconds(START_S, 60)
+    with expect_open_bug():
+        assert edge.query_minutes().flagged_s[:1] == [60]
+
+
 @pytest.mark.xfail(reason="bug 720: a repeated minute has the crossings of both passes", raises=OpenBugError)
 async def test_one_crossing_per_second_gives_counts_that_equal_the_observed_time_after_a_step_back(edge):
     edge.add_seconds(START_S, 120)

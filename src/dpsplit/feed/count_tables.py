@@ -24,12 +24,17 @@ _ARCHIVE_DELAY_MINUTES = 3
 _ARCHIVE_STEP_LAYOUT_COUNT = 100
 _IN_ARRAY = "IN (SELECT value FROM json_each(?))"
 _CHECKED_COLUMNS = "CAST(records AS BLOB), checksum"  # one flipped bit makes a blob a text
+_CHECKSUM_CHUNK_BYTES = 5 * 1024
 _DAMAGED_RECORDS = b"damaged"  # an archived row that cannot be decompressed
 CHECKSUM_PROBLEM = "a row of counts differs from its checksum"
 
 
 def _is_intact(content: bytes, checksum: int | None) -> bool:
-    return checksum is None or checksum == zlib.crc32(content)
+    """zlib releases the interpreter lock for a larger chunk, and a busy service returns it only after a delay."""
+    value = 0
+    for start in range(0, len(content), _CHECKSUM_CHUNK_BYTES):
+        value = zlib.crc32(content[start : start + _CHECKSUM_CHUNK_BYTES], value)
+    return checksum in (None, value)
 
 
 def _join_intact_rows(rows: Iterable[tuple[bytes, int | None]]) -> bytes:

@@ -50,6 +50,7 @@ _FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
 _MAX_MOVE_DURATION_S = 72
 _MAX_CROSSING_DELAY_S = 1.8  # from a release to its report; counts are current within 2 s
 _MAX_OUTPUT_DELAY_S = 5  # within which the workers have returned all that they dated by a previous offset
+_MAX_REBOOT_DURATION_S = 3600  # a longer one may be a wrong clock, whose skipped time no edge has counted
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
 _logger = logging.getLogger(__name__)
@@ -122,7 +123,8 @@ class EdgeFeed:
         with contextlib.suppress(InvalidInputError):  # the context is empty until a service has answered
             context = decode_message(content, SavedContext)
             self._moved_ids, self._has_saved_context = set(context.moved_device_ids), True
-            self._time_spans = TimeSpans(context.time_spans)
+            max_downtime_s = _MAX_REBOOT_DURATION_S if context.has_rebooted() else math.inf
+            self._time_spans = TimeSpans(context.time_spans, max_downtime_s)
             self._clock_offset_s = context.compute_feed_time(self._runtime.get_wall_time_s()) - time.monotonic()
             self._dates.shifts = context.shifts
             if context.has_rebooted() or context.undated_run_ids:  # nothing can date the runs of an earlier boot

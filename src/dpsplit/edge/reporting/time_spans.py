@@ -5,7 +5,9 @@ _MAX_SPAN_COUNT = 32
 
 
 class TimeSpans:
-    def __init__(self, earlier_spans: list[tuple[float, float]]) -> None:
+    def __init__(self, earlier_spans: list[tuple[float, float]], max_downtime_s: float = 0) -> None:
+        """Other edges have counted while this one was down, so its first span includes up to `max_downtime_s`."""
+        self._max_downtime_s = max_downtime_s
         self.spans = list(earlier_spans)  # the start and the end of each; the last is the current one
         self._offset_s: float | None = None
 
@@ -14,6 +16,8 @@ class TimeSpans:
         start_s = time_s = monotonic_time_s + offset_s
         if self._offset_s is not None and abs(offset_s - self._offset_s) <= MAX_CORRECTION_S:
             start_s, _ = self.spans.pop()
+        elif self._offset_s is None and self.spans and 0 < time_s - self.spans[-1][1] <= self._max_downtime_s:
+            start_s = self.spans[-1][1] - MAX_CORRECTION_S
         self.spans, self._offset_s = [*self.spans[1 - _MAX_SPAN_COUNT :], (start_s, time_s)], offset_s
 
     def shift_spans(self, span_count: int, shift_s: float) -> None:
