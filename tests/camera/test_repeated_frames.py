@@ -7,10 +7,18 @@ import threading
 
 import pytest
 
-from dpsplit.camera.frame_history import MAX_FRAME_COUNT, FrameHistory
-from dpsplit.camera.video import FileReplacedError, identify_recording, parse_source, probe_source, read_frames
+from dpsplit.camera.frame_history import MAX_FRAME_COUNT, FrameHistory, KeyframeOwners
+from dpsplit.camera.video import (
+    FileReplacedError,
+    VideoSource,
+    identify_recording,
+    parse_source,
+    probe_source,
+    read_frames,
+)
 from dpsplit.camera.video_schedule import plan_frames
 from dpsplit.device.video_pipeline import open_source
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
 
 
@@ -167,6 +175,47 @@ def test_segment_under_new_timestamps_is_repeated_unless_it_is_still(tmp_path, p
     run_ffmpeg("-stream_loop", 1, "-i", path, "-c", "copy", joined_path := tmp_path / "joined.mkv")
     frames = read_frames(dataclasses.replace(parse_source(str(joined_path)), may_loop=False), None, threading.Event())
     assert [frame.is_repeated for frame in frames] == [False] * 30 + [is_repeated] * 30
+
+
+@pytest.mark.parametrize("may_loop", [False, True])
+def test_clip_that_another_file_holds_is_repeated_unless_it_is_still(tmp_path, may_loop):
+    def list_repeated_indexes(name):
+        source = parse_source(str(path := tmp_path / f"{name}.mp4"))
+        options = {"identity": identify_file(path), "history_path": tmp_path / "data/history", "may_loop": may_loop}
+        frames = read_frames(dataclasses.replace(source, **options), None, threading.Event())
+        return [frame.frame_index for frame in frames if frame.is_repeated]
+
+    patterns = {"first": "testsrc2", "second": "testsrc2,hflip", "third": "testsrc2,vflip", "still": "smptebars"}
+    for name, pattern in patterns.items():
+        run_ffmpeg("-f", "lavfi", "-i", pattern, "-frames:v", 30, "-g", 10, tmp_path / f"{name}.mp4")
+    (list_path := tmp_path / "list.txt").write_text("".join(f"file {name}.mp4\n" for name in patterns))
+    run_ffmpeg("-f", "concat", "-i", list_path, "-c", "copy", tmp_path / "joined.mp4")
+    # The accountant limits the frames of a file that starts as an earlier one does.
+    assert not any(map(list_repeated_indexes, ("first", "second", "still", "second")))
+    assert list_repeated_indexes("joined") == list_repeated_indexes("joined") == list(range(30, 60))
+    assert list_repeated_indexes("third") == list(range(30))
+
+
+@pytest.mark.xfail(reason="bug 314: a joined clip is recognised only by motion after a keyframe", raises=OpenBugError)
+def test_clip_of_keyframes_only_is_recognised_in_a_joined_file(tmp_path):
+    first, second = (
+        write_test_pattern(tmp_path / f"{name}.ts", options=("-g", 1, "-vf", name)) for name in ("null", "hflip")
+    )
+    first.write_bytes(first.read_bytes() + second.read_bytes())
+    for path in (second, first):
+        source = VideoSource("file", str(path), identity=identify_file(path), history_path=tmp_path / "history")
+        frames = list(read_frames(source, None, threading.Event()))
+    with expect_open_bug():
+        assert [frame.is_repeated for frame in frames] == [False] * 30 + [True] * 30
+
+
+def test_keyframes_outlast_a_torn_write_and_are_limited(tmp_path, monkeypatch):
+    monkeypatch.setattr("dpsplit.camera.frame_history.MAX_KEYFRAME_COUNT", 3)
+    path, digests = tmp_path / "history", [bytes([number]) * 32 for number in range(5)]
+    for digest in digests:
+        KeyframeOwners(path, b"a" * 32).record_keyframe(digest)
+        path.write_bytes(path.read_bytes() + b"torn")
+    assert list(map(KeyframeOwners(path, b"b" * 32).has_other_owner, digests)) == [False, False, True, True, True]
 
 
 def test_history_reserves_its_space_at_the_start(tmp_path):

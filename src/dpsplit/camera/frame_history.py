@@ -16,11 +16,14 @@ from queue import SimpleQueue
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.files import write_file_atomically
+
 MAX_FRAME_COUNT = 2**19  # 5.8 hours at 25 frames/s
 _ENTRY_SIZE_BYTES = 8
 _MAX_QUEUED_WRITE_COUNT = 1500
 _MAX_LOST_FRAME_COUNT = 8  # that an earlier connection has skipped between those that it has recorded
 _CLOSE_TIMEOUT_S = 1
+MAX_KEYFRAME_COUNT = 2**18  # 145 hours at one keyframe in 2 s
 _MIN_MOTION_LEVEL = 32  # the least change of a pixel that counts as motion
 
 _logger = logging.getLogger(__name__)
@@ -119,13 +122,50 @@ class FrameHistory:
                 self.has_write_failed = True
 
 
+class KeyframeOwners:
+    """Which file a device first read each keyframe in. `path` holds pairs of a keyframe's and a file's short digest."""
+
+    def __init__(self, path: Path, file_digest: bytes) -> None:
+        self._path, self._owner = path, file_digest[:_ENTRY_SIZE_BYTES]
+        self._has_write_failed, content = False, b""
+        with contextlib.suppress(OSError):
+            content, pair_size = path.read_bytes(), 2 * _ENTRY_SIZE_BYTES
+            size = len(content)
+            content = content[: size - size % pair_size][-MAX_KEYFRAME_COUNT * pair_size :]
+            if len(content) < size:
+                write_file_atomically(path, content)
+        pairs = np.frombuffer(content, "<u8").reshape(-1, 2)
+        self._entries, self._owners = pairs[pairs[:, 0].argsort()].T.copy()
+
+    def has_other_owner(self, picture_digest: bytes) -> bool:
+        return self._find_owner(picture_digest) not in (None, self._owner)
+
+    def record_keyframe(self, picture_digest: bytes) -> None:
+        if self._find_owner(picture_digest):
+            return
+        try:
+            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "wb") as file:
+                file.write(picture_digest[:_ENTRY_SIZE_BYTES] + self._owner)
+        except OSError as error:
+            if not self._has_write_failed:
+                _logger.warning("the keyframes' digests are not saved, so another file can repeat them: %s", error)
+            self._has_write_failed = True
+
+    def _find_owner(self, picture_digest: bytes) -> bytes | None:
+        (entry,) = np.frombuffer(picture_digest, "<u8", 1)
+        index = self._entries.searchsorted(entry)
+        return self._owners[index].tobytes() if index < len(self._entries) and self._entries[index] == entry else None
+
+
 class SegmentHistory:
-    """Recognises a segment that a file holds again under new timestamps, by the picture of each of its keyframes.
+    """Recognises a segment of another file, or of this one under new timestamps, by the pictures of its keyframes.
 
     A still picture repeats its keyframes too, so only a keyframe that is followed by motion counts.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, owners: KeyframeOwners | None, *, may_loop: bool) -> None:
+        self._owners, self._may_loop, self._has_other_owner = owners, may_loop, False
         self._frame_counts: dict[bytes, int] = {}  # from each such keyframe to the next one
         self._keyframe_digest, self._keyframe_rows = b"", np.zeros(0, np.int16)
         self._position = self._repeated_count = 0
@@ -136,9 +176,12 @@ class SegmentHistory:
         if is_keyframe:
             self._keyframe_digest, self._keyframe_rows = picture_digest, rows.astype(np.int16)
             self._repeated_count = self._frame_counts.get(picture_digest, 0)
+            self._has_other_owner = self._owners is not None and self._owners.has_other_owner(picture_digest)
         elif self._keyframe_digest in self._frame_counts or (self._position == 1 and self._has_motion(rows)):
+            if self._owners and self._keyframe_digest not in self._frame_counts:
+                self._owners.record_keyframe(self._keyframe_digest)
             self._frame_counts[self._keyframe_digest] = max(self._repeated_count, self._position + 1)
-        return self._position < self._repeated_count
+        return self._has_other_owner or (not self._may_loop and self._position < self._repeated_count)
 
     def _has_motion(self, rows: NDArray[np.uint8]) -> bool:
         return rows.shape == self._keyframe_rows.shape and np.abs(rows - self._keyframe_rows).max() >= _MIN_MOTION_LEVEL

@@ -23,7 +23,7 @@ import numpy as np
 from av.video.reformatter import VideoReformatter
 from numpy.typing import NDArray
 
-from dpsplit.camera.frame_history import FrameHistory, SegmentHistory
+from dpsplit.camera.frame_history import FrameHistory, KeyframeOwners, SegmentHistory
 from dpsplit.camera.video_schedule import (
     STALL_TIMEOUT_S,
     BacklogError,
@@ -82,7 +82,7 @@ class VideoSource:
     address: str
     capture_size: tuple[int, int] | None = None  # the width and height requested from a V4L2 driver
     identity: RecordingIdentity | None = None  # that a file must have while it is read
-    history_path: Path | None = None  # stores the `FrameHistory` of an RTSP source across runs
+    history_path: Path | None = None  # stores an RTSP source's `FrameHistory`, or a file's `KeyframeOwners`
     orientation: int | None = None  # of every frame, so that masks stay on their pixels; by default the first frame's
     max_fps: float = 0  # up to which the rate follows a live source that becomes faster
     has_min_interval: bool = False  # see `LiveSchedule`
@@ -292,7 +292,9 @@ def _read_recorded_frames(
         stream = stack.enter_context(_open_stream(source, file))
         period_s, reformatter, checked_prefix = 1 / _get_fps(stream), VideoReformatter(), None
         orientation, history, previous_time_s = source.orientation, FrameHistory(None), -math.inf
-        segments = SegmentHistory()
+        path, identity = source.history_path, source.identity
+        owners = KeyframeOwners(path, identity.digest) if path and identity else None
+        segments = SegmentHistory(owners, may_loop=source.may_loop)
         for frame_index, frame in enumerate(_decode_frames(source, stream, _demux_in_order(stream, late_packets))):
             if stop.is_set():
                 return
@@ -302,9 +304,7 @@ def _read_recorded_frames(
                 _check_identity(source, file)
                 checked_prefix = prefix
             time_s, digest = _get_recorded_time_s(frame), _compute_sparse_digest(frame)
-            is_repeated = not source.may_loop and segments.record_frame(
-                _read_sparse_rows(frame), digest, is_keyframe=frame.key_frame
-            )
+            is_repeated = segments.record_frame(_read_sparse_rows(frame), digest, is_keyframe=frame.key_frame)
             if time_s is not None:  # joined segments may overlap
                 if time_s < previous_time_s:
                     history.start_connection(is_recording=True)

@@ -31,7 +31,7 @@ from dpsplit.device.results import ResultFormat
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.transport.runtime import Runtime
 
-_HISTORY_FILE_NAME = "frame-history-1.bin"  # the number is the format's version
+_HISTORY_FILE_NAMES = {"rtsp": "frame-history-1.bin", "file": "keyframe-history-1.bin"}  # with the format's version
 _PREFETCH_FRAME_COUNT = 8
 _MAX_OUTPUT_BACKLOG = 4096
 _LAST_RESULT_TIMEOUT_S = 120
@@ -128,7 +128,7 @@ class VideoPipeline:
         max_fps = job.max_fps or (fleet_fps if source.is_live else job.properties.fps)
         self._fps = min(job.properties.fps, max_fps)
         identity = None if source.is_live else source.identity or video.identify_recording(source)
-        history_path = runtime.data_directory / _HISTORY_FILE_NAME if source.kind == "rtsp" else None
+        history_path = runtime.data_directory / _HISTORY_FILE_NAMES[source.kind] if source.kind != "v4l2" else None
         source = dataclasses.replace(
             source,
             identity=identity,
