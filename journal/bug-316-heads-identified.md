@@ -20,4 +20,29 @@ The audit's informed attackers ran unchanged, and knew each variant. There were 
 - **The separation misled us.** `compute_separation` fell by 41% and 52% with the two ramps, but the attackers did as well as before.
 - **Blurring the heads made the leak far worse.** The likely cause is feedback: a slightly different box moves the next blur, which changes the next boxes, and an attacker with the secret repeats all of it.
 
-Left to try: fresh noise on the network's input, which needs attackers that average over it, and a longer training with the penalty on heads.
+## Fresh noise on the network's input
+
+Each pixel of the warped frame got new Gaussian noise. The heads and appearances are those above, and mAP50 is the tracks' mean on `pets`, `night_street`, `square` and `stroller`.
+
+An attacker who averages over that noise keeps only a head's mean effect. We estimated that effect from the products of the features under two independent draws, each shared by all heads. The last column is an ideal test under Gaussian noise with that effect, and no attack on releases. It is an upper estimate: it gives 40% in 10 s for the product, where `known_secret` has 20%.
+
+| Deviation, of 255 | mAP50 | Separation in 5 minutes | Identified in 5 minutes |
+| --- | --- | --- | --- |
+| 0, the product | 0.489 | 10.0 | 100% |
+| 2 | 0.492 | Not measured | Not measured |
+| 4 | 0.495 | 3.9 | 89% |
+| 8 | 0.461 | 3.9 | 88% |
+| 0, but the effect that two different warps share | 0.489 | 3.4 | 79% |
+
+- **The noise removes most of what the secret adds, at no cost in mAP50 at a deviation of 4.** That part probably comes from the rounding of activations and the choice between near boxes, which only an exact copy repeats.
+- **It leaves the head's mean effect, and more noise removes no more.** That is about as much as an attacker without the secret has already, so we expect no gain against those attackers. We did not run them.
+- **The audit's attackers cannot judge it.** At a deviation of 8, `known_secret` is given the camera's own noise, and has 98% in 10 s. An attacker with one draw of its own has 6% in 5 minutes, because it does not average.
+
+It was not applied: the heads would probably still be identified, and the audit's figures would no longer describe the product.
+
+
+## A stronger penalty on heads
+
+Four requests for a GPU got none. So the packaged weights trained for only 400 s on three cores, with a penalty of 50 instead of 7, on 841 of their photographs and the procedural scenes. `known_secret` fell from 20% to 12% in 10 s, and from 100% to 99% in 5 minutes. The mAP50 of the four cameras fell from 0.49 to 0.39, three times the allowed loss.
+
+Left to try: a training of the packaged weights' length (210 core-hours, or a GPU) with a stronger penalty, together with input noise of deviation 4. It then needs an audit whose attackers average over that noise, and new accuracy figures.
