@@ -43,6 +43,6 @@ It was not applied: the heads would probably still be identified, and the audit'
 
 ## A stronger penalty on heads
 
-Four requests for a GPU got none. So the packaged weights trained for only 400 s on three cores, with a penalty of 50 instead of 7, on 841 of their photographs and the procedural scenes. `known_secret` fell from 20% to 12% in 10 s, and from 100% to 99% in 5 minutes. The mAP50 of the four cameras fell from 0.49 to 0.39, three times the allowed loss.
+Five requests for a GPU got none. So the packaged weights trained for only 400 s on three cores, with a penalty of 50 instead of 7, on 841 of their photographs and the procedural scenes. `known_secret` fell from 20% to 12% in 10 s, and from 100% to 99% in 5 minutes. The mAP50 of the four cameras fell from 0.49 to 0.39, three times the allowed loss.
 
 Left to try: a training of the packaged weights' length (210 core-hours, or a GPU) with a stronger penalty, together with input noise of deviation 4. It then needs an audit whose attackers average over that noise, and new accuracy figures.

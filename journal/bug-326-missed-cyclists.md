@@ -14,6 +14,6 @@
 
 Each variant moves along the same curve, and finds more cyclists only with more false ones. The streets hold just 28 large cyclists. The training was 0.2% of the packaged weights', so it shows only that a short one does not help.
 
-Four requests for a GPU got none. The short training of bug 316 also pasted its 129 real cyclists with three times their weight. With its stronger penalty on heads, it found only 37 of CamVid's cyclists, at an AP50 of 0.58. That run cannot separate the two changes.
+Five requests for a GPU got none. The short training of bug 316 also pasted its 129 real cyclists with three times their weight. With its stronger penalty on heads, it found only 37 of CamVid's cyclists, at an AP50 of 0.58. That run cannot separate the two changes.
 
 Left to try: a full training with many more real cyclists under a permissive licence, and then a new audit. It needs such photographs, which we do not have, and a GPU or about 210 core-hours.
