@@ -1,7 +1,9 @@
 """An edge's reports while its disk is full, unreadable or hung."""
 
 import contextlib
+import os
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -84,6 +86,37 @@ def test_a_damaged_page_keeps_no_later_report_from_being_read(tmp_path):
     path.write_bytes(content)
     reports = ReportLog(tmp_path).read_reports(ReadReportsRequest()).reports
     assert [report.number for report in reports] == [*range(1, 9), *range(11, 21)]
+
+
+@contextlib.contextmanager
+def fail_reads(path):
+    """Give SQLite a descriptor of this process's memory, whose unmapped start fails each read with EIO."""
+    (descriptor,) = (int(item.name) for item in Path("/proc/self/fd").iterdir() if item.resolve() == path.resolve())
+    with os.fdopen(os.dup(descriptor), "rb") as original, Path("/proc/self/mem").open("rb") as memory:
+        os.dup2(memory.fileno(), descriptor)
+        try:
+            yield
+        finally:
+            os.dup2(original.fileno(), descriptor)
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_read_errors_skip_no_report_unless_they_last(tmp_path, is_permanent):
+    def read_numbers():
+        return [report.number for report in log.read_reports(ReadReportsRequest()).reports]
+
+    with contextlib.closing(ReportLog(tmp_path)) as log:
+        log.write_changes([NumberedReport(1, number, bytes(1500)) for number in range(1, 21)], b"", {})
+    time_s = 0
+    with contextlib.closing(ReportLog(tmp_path, lambda: time_s)) as log:  # its cache has only the last page of reports
+        log._connection.executescript("BEGIN; SELECT * FROM state")  # SQLite then keeps the size of the file
+        with fail_reads(tmp_path / "reports.sqlite"):
+            for time_s in -1000, *range(0, 601, 50):  # noqa: B007
+                with pytest.raises(UnavailableError, match="disk I/O error"):
+                    read_numbers()
+            time_s = 650
+            assert not is_permanent or read_numbers() == [19, 20]
+        assert read_numbers() == list(range(1, 21))
 
 
 @pytest.mark.parametrize(("stored_number", "expected_counts"), [(0, (0, 15)), (12, (3, 0))])

@@ -1,6 +1,8 @@
 """SQLite files with a format version, whose errors tell a bad file from a disk that may recover."""
 
 import contextlib
+import ctypes
+import errno
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,6 +14,10 @@ _WRITER_SETTINGS = f"""
     PRAGMA synchronous = FULL;
     PRAGMA journal_size_limit = {64 * 2**20};
 """
+
+
+_get_errno_pointer = ctypes.CDLL(None)["__errno_location"]
+_get_errno_pointer.restype = ctypes.POINTER(ctypes.c_int)
 
 
 def require_sqlite(min_version: tuple[int, int], user: str, *, needs_json: bool = False) -> None:
@@ -31,10 +37,29 @@ def require_sqlite(min_version: tuple[int, int], user: str, *, needs_json: bool 
 
 
 @contextlib.contextmanager
+def detect_read_errors() -> Iterator[None]:
+    """SQLite reports a failed read as SQLITE_CORRUPT. Raise OperationalError for it, since the file may be intact.
+
+    Python does not offer `sqlite3_system_errno`, so this reads the thread's `errno`.
+    """
+    error_number = _get_errno_pointer().contents
+    error_number.value = 0
+    try:
+        yield
+    except sqlite3.DatabaseError as error:
+        if error_number.value in (errno.EIO, errno.ENXIO) and not isinstance(error, sqlite3.OperationalError):
+            read_error = sqlite3.OperationalError("disk I/O error")
+            read_error.sqlite_errorcode = sqlite3.SQLITE_IOERR_READ
+            raise read_error from error
+        raise
+
+
+@contextlib.contextmanager
 def translate_errors(subject: object) -> Iterator[None]:
     """A full or failing disk is UnavailableError, so that the process is restarted. A damaged file is invalid input."""
     try:
-        yield
+        with detect_read_errors():
+            yield
     except sqlite3.OperationalError as error:
         raise UnavailableError(f"{subject}: {error}; check the free space and the health of its disk") from error
     except sqlite3.DatabaseError as error:

@@ -25,6 +25,8 @@ FILE_NAME = "reports.sqlite"
 FORMAT_VERSION = 1
 _APPLICATION_ID = int.from_bytes(b"dprl")
 _DELETION_STEP_ROW_COUNT = 60
+_READ_ERROR_TIMEOUT_S = 600  # after which an unreadable report counts as damaged, unless writes have failed too
+_MAX_READ_INTERVAL_S = 60
 _SCHEMA = f"""
     BEGIN;
     PRAGMA application_id = {_APPLICATION_ID};
@@ -79,6 +81,7 @@ class ReportLog:
         self._stored_numbers: dict[int, int] = {}  # by run: the last report that any service has stored
         self._uptime_offset_s = uptime_s - get_monotonic_time_s()
         self._tail, self._damaged_positions = b"", set[int]()
+        self._read_error_times_s: dict[int, tuple[float, float]] = {}  # the first and the last, by position
         if tail:  # of the previous process; it has no totals, so it is harmless in a run of its own
             with contextlib.suppress(UnavailableError):
                 self.write_changes([NumberedReport(secrets.randbits(52), 1, tail)], b"", {})
@@ -106,7 +109,8 @@ class ReportLog:
                     if context not in (b"", self.context):
                         self._connection.execute(_CONTEXT_SCHEMA)
                         self._connection.execute("REPLACE INTO context VALUES (0, ?)", [context])
-            except sqlite3.OperationalError as error:
+            except sqlite3.DatabaseError as error:
+                self._read_error_times_s.clear()
                 if error.sqlite_errorcode == sqlite3.SQLITE_FULL:
                     self._delete_stored_reports()
                 raise
@@ -196,19 +200,35 @@ class ReportLog:
         """Yield positions, numbers and contents. A damaged row leaves a gap, so that later ones can still be read."""
         query = "SELECT position, number FROM reports WHERE run_id = ? AND number > ? ORDER BY number"  # from the index
         with contextlib.closing(self._connection.execute(query, [run_id, after_number])) as rows:
+            follows_bad_sector = False
             for position, number in rows:
+                content = None
                 try:
-                    query = "SELECT CAST(content AS BLOB) FROM reports WHERE position = ?"
-                    (content,) = self._connection.execute(query, [position]).fetchone() or (None,)
+                    with sqlite_files.detect_read_errors():
+                        query = "SELECT CAST(content AS BLOB) FROM reports WHERE position = ?"
+                        (content,) = self._connection.execute(query, [position]).fetchone() or (None,)
                 except sqlite3.DatabaseError as error:
-                    if error.sqlite_errorcode != sqlite3.SQLITE_CORRUPT:
+                    if error.sqlite_errorcode == sqlite3.SQLITE_IOERR_READ:
+                        duration_s = self._record_read_error(position)
+                        if not (follows_bad_sector := follows_bad_sector or duration_s > _READ_ERROR_TIMEOUT_S):
+                            raise
+                    elif error.sqlite_errorcode != sqlite3.SQLITE_CORRUPT:
                         raise
-                    content = None
                 if content:
+                    follows_bad_sector = False
+                    self._read_error_times_s.pop(position, None)
                     yield position, number, content
                 elif position not in self._damaged_positions:
                     self._damaged_positions.add(position)
                     _logger.error("%s: skipping the damaged report %d of run %d", self._path, number, run_id)
+
+    def _record_read_error(self, position: int) -> float:
+        """Return for how long the reads of `position` have failed. Time without a read proves nothing."""
+        now_s = self._get_monotonic_time_s()
+        first_s, last_s = self._read_error_times_s.get(position, (now_s, now_s))
+        first_s = first_s if now_s < last_s + _MAX_READ_INTERVAL_S else now_s
+        self._read_error_times_s[position] = first_s, now_s
+        return now_s - first_s
 
     def _get_stored_numbers(self, request: ReadReportsRequest) -> Mapping[int, int]:
         if request.stored_numbers is not None or request.run_id not in self._last_numbers:
