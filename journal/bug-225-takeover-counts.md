@@ -8,4 +8,8 @@
 - **Failed:** Exempting tracks with a score of 0.6 or more tripled the false crossings between 20 cars.
 - **Test:** `test_parked_cars_have_no_unflagged_crossing_after_a_takeover` in `tests/tracking/test_count_errors.py`, and `tests/tracking/test_noise_seeds.py`.
 
-**Open.** A crossing in progress is lost, and rarely doubled, while the flag `takeover` is set. An expected failure shows the loss. Left to try: sending each path's sides to the standby edge, which needs a message between edges.
+**The end of a session.** The old session dropped an object that had passed a line by less than the margin. It now ends the paths of moving objects with its last frame, as it ends those of lost tracks. Of 300 scripted takeovers within 1 s of a crossing, 57 lose it instead of 71, and none doubles it. With a takeover every 8 s, `pets` has 141.5 of its 150.8 crossings, against 138.9. Ending standing objects too raised the doubled counts of people who stand on the line from 34 to 73 of 500, and was dropped. The test is `test_a_session_s_end_counts_a_person_who_has_just_passed_the_line` in `tests/feed/test_observed_time.py`.
+
+**Open.** A crossing in progress can still be lost, or doubled if the object stands on the line, while the flag `takeover` is set. An expected failure shows the loss.
+
+No fix is left to try. A dead edge can hand nothing over, so each edge would have to send its paths to every camera's standby all the time. That is a new protocol between edges, and was not prototyped.

@@ -55,6 +55,14 @@ def test_a_run_that_repeats_the_incarnation_of_a_lost_account_is_counted(service
     assert service.query_gate().values == [4]
 
 
+@pytest.mark.parametrize(("last_x", "expected_count"), [(126, 0), (129.5, 1)])
+def test_a_session_s_end_counts_a_person_who_has_just_passed_the_line(service, last_x, expected_count):
+    worker = Pipeline(service).worker
+    worker.add_frames([build_boxes([(last_x - offset, 100)]) for offset in range(50, -1, -1)])
+    worker.feed.close_sessions([0])
+    assert len(decode_message(worker.feed.run_command(FeedCommand(0)), FeedOutput).crossings) == expected_count
+
+
 def test_a_gap_of_the_video_is_missing_and_the_time_after_it_is_flagged(service, monkeypatch):
     def build_missed_payload(*arguments, **options):
         return create_release(None, cost=COST, layout=SPEC.layout).payload

@@ -5,7 +5,7 @@ import pytest
 
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.tracking.counting import TrackCounter
-from dpsplit.tracking.scene_states import CLEAR
+from dpsplit.tracking.scene_states import CLEAR, CROWDED
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.tracking import FULL_PICTURE, build_trajectory, observe_trajectories, park_cars, track_observations
@@ -133,6 +133,19 @@ def test_parked_cars_have_no_unflagged_crossing_after_a_takeover():
         is_flagged[: TAKEOVER_FLAG_DURATION_S * FPS] = True
         crossing_count += np.sum(~is_flagged[counts.crossings["frame_index"]])
     assert crossing_count == 0
+
+
+def test_seven_parked_cars_are_not_flagged_after_a_takeover():
+    observations = observe_trajectories(park_cars(7, 45), 45)[5 * FPS :]
+    assert sum(count_session(observations)[1].any() for _ in range(10)) <= 2
+
+
+def test_seven_parked_cars_and_passing_people_are_not_crowded_in_a_new_session():
+    centers = [(25 + 34 * index, 60 + 50 * (index % 2)) for index in range(7)]
+    cars = [build_trajectory((0, *center), (25, *center), class_index=2, size=(32, 22)) for center in centers]
+    people = [build_trajectory((start_s, 20, 165), (start_s + 9, 230, 165)) for start_s in range(0, 25, 3)]
+    observations = observe_trajectories([*cars, *people], 25)[5 * FPS :]
+    assert sum(CROWDED in track_observations(observations).tracked.frames["state"] for _ in range(20)) <= 4
 
 
 @pytest.mark.xfail(reason="bug 236: right counts are flagged as low_level", raises=OpenBugError)

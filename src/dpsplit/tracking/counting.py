@@ -24,6 +24,7 @@ _MARGIN, _MIN_TRAVEL = 0.2, 0.6
 _MIN_STARTING_SCORE = 0.1
 # A path ends when its track has had no counted box for some frames. It continues if the track returns.
 _ENDED_FRAME_COUNT, _MAX_ABSENT_FRAME_COUNT = 4, 120
+_MIN_ENDING_SPEED = 0.4  # in extents per second, of a path that ends with its session
 # A box is at the border within this fraction of its size and this time, if it moves at least these sizes per second.
 _BORDER_MARGIN, _BORDER_TIME_S, _MIN_BORDER_SPEED = 0.25, 0.2, 0.3
 # The border cuts a leaving object's box, whose track then slows down or rebounds. So its fastest exit holds this long.
@@ -135,6 +136,21 @@ class TrackCounter:
             start, *counts = _count_frames(self._layouts, self._paths, tracked, is_counted, start, self._output)
             parts.append(Counts(*(rows[:count].copy() for rows, count in zip(self._output, counts, strict=True))))
         return parts[0] if len(parts) == 1 else Counts(*map(np.concatenate, zip(*parts, strict=True)))
+
+
+def build_ending_frames(tracked: TrackedFrames) -> TrackedFrames:
+    """Return copies of each session's last frame without its moving tracks. Counting them ends those paths.
+
+    A standing object keeps its path, because the next session may see it on the other side of a line.
+    """
+    _, reversed_indexes = np.unique(tracked.frames["session_id"][::-1], return_index=True)
+    indexes, tracks = np.sort(len(tracked.frames) - 1 - reversed_indexes), tracked.tracks
+    areas = (tracks["box"][:, 2:] - tracks["box"][:, :2]).prod(1)
+    is_standing = np.square(tracks["velocity"]).sum(1) < _MIN_ENDING_SPEED**2 * areas
+    frames, tracks = tracked.frames[indexes], tracks[is_standing & np.isin(tracks["frame_index"], indexes)]
+    frames["track_start"] = tracks["frame_index"].searchsorted(indexes)
+    frames["track_count"] = tracks["frame_index"].searchsorted(indexes, "right") - frames["track_start"]
+    return TrackedFrames(frames.repeat(_ENDED_FRAME_COUNT), tracks)
 
 
 def _map_points(points: Sequence[Point], letterbox: Letterbox) -> list[tuple[float, float]]:

@@ -54,6 +54,7 @@ _MIN_OVERLAP, _PRIOR_TRAVEL, _TRAVEL_TIME_CONSTANT_S = 0.3, 10.0, 60.0
 # above all in a new session.
 _MAX_WEAK_SCORE, _WEAK_COUNT_TIME_CONSTANT_S = 0.6, 1.0
 _FLAGGED_WEAK_COUNT, _CLEARED_WEAK_COUNT, _NEW_SESSION_WEAK_COUNT = 10.0, 7.0, 4.0
+_MIN_VEHICLE_COUNT = 12  # for a new session's lower limit; tracks rarely move between fewer vehicles
 
 
 @compile_inline
@@ -101,7 +102,8 @@ def update_track_counts(session: Record, visible_count: float, still_count: floa
     is_new = session.age_s < _SETTLING_S
     still_share = _INITIAL_STILL_SHARE if is_new else _LATER_STILL_SHARE
     is_settling = session.frame_count >= STATUS_INTERVAL - 1 and (is_new or session.excess_count > 0)
-    explained_count = _TRACKS_PER_OBJECT * session.object_count + still_share * still_count + 1
+    object_count = max(session.object_count, min(STILL_WEIGHT * still_count, 1))  # The first status also covers these.
+    explained_count = _TRACKS_PER_OBJECT * object_count + still_share * still_count + 1
     session.still_count, session.excess_count = still_count, max(visible_count - explained_count, 0) * is_settling
 
 
@@ -162,9 +164,10 @@ def observe_frame(session: Record, tracks: Array, frame: Record) -> None:
     The detector gives overlapping people one box, and the edge cannot see the hidden one. But where that is common,
     the people who do have tracks overlap too.
     """
-    decay, weak_count = 1 - frame.interval_s / _TRAVEL_TIME_CONSTANT_S, 0
+    decay, weak_count, vehicle_count = 1 - frame.interval_s / _TRAVEL_TIME_CONSTANT_S, 0, 0
     session.travel, session.overlapping_travel = decay * session.travel, decay * session.overlapping_travel
     for track in tracks:
+        vehicle_count += not _is_upright(track.box)
         if track.score < MIN_COUNTED_SCORE:
             continue
         speed = _compute_speed(track)
@@ -173,6 +176,7 @@ def observe_frame(session: Record, tracks: Array, frame: Record) -> None:
             travel = speed * frame.interval_s / math.sqrt(_compute_area(track.box))
             session.travel += travel
             session.overlapping_travel += travel * _is_overlapping(track, tracks)
+    weak_count *= vehicle_count >= _MIN_VEHICLE_COUNT or weak_count > _CLEARED_WEAK_COUNT
     weight = min(frame.interval_s / _WEAK_COUNT_TIME_CONSTANT_S, 1)
     session.weak_still_count += weight * (weak_count - session.weak_still_count)
 

@@ -22,7 +22,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import create_stream_id
 from dpsplit.protocol.datagrams import TIMESTAMP_MODULUS
 from dpsplit.protocol.messages import CameraDescription
-from dpsplit.tracking.counting import TrackCounter
+from dpsplit.tracking.counting import TrackCounter, build_ending_frames
 from dpsplit.tracking.head import Head
 from dpsplit.tracking.records import TrackedFrames
 
@@ -185,10 +185,16 @@ class WorkerFeed:
             del self._class_names[next(iter(self._class_names))]
 
     def _flush_sessions(self, session_ids: NDArray[np.intp]) -> None:
-        """Take the frames that wait for later releases, which will not arrive."""
+        """Take the frames that wait for later releases, which will not arrive, and settle the crossings in progress."""
         if len(session_ids := session_ids[self._has_waiting_frames[session_ids]]):
             self._has_waiting_frames[session_ids] = False
-            self._add_frames(self._head.flush_sessions(session_ids), is_current=False)
+            tracked = self._head.flush_sessions(session_ids)
+            self._add_frames(tracked, is_current=False)
+            frames = (ending := build_ending_frames(tracked)).frames
+            is_counted = frames["sequence"] >= self._first_counted_sequences[frames["session_id"]]
+            self._add_crossings(
+                self._counter.count_frames(ending, is_counted & ~self._gaps.find_gaps(frames)[1]).crossings
+            )
 
     def _add_frames(self, tracked: TrackedFrames, *, is_current: bool) -> NDArray[np.void]:
         """Return the zones' occupants."""
