@@ -8,6 +8,8 @@
 
 **The same mistake elsewhere.** A member that rejoined a running, closed store discarded its disk, even if the operator had just put the current one back. It now keeps that data in `replaced-TIME/`.
 
+**A regression.** A tester killed two members during a second `reconcile`, while the third was down. A reconcile deletes the restore version for a while, so the lagging disk became the reference, and the restart was refused. An incomplete disk now counts as having the latest version.
+
 **Cost.** One hidden key, and one copy of its data for each rejoin of a member while the store is closed. A fork that release 0.3 started is recognised only by its `reconcile`.
 
 **Tests.** `test_current_disks_outlast_a_rolled_back_one` in `tests/store/test_etcd_recovery.py`, and the forks in `tests/store/test_restart_plan.py`.

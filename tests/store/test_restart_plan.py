@@ -61,6 +61,9 @@ CURRENT, COPY = build_report((1, 500)), build_report((1, 100))
 RESTARTED = build_report((3, 600), (2, 20, (1, 500)), (3, 30, (2, 550)))
 FORK = build_report((2, 900), (2, 21, (1, 100)))
 RECONCILED = build_report((2, 200), (2, 21, (1, 100)), restore_version=70)
+RECONCILING = DiskReport(
+    "voter", Position(2, 300), lineage=Lineage(1, False, False, 0, RECONCILED.lineage.epoch_starts)
+)
 
 
 @pytest.mark.parametrize(
@@ -68,6 +71,8 @@ RECONCILED = build_report((2, 200), (2, 21, (1, 100)), restore_version=70)
     [
         ([COPY, CURRENT, RESTARTED], RestartPlan("c", "c")),
         ([COPY, COPY, RECONCILED], RestartPlan("c", "c")),
+        ([RECONCILED, RECONCILING, RECONCILING], RestartPlan("b", "b")),
+        ([RECONCILED, RECONCILING, LOST], RestartPlan("b", "b")),
         ([FORK, CURRENT, CURRENT], RestartPlan("b", "b", ("a",))),
         ([FORK, FORK, CURRENT], RestartPlan("a", "a", ("c",))),
         ([FORK, *[build_report((2, 510), (2, 20, (1, 500)))] * 2], RestartPlan("b", "b", ("a",))),

@@ -114,12 +114,12 @@ def _find_forked_names(reports: Mapping[str, DiskReport]) -> tuple[str, ...]:
     }
     if not contents:
         return ()
-    latest_name = max(contents, key=lambda name: (contents[name].lineage.restore_version, contents[name].position))
-    latest = contents[latest_name]
-    names = tuple(name for name, content in contents.items() if _has_forked(content, latest))
-    if len(names) == 2 and any(
-        contents[name].lineage.restore_version == latest.lineage.restore_version for name in names
-    ):
+    # A reconcile deletes the restore version until it is complete.
+    max_version = max(lineage.restore_version for _, lineage in contents.values())
+    versions = {name: item.restore_version if item.is_complete else max_version for name, (_, item) in contents.items()}
+    latest_name = max(contents, key=lambda name: (versions[name], contents[name].position))
+    names = tuple(name for name, content in contents.items() if _has_forked(content, contents[latest_name]))
+    if len(names) == 2 and any(versions[name] == max_version for name in names):
         return latest_name, *_find_forked_names({name: reports[name] for name in names})
     return names
 
