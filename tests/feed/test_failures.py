@@ -237,7 +237,8 @@ async def test_stored_crossings_reach_the_broker_once_from_two_services(tmp_path
 
 
 @pytest.mark.slow
-async def test_a_service_that_has_stopped_starts_and_answers_on_a_full_disk(room):
+@pytest.mark.parametrize("has_full_log", [False, True])
+async def test_a_service_that_has_stopped_starts_and_answers_on_a_full_disk(room, has_full_log):
     prefix = ["unshare", "--user", "--map-root-user", "--mount"]
     if (await asyncio.to_thread(subprocess.run, [*prefix, "mount", "-t", "tmpfs", "none", room.directory])).returncode:
         pytest.skip("this user cannot mount a file system")
@@ -246,9 +247,15 @@ async def test_a_service_that_has_stopped_starts_and_answers_on_a_full_disk(room
         await poll_until(room.count_crossings)
     await room.kill_server()
     (log_path := room.directory / "second.log").touch()
+    if has_full_log:  # as after a kill, the log has pages beyond the end of the database's file
+        (room.directory / "grow.py").write_text(
+            "import os, sqlite3; connection = sqlite3.connect('data/feed/feed/feed.sqlite')\n"
+            "connection.executescript('CREATE TABLE padding AS SELECT zeroblob(1000000)'); os._exit(0)"
+        )
     script = """
         set -e; mv data/feed saved; mkdir data/feed; mount -t tmpfs -o size=32m none data/feed; cp -a saved/. data/feed
         "$@" 2>first.log & until grep -q "is ready" first.log; do kill -0 $!; sleep 0.1; done; kill $!; wait $! || true
+        if [ -e grow.py ]; then "$1" grow.py; fi
         cat /dev/zero >data/feed/ballast || exec "$@" 2>second.log
     """
     process = await asyncio.create_subprocess_exec(

@@ -52,3 +52,16 @@ def test_time_between_two_moves_is_flagged_unless_the_first_was_acknowledged(
         for edge in reversed(edges) if is_reversed else edges:
             service.store_reports(edge.reports)
         assert service.query_gate(0, 3).flagged_s == [expected_flagged_s]
+
+
+def test_a_service_that_has_missed_two_acknowledgements_flags_no_time_between_the_moves():
+    with open_service() as service:
+        start_s, table = service.time_s, service.state.table
+        table.record_move("camera", start_s, start_s)
+        for second in [*range(100, 110), *range(230, 235)]:
+            service.edge.add_second(start_s + second)
+        service.time_s += 300
+        table.record_move("camera", start_s + 150, service.time_s)  # the store has only the last of each
+        table.set_acknowledgements({"camera": {"moved": start_s + 250}})
+        service.store_reports(service.edge.reports)
+        assert service.query_gate(0, 2, 4).flagged_s == [0, 5]

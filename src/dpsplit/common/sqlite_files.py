@@ -93,10 +93,12 @@ def prepare_writes(connection: sqlite3.Connection) -> None:
     if journal_mode != "wal":
         raise sqlite3.OperationalError(f"journal_mode must be wal, got {journal_mode}; use a local file system")
     connection.executescript(_WRITER_SETTINGS)
-    [(is_blocked, _, _)] = connection.execute("PRAGMA wal_checkpoint(FULL)")
-    if (
-        is_blocked
-    ):  # by another process, such as a backup; closing the log releases no lock, since SQLite has none on it
+    try:
+        [(is_blocked, _, _)] = connection.execute("PRAGMA wal_checkpoint(FULL)")  # by another process, such as a backup
+    except sqlite3.OperationalError as error:
+        if not (is_blocked := error.sqlite_errorcode == sqlite3.SQLITE_FULL):  # a full disk still allows reads
+            raise
+    if is_blocked:  # closing the log releases no lock, since SQLite has none on it
         _, _, path = connection.execute("PRAGMA database_list").fetchone()
         synchronize_directory(Path(f"{path}-wal"))
         synchronize_directory(Path(path).parent)

@@ -310,14 +310,17 @@ class CameraTable:
         return state_counts, {name: alert_counts[name] for name in ALERT_DESCRIPTIONS}
 
     def _update_move_interval(self, device_id: str, other_move_s: float = math.inf) -> None:
-        """The interval begins with the first move that no earlier acknowledgement has ended."""
+        """An open interval begins with the first unacknowledged move.
+
+        A closed one begins with the last move, since this service may have missed an earlier acknowledgement.
+        """
         camera = self.cameras[device_id]
         if not (moved_at_s := camera.record.moved_at_s):
             return
         acknowledged_at_s = camera.acknowledged_at_s.get("moved", 0)
         start_s, _ = self.move_intervals.get(device_id, (moved_at_s, 0))
         if acknowledged_at_s >= moved_at_s:
-            self.move_intervals[device_id] = min(start_s, moved_at_s), acknowledged_at_s
+            self.move_intervals[device_id] = moved_at_s, acknowledged_at_s
         else:
             start_s = min(time_s for time_s in (start_s, other_move_s, moved_at_s) if time_s > acknowledged_at_s)
             self.move_intervals[device_id] = start_s, math.inf

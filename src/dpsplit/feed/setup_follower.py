@@ -93,7 +93,6 @@ class SetupFollower:
             for name, setup in changes.items():
                 if setup.moved_at_s:
                     state.table.record_move(name, setup.moved_at_s, state.get_time_s())
-            # After the moves, so that a new acknowledgement prolongs the flag of no earlier move.
             state.table.set_acknowledgements({name: setup.acknowledged_at_s for name, setup in changes.items()})
 
         await self._thread.run_function(update_table)
