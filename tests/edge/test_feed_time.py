@@ -112,6 +112,28 @@ async def test_a_new_edge_flags_repeated_time_from_before_its_first_start(edge):
         assert edge.query_minutes().flagged_s[:1] == [60]
 
 
+@pytest.mark.xfail(reason="bug 720: an edge does not flag the time of a reboot of over an hour", raises=OpenBugError)
+async def test_time_of_a_long_reboot_is_flagged_when_it_is_repeated(edge, monkeypatch):
+    edge.add_seconds(START_S, 60)
+    await reboot_edge(edge, monkeypatch, START_S + 7200)
+    edge.add_seconds(START_S + 7260, 10)
+    edge.add_seconds(START_S + 120, 60)
+    series = edge.query_minutes()
+    assert series.observed_s[2] == 60
+    with expect_open_bug():
+        assert series.flagged_s[2:] == [60]
+
+
+@pytest.mark.xfail(reason="bug 720: a step back of up to 2.5 s has no flag", raises=OpenBugError)
+async def test_a_short_step_back_is_flagged(edge):
+    edge.add_seconds(START_S, 30)
+    edge.add_seconds(START_S + 28, 32)
+    series = edge.query_minutes()
+    assert (series.values[0], series.observed_s[0]) == (62, 60)
+    with expect_open_bug():
+        assert series.flags[:1] == ["clock_step"]
+
+
 @pytest.mark.xfail(reason="bug 720: a repeated minute has the crossings of both passes", raises=OpenBugError)
 async def test_one_crossing_per_second_gives_counts_that_equal_the_observed_time_after_a_step_back(edge):
     edge.add_seconds(START_S, 120)
@@ -242,6 +264,18 @@ async def test_an_edge_that_reboots_twice_in_an_outage_keeps_the_feed_s_time(edg
     await count_in_outage(edge, 5)
     await reboot_edge(edge, monkeypatch, START_S + 50)
     edge.set_time(START_S + 50)
+    line, _ = await read_minutes(edge)
+    assert sum(filter(None, line.values)) == 5
+    with expect_open_bug():
+        assert line.values == [None, 5, None, None]
+
+
+@pytest.mark.xfail(reason="bug 212: a service that only reads gives a rebooted edge no time", raises=OpenBugError)
+async def test_a_service_that_only_reads_gets_the_right_dates_from_a_rebooted_edge(edge, monkeypatch):
+    edge.set_time(START_S)
+    await reboot_edge(edge, monkeypatch, START_S - 3600)
+    await count_in_outage(edge, 5)
+    monkeypatch.setattr("dpsplit.edge.reporting.report_dates._DATING_TIMEOUT_S", -1)
     line, _ = await read_minutes(edge)
     assert sum(filter(None, line.values)) == 5
     with expect_open_bug():

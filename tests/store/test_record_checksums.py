@@ -54,6 +54,16 @@ def test_third_release_reads_an_account_with_a_checksum(tmp_path):
     assert int(output) == ACCOUNT.feature_budget
 
 
+@pytest.mark.xfail(reason="bug 803: no checksum covers a record's key", raises=OpenBugError)
+def test_account_under_a_damaged_key_is_refused():
+    try:
+        account = records.decode_record("accounts/c", encode_record(ACCOUNT), Account)
+    except DpsplitError:
+        account = None
+    with expect_open_bug():
+        assert account is None
+
+
 async def test_damaged_account_is_neither_served_nor_backed_up(deployment, tmp_path):
     async with serve_account_roles(deployment):
         await enroll_devices(deployment, ["a"])

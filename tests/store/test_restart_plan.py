@@ -90,6 +90,13 @@ def test_forked_histories_without_a_current_majority_restart_no_cluster(reports)
         plan_restart(dict(zip("abc", reports, strict=True)))
 
 
+@pytest.mark.xfail(reason="bug 710: release 0.3 recorded no start of an epoch", raises=OpenBugError)
+def test_disk_whose_history_forked_under_the_third_release_is_no_source():
+    plan = plan_restart({"a": build_report((2, 900)), "b": CURRENT, "c": CURRENT})
+    with expect_open_bug():
+        assert plan.source_name != "a"
+
+
 def test_epoch_needs_two_writable_disks():
     full = replace(ORIGINAL, is_writable=False)
     with pytest.raises(UnavailableError, match="b, c are not writable"):

@@ -125,14 +125,25 @@ def test_person_who_crosses_during_a_takeover_is_counted():
         assert set(totals) == {1}
 
 
-def test_parked_cars_have_no_unflagged_crossing_after_a_takeover():
+def iterate_false_crossing_counts(session_count):
+    """Yield the number of unflagged crossings of each session that takes over a view of 40 parked cars."""
     layout = CameraLayout(tuple(Line(f"line {x}", ((x / 256, 0), (x / 256, 1))) for x in (72, 108, 180)))
-    observations, crossing_count = observe_trajectories(park_cars(40, 35), 35)[5 * FPS :], 0
-    for _ in range(10):
+    observations = observe_trajectories(park_cars(40, 35), 35)[5 * FPS :]
+    for _ in range(session_count):
         counts, is_flagged = count_session(observations, layout)
         is_flagged[: TAKEOVER_FLAG_DURATION_S * FPS] = True
-        crossing_count += np.sum(~is_flagged[counts.crossings["frame_index"]])
-    assert crossing_count == 0
+        yield np.sum(~is_flagged[counts.crossings["frame_index"]])
+
+
+def test_parked_cars_have_no_unflagged_crossing_after_a_takeover():
+    assert sum(iterate_false_crossing_counts(10)) == 0
+
+
+@pytest.mark.xfail(reason="bug 225: parked cars can give a crossing between the two flags", raises=OpenBugError)
+def test_parked_cars_have_no_unflagged_crossing_after_any_takeover():
+    has_false_crossing = any(iterate_false_crossing_counts(1000))
+    with expect_open_bug():
+        assert not has_false_crossing
 
 
 def test_seven_parked_cars_are_not_flagged_after_a_takeover():
@@ -163,6 +174,15 @@ def test_two_people_at_a_doorway_are_not_joined(delay_s):
     segments = [(0, 32, 90), (4, 132, 90)], [(4 + delay_s, 110, 92), (8 + delay_s, 210, 92)]
     observations = observe_trajectories([build_trajectory(*segment, size=(16, 44)) for segment in segments], 10)
     assert sum(len(count_session(observations)[0].crossings) != 2 for _ in range(60)) <= 12  # 3 are expected
+
+
+@pytest.mark.xfail(reason="bug 224: two people who meet at a doorway read as one who turns", raises=OpenBugError)
+def test_person_who_enters_a_doorway_and_one_who_leaves_it_are_both_counted():
+    segments = [(0, 32, 90), (4, 132, 90)], [(4, 134, 92), (8, 34, 92)]
+    observations = observe_trajectories([build_trajectory(*segment, size=(16, 44)) for segment in segments], 10)
+    crossing_counts = list_unflagged_counts(observations, 20)
+    with expect_open_bug():
+        assert sum(count != 2 for count in crossing_counts) <= 4, crossing_counts
 
 
 def count_wrong_pauses(noise_fraction):
