@@ -20,6 +20,6 @@ Fifteen real fixed cameras got two computed turns, 8, 12, 20 or 40 s apart, and 
 
 **Cost.** If the first turn is acknowledged, counts have no flag during that suspension, once the edge has seen it. The test is `test_second_turn_interrupts_the_state_moved_for_several_status_cells` in `tests/detector/test_view_state.py`.
 
-**Open.** Two turns within about a minute can still read as a drive, above all at 2 frames/s. The expected failure beside that test shows it.
+**Open.** Two turns within about a minute can still read as a drive, above all at 2 frames/s. The expected failure beside that test shows it. `tests/feed/test_second_turn.py` shows the counts without a flag.
 
 No fix is left to try: the device does not see such a turn, so no cell could report it. Finding more turns accuses more buses, as in [bug 227](bug-227-turned-camera.md).

@@ -12,6 +12,6 @@ A reboot in the outage can also change the wall clock's error. The edge now hold
 
 **Test.** `test_an_edge_with_a_wrong_clock_keeps_the_feed_s_time_across_a_restart_in_an_outage` in `tests/feed/test_delayed_requests.py`, and the tests of reboots in `tests/edge/test_feed_time.py`.
 
-**Open.** If the edge reboots again before a service has answered, the counts between the two reboots keep the dates of its wall clock. The expected failure in `tests/edge/test_feed_time.py` shows it.
+**Open.** If the edge reboots again before a service has answered, the counts between the two reboots keep the dates of its wall clock. So do those that a service reads after the 45 s. Expected failures in `tests/edge/test_feed_time.py` show both.
 
 **No fix is left to try.** No clock runs across a reboot except the one in doubt, so the edge cannot tell which of the two reboots has changed it.

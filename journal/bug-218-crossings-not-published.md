@@ -16,4 +16,4 @@ On real processes, both services lost the broker for 20 s, and then one lost its
 
 **Cost.** A service that is away for over 60 s can repeat the events that it had queued. So can a cut link: ten cuts of 7 s repeated 7 of 277 events, and lost none. An outage of the broker for 80 s repeated none of 404. An event has two copies, at its edge and at its publisher, so only the loss of both loses it.
 
-**Test.** `tests/feed/test_crossing_events.py`.
+**Test.** `tests/feed/test_crossing_events.py`. Its expected failure shows the loss of both copies, which is open.

@@ -37,4 +37,6 @@ The rows that start with "That" each change the first version. The rest of the r
 
 **A lead that was not confirmed.** A tester saw 4 to 8% fewer crossings than release 0.3 in single runs of about 40 s. In 100 s of one RTSP stream, six cameras of release 0.3 counted 432 to 449 on its servers. On the first version's servers, three new cameras counted 430 to 436, and three of release 0.3 426 to 446.
 
+**Open at a doorway.** If one person vanishes just past a line and another appears there and walks the opposite way, the two read as one who turns back. Neither counts, in 57 of 60 scripted walks, and there is no flag. The expected failure is `test_person_who_enters_a_doorway_and_one_who_leaves_it_are_both_counted`.
+
 No fix is left to try. Merging tracks in the head also merges people who walk together: `square` went from 24% to 30%, and most of the wrong pauses remained.

@@ -12,4 +12,4 @@
 
 **Cost.** One hidden key, and one copy of its data for each rejoin of a member while the store is closed. A fork that release 0.3 started is recognised only by its `reconcile`.
 
-**Tests.** `test_current_disks_outlast_a_rolled_back_one` in `tests/store/test_etcd_recovery.py`, and the forks in `tests/store/test_restart_plan.py`.
+**Tests.** `test_current_disks_outlast_a_rolled_back_one` in `tests/store/test_etcd_recovery.py`, and the forks in `tests/store/test_restart_plan.py`. An expected failure there shows the fork of release 0.3, which is open.

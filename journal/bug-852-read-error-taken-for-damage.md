@@ -8,4 +8,4 @@
 
 **Cost.** A bad sector delays the backlog behind it by 10 minutes. Read errors that last longer, while no write fails, still lose the reports that they hit.
 
-**Test.** `test_read_errors_skip_no_report_unless_they_last` in `tests/edge/test_report_disk_faults.py`.
+**Test.** `test_read_errors_skip_no_report_unless_they_last` in `tests/edge/test_report_disk_faults.py`. The expected failure beside it shows that loss, which is open.
