@@ -134,7 +134,9 @@ class CatchUp:
         if not await wait_with_timeout(self._wait_until(lambda: self._has_started), _MAX_START_WAIT_S):
             count = self.count_remaining_reports()
             detail = f"{count:,} reports remain on the edges" if count else "it asks the edges and its peers"
-            raise UnavailableError(f"the feed service is catching up after its start: {detail}")
+            raise UnavailableError(
+                f"the feed service is catching up after its start: {self._thread.write_error or detail}"
+            )
 
     async def wait_until_current(self) -> None:
         """Return once every report that any service may have answered from is stored, so that no count decreases.
