@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import ssl
+import struct
 
 import psutil
 import pytest
@@ -12,7 +14,7 @@ from paho.mqtt.properties import Properties
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import FeedSettings
-from dpsplit.launcher import mqtt_packets
+from dpsplit.launcher import broker, mqtt_packets, session_file
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
 from tests.pki.test_broker import CROSSINGS_TOPIC, DETECTIONS_TOPIC, connect_client, start_broker
@@ -29,12 +31,12 @@ def settings(fleet):
 
 
 @contextlib.asynccontextmanager
-async def open_session(fleet, settings, role=Role.MONITOR, *, protocol=mqtt.MQTTv311):
+async def open_session(fleet, settings, role=Role.MONITOR, *, protocol=mqtt.MQTTv311, expiry_s=3600, clean_start=False):
     """Yield a client with a persistent session and the user name of another role, and the payloads that it receives."""
     options, properties = {}, Properties(PacketTypes.CONNECT)
     if protocol == mqtt.MQTTv5:
-        properties.SessionExpiryInterval = 3600
-        options = {"clean_start": False, "properties": properties}
+        properties.SessionExpiryInterval = expiry_s
+        options = {"clean_start": clean_start, "properties": properties}
     client = mqtt.Client(mqtt.CallbackAPIVersion.VERSION2, "billing", None if options else False, protocol=protocol)
     payloads, subscriptions = [], []
     client.on_message = lambda _client, _data, message: payloads.append(message.payload.decode())
@@ -91,6 +93,111 @@ async def test_session_outlasts_a_restart_and_keeps_queueing(fleet, settings, pr
         assert await read_queued_payloads(fleet, settings, protocol=protocol) == ["before", "after"]
 
 
+async def test_clean_start_discards_a_session_and_the_new_one_outlasts_a_restart(fleet, settings):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings, protocol=mqtt.MQTTv5)
+        await publish_crossings(fleet, settings, ["discarded"])
+        async with open_session(fleet, settings, protocol=mqtt.MQTTv5, clean_start=True) as (_, payloads):
+            assert not payloads
+        await publish_crossings(fleet, settings, ["before"])
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["after"])
+        assert await read_queued_payloads(fleet, settings, protocol=mqtt.MQTTv5) == ["before", "after"]
+
+
+async def test_expiring_session_keeps_its_backlog_in_order_across_restarts(fleet, settings):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings, protocol=mqtt.MQTTv5)
+    for start_index in 0, 100, 200:
+        async with start_broker(fleet, settings):
+            await publish_crossings(fleet, settings, map(str, range(start_index, start_index + 100)))
+    async with start_broker(fleet, settings):
+        assert await read_queued_payloads(fleet, settings, protocol=mqtt.MQTTv5) == list(map(str, range(300)))
+
+
+@pytest.mark.parametrize("expiry_s", [0, 3])
+async def test_loaded_session_expires(fleet, settings, expiry_s):
+    async with contextlib.AsyncExitStack() as stack, start_broker(fleet, settings):
+        await stack.enter_async_context(open_session(fleet, settings, protocol=mqtt.MQTTv5, expiry_s=expiry_s))
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["expired"])
+        await asyncio.sleep(expiry_s and expiry_s + 2)  # Mosquitto compares whole seconds
+        assert await read_queued_payloads(fleet, settings, protocol=mqtt.MQTTv5) == []
+
+
+@pytest.fixture
+def database_path(fleet):
+    return fleet.deployment.build_runtime(Role.MONITOR, "feed-broker").data_directory / session_file.FILE_NAME
+
+
+def corrupt_header(path):
+    with path.open("r+b") as file:
+        file.write(b"\x01")
+
+
+@pytest.mark.parametrize(
+    "damage_file",
+    [corrupt_header, lambda path: os.truncate(path, 0), lambda path: os.truncate(path, path.stat().st_size - 1)],
+    ids=["header", "empty", "truncated"],
+)
+async def test_damaged_file_is_replaced_by_the_previous_save(fleet, settings, database_path, damage_file, caplog):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["before"])
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["unsaved"])
+    damage_file(database_path)
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["after"])
+        assert [item for item in await read_queued_payloads(fleet, settings) if item != "unsaved"] == [
+            "before",
+            "after",
+        ]
+    assert f"{database_path} is incomplete or damaged" in caplog.text
+
+
+async def test_periodic_save_becomes_the_previous_save(fleet, settings, database_path, monkeypatch):
+    monkeypatch.setattr(broker, "_SAVE_INTERVAL_S", 1)
+    previous_path = database_path.with_suffix(".db.previous")
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+        await publish_crossings(fleet, settings, ["periodic"])
+        await wait_until(lambda: previous_path.exists() and b"periodic" in previous_path.read_bytes())
+    database_path.unlink()
+    database_path.touch()  # as after a save on a full disk
+    session_file.link_complete_save(database_path.parent)
+    async with start_broker(fleet, settings):
+        assert await read_queued_payloads(fleet, settings) == ["periodic"]
+
+
+async def test_broker_starts_if_both_saves_are_damaged(fleet, settings, database_path, caplog):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+    session_file.link_complete_save(database_path.parent)
+    corrupt_header(database_path)
+    async with start_broker(fleet, settings):
+        assert await read_queued_payloads(fleet, settings) == []
+    assert "every reader's session is lost" in caplog.text
+
+
+async def test_file_stays_if_mosquitto_fails_for_another_reason(fleet, settings, database_path, monkeypatch):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+    content = database_path.read_bytes()
+    monkeypatch.setattr(broker, "_SAVE_INTERVAL_S", "1\nunknown_option 1")
+    with pytest.RaisesGroup(pytest.RaisesExc(DpsplitError, match="mosquitto has exited")):
+        async with start_broker(fleet, settings):
+            await asyncio.Event().wait()
+    assert database_path.read_bytes() == content
+
+
+@pytest.mark.parametrize(("size", "last_chunk_type", "is_complete"), [(4096, 2, False), (4096, 5, True), (99, 2, True)])
+def test_file_that_ends_at_a_block_boundary_needs_a_subscription(tmp_path, size, last_chunk_type, is_complete):
+    (path := tmp_path / "file").write_bytes(struct.pack(">19xIII", 6, last_chunk_type, size - 31).ljust(size))
+    assert (session_file.read_expiring_sessions(path) is not None) == is_complete
+
+
 async def test_stalled_reader_loses_detections_and_no_crossing(fleet, settings, monkeypatch):
     monkeypatch.setattr(mqtt_packets, "MAX_UNSENT_BYTES", 2**20)
     credentials = fleet.deployment.build_runtime(Role.MONITOR).credentials
@@ -122,6 +229,19 @@ async def test_reader_that_is_further_behind_than_its_queue_loses_nothing(fleet,
                 await publish_crossings(fleet, settings, ["last"])
     with expect_open_bug():
         assert payloads.count("x" * 100) == 20
+
+
+@pytest.mark.xfail(reason="bug 776: Mosquitto acknowledges a message that it cannot save", raises=OpenBugError)
+async def test_queue_outlasts_a_stop_whose_save_fails(fleet, settings, database_path):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["acknowledged"])
+        database_path.with_suffix(".db.new").mkdir()  # Mosquitto writes each save to this path first
+    async with start_broker(fleet, settings):
+        payloads = await read_queued_payloads(fleet, settings)
+    with expect_open_bug():
+        assert payloads == ["acknowledged"]
 
 
 @pytest.mark.xfail(reason="bug 776: Mosquitto acknowledges a message before it saves it", raises=OpenBugError)

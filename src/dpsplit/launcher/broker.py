@@ -7,18 +7,20 @@ Mosquitto finds a saved session's listener by its port, and queues nothing for a
 
 import asyncio
 import contextlib
+import functools
 import logging
 import os
 import random
 import shutil
 import tempfile
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from dpsplit.common.child_process import build_child_command
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.files import create_private_directory
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
-from dpsplit.launcher import mqtt_packets
+from dpsplit.launcher import mqtt_packets, session_file
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.fleet_state import FleetState
 from dpsplit.transport.runtime import Runtime
@@ -32,6 +34,7 @@ _CONNECT_TIMEOUT_S = 90
 _SOCKET_NAME = "socket"
 _SAVE_INTERVAL_S = 60  # each save writes every queue, and serves no client meanwhile
 _STOP_TIMEOUT_S = 15
+_START_POLL_INTERVAL_S = 0.02
 _MAX_QUEUED_COUNT = 2**31 - 1  # so that only the limit in bytes applies
 
 _logger = logging.getLogger(__name__)
@@ -49,29 +52,70 @@ async def run_broker(runtime: Runtime, listen_host: str | None = None) -> None:
         raise InvalidInputError("mosquitto is not installed; on Debian, run `apt-get install mosquitto`")
     async with contextlib.AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="dpsplit-")))
-        proxy, context = _build_proxy(runtime.fleet, directory), runtime.credentials.server_context
+        is_started = asyncio.Event()
+        proxy, context = _build_proxy(runtime.fleet, directory, is_started), runtime.credentials.server_context
         await stack.enter_async_context(proxy.serve_port(listen_host or settings.host, settings.port, context))
-        settings_path = _write_settings(directory, settings.topic_prefix)
-        # In its own session, Mosquitto does not receive the terminal's SIGINT before this process.
-        command = build_child_command(program, "-c", str(settings_path))
-        try:  # Mosquitto keeps `mosquitto.db` in its working directory.
+        command = build_child_command(program, "-c", str(_write_settings(directory, settings.topic_prefix)))
+        try:
             create_private_directory(state_directory := runtime.data_directory)
+            process = await _load_sessions(stack, command, directory, state_directory)
         except OSError as error:
             _logger.warning("the readers' sessions will not outlast a restart: %s", error)
-            state_directory = directory
-        process = await asyncio.create_subprocess_exec(*command, cwd=state_directory, start_new_session=True)
+            process = await _load_sessions(stack, command, directory, state_directory := directory)
+        is_started.set()
 
         async def watch_process() -> None:
             raise DpsplitError(f"mosquitto has exited with status {await process.wait()}")
 
-        try:
-            await run_concurrently(watch_process(), _follow_statement(runtime))
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                process.terminate()  # it saves the sessions
-                if not await wait_with_timeout(process.wait(), _STOP_TIMEOUT_S):
-                    process.kill()
-            await process.wait()
+        await run_concurrently(watch_process(), _follow_statement(runtime), session_file.follow_saves(state_directory))
+
+
+async def _load_sessions(
+    stack: contextlib.AsyncExitStack, command: list[str], directory: Path, state_directory: Path
+) -> asyncio.subprocess.Process:
+    """Start Mosquitto on `stack`, with the latest save in `state_directory` that it can load."""
+    path, socket_path = state_directory / session_file.FILE_NAME, directory / _SOCKET_NAME
+    while True:
+        sessions = await asyncio.to_thread(session_file.read_expiring_sessions, path) if path.exists() else []
+        if sessions is not None:
+            try:
+                process = await stack.enter_async_context(_run_mosquitto(command, socket_path, state_directory))
+                break
+            except DpsplitError:
+                if not path.exists():
+                    raise
+                async with _run_mosquitto(command, socket_path, directory):  # raises unless the file is the cause
+                    pass
+        session_file.replace_damaged_file(state_directory)
+    await asyncio.to_thread(session_file.link_complete_save, state_directory)
+    for session in sessions:  # Mosquitto before 2.0.15 starts no expiry timer for a loaded session
+        with contextlib.suppress(OSError):  # the caller notices an exit
+            await mqtt_packets.set_session_expiry(socket_path, *session)
+    return process
+
+
+@contextlib.asynccontextmanager
+async def _run_mosquitto(
+    command: list[str], socket_path: Path, state_directory: Path
+) -> AsyncIterator[asyncio.subprocess.Process]:
+    """Yield the process once it has loaded its file and listens. Raise DpsplitError if it exits first."""
+    # In its own session, Mosquitto does not receive the terminal's SIGINT before this process.
+    # It keeps `mosquitto.db` in its working directory.
+    process = await asyncio.create_subprocess_exec(*command, cwd=state_directory, start_new_session=True)
+    try:
+        while True:
+            with contextlib.suppress(OSError):
+                (await asyncio.open_unix_connection(socket_path))[1].close()
+                break
+            if await wait_with_timeout(process.wait(), _START_POLL_INTERVAL_S):
+                raise DpsplitError(f"mosquitto has exited with status {process.returncode}")
+        yield process
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.terminate()  # it saves the sessions
+            if not await wait_with_timeout(process.wait(), _STOP_TIMEOUT_S):
+                process.kill()
+        await process.wait()
 
 
 def _write_settings(directory: Path, topic_prefix: str) -> Path:
@@ -113,10 +157,10 @@ async def _follow_statement(runtime: Runtime) -> None:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-async def _read_connect_packet(client: Identity, reader: asyncio.StreamReader) -> bytes | None:
+async def _read_connect_packet(socket_path: Path, client: Identity, reader: asyncio.StreamReader) -> bytes | None:
     try:
         async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-            return await mqtt_packets.rewrite_connect_packet(client.role, reader)
+            return await mqtt_packets.rewrite_connect_packet(client.role, reader, socket_path)
     except InvalidInputError as error:
         _logger.info("%s %s is refused: %s", client.role, client.name, error)
     except (asyncio.IncompleteReadError, TimeoutError):
@@ -124,9 +168,10 @@ async def _read_connect_packet(client: Identity, reader: asyncio.StreamReader) -
     return None
 
 
-def _build_proxy(fleet: FleetState, socket_directory: Path) -> TlsProxy:
+def _build_proxy(fleet: FleetState, socket_directory: Path, is_started: asyncio.Event) -> TlsProxy:
     async def choose_socket(client: Identity) -> Path | None:
         try:
+            await is_started.wait()
             await fleet.wait_until_current()
             if client.role not in _ACCESS_RULES:
                 raise DpsplitError("its role has no access")
@@ -140,7 +185,7 @@ def _build_proxy(fleet: FleetState, socket_directory: Path) -> TlsProxy:
     proxy = TlsProxy(
         choose_socket=choose_socket,
         is_revoked=fleet.is_revoked,
-        read_header=_read_connect_packet,
+        read_header=functools.partial(_read_connect_packet, socket_directory / _SOCKET_NAME),
         copy_responses=mqtt_packets.forward_packets,
     )
     fleet.add_listener(proxy.abort_revoked_connections)

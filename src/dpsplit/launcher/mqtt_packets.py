@@ -2,6 +2,10 @@
 
 import asyncio
 import contextlib
+from pathlib import Path
+
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
@@ -12,14 +16,17 @@ MAX_QUEUED_BYTES = 2**28
 _CONNECT_TYPE, _QOS_0_PUBLISH_TYPE = 0x10, 0x30
 _MAX_CONNECT_BYTES = 2**19
 _MAX_VARINT_BYTES, _CONTINUATION_BIT = 4, 0x80
-_WILL_FLAG, _PASSWORD_FLAG, _USER_NAME_FLAG = 0x04, 0x40, 0x80
+_CLEAN_START_FLAG, _WILL_FLAG, _PASSWORD_FLAG, _USER_NAME_FLAG = 0x02, 0x04, 0x40, 0x80
 _PROPERTIES_VERSION = 5
+_DISCONNECT_PACKET = b"\xe0\x00"
 
 
-async def rewrite_connect_packet(role: Role, reader: asyncio.StreamReader) -> bytes:
+async def rewrite_connect_packet(role: Role, reader: asyncio.StreamReader, socket_path: Path) -> bytes:
     """Return the client's CONNECT with `role` as the user name, or raise InvalidInputError or IncompleteReadError.
 
     That name ends the packet, and Mosquitto refuses surplus bytes, so no malformed packet can pass another name.
+    Mosquitto saves no session that began with Clean Start. So if that session has an expiry interval, the earlier one
+    is discarded through `socket_path`, and the flag is cleared.
     """
     packet_type, size = (await reader.readexactly(1))[0], await _read_varint(reader)
     if packet_type != _CONNECT_TYPE or size > _MAX_CONNECT_BYTES:
@@ -38,9 +45,33 @@ async def rewrite_connect_packet(role: Role, reader: asyncio.StreamReader) -> by
     if flags & _WILL_FLAG:
         will = await _read_properties(fields, version)
         will += _encode_string(await _read_string(fields)) + _encode_string(await _read_string(fields))
+    if flags & _CLEAN_START_FLAG and _has_session_expiry(properties):
+        flags &= ~_CLEAN_START_FLAG
+        if client_id:
+            await set_session_expiry(socket_path, client_id, role.encode(), 0)
     body = _encode_string(protocol_name) + bytes([version, flags & ~_PASSWORD_FLAG | _USER_NAME_FLAG, *keepalive])
     body += properties + _encode_string(client_id) + will + _encode_string(role.encode())
     return bytes([packet_type]) + _encode_varint(len(body)) + body
+
+
+async def set_session_expiry(socket_path: Path, client_id: bytes, user_name: bytes, interval_s: int) -> None:
+    """Connect and disconnect as `client_id`, and acknowledge no message. An `interval_s` of 0 discards the session."""
+    properties = Properties(PacketTypes.CONNECT)
+    properties.SessionExpiryInterval = interval_s
+    flags = _USER_NAME_FLAG | (0 if interval_s else _CLEAN_START_FLAG)
+    body = _encode_string(b"MQTT") + bytes([_PROPERTIES_VERSION, flags, 0, 0]) + properties.pack()
+    body += _encode_string(client_id) + _encode_string(user_name)
+    reader, writer = await asyncio.open_unix_connection(socket_path)
+    with contextlib.closing(writer):
+        writer.write(bytes([_CONNECT_TYPE]) + _encode_varint(len(body)) + body + _DISCONNECT_PACKET)
+        await reader.read()
+
+
+def _has_session_expiry(encoded_properties: bytes) -> bool:
+    properties = Properties(PacketTypes.CONNECT)
+    with contextlib.suppress(Exception):  # paho's error types differ between its releases
+        properties.unpack(encoded_properties)  # Mosquitto refuses what is malformed
+    return bool(getattr(properties, "SessionExpiryInterval", 0))
 
 
 async def forward_packets(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

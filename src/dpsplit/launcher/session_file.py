@@ -1,0 +1,104 @@
+"""Checks `mosquitto.db`, and keeps the previous complete save, because Mosquitto ignores a failed write.
+
+The layout is that of Mosquitto's `persist.h`, format 6: a header, and chunks with a type and a length.
+"""
+
+import asyncio
+import logging
+import os
+import struct
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from dpsplit.common.files import synchronize_directory
+
+FILE_NAME = "mosquitto.db"
+_PREVIOUS_NAME, _DAMAGED_NAME, _LINK_NAME = (f"{FILE_NAME}.{suffix}" for suffix in ("previous", "damaged", "link"))
+_HEADER, _CHUNK_HEADER = struct.Struct(">19xI"), struct.Struct(">II")
+_EXPIRY_TIME, _CLIENT_FIELDS = struct.Struct("=q"), struct.Struct(">8xI2xH2xH")
+_FORMAT_VERSION, _SUBSCRIPTION_CHUNK, _CLIENT_CHUNK = 6, 5, 6
+_UNLIMITED_INTERVAL_S = 2**32 - 1
+_BLOCK_BYTES = 4096
+_POLL_INTERVAL_S = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+class ExpiringSession(NamedTuple):
+    client_id: bytes
+    user_name: bytes
+    remaining_s: int
+
+
+def read_expiring_sessions(path: Path) -> list[ExpiringSession] | None:
+    """Return the sessions with a finite expiry interval, or None if the file is truncated or malformed."""
+    sessions, chunk_type = [], 0
+    with path.open("rb") as file:
+        offset, file_size = _HEADER.size, os.fstat(file.fileno()).st_size
+        try:
+            if _HEADER.unpack(file.read(_HEADER.size)) != (_FORMAT_VERSION,):
+                return []  # only Mosquitto can check another format
+            while offset < file_size:
+                chunk_type, size = _CHUNK_HEADER.unpack(file.read(_CHUNK_HEADER.size))
+                if (offset := offset + _CHUNK_HEADER.size + size) > file_size:
+                    return None
+                if chunk_type == _CLIENT_CHUNK and (session := _decode_session(file.read(size))):
+                    sessions.append(session)
+                file.seek(offset)
+        except struct.error:
+            return None
+    # A full disk ends the file at a block boundary, which can also be a chunk boundary. Subscriptions come last.
+    return sessions if chunk_type == _SUBSCRIPTION_CHUNK or (chunk_type and file_size % _BLOCK_BYTES) else None
+
+
+def _decode_session(chunk: bytes) -> ExpiringSession | None:
+    [expiry_time], (interval_s, id_size, name_size) = _EXPIRY_TIME.unpack_from(chunk), _CLIENT_FIELDS.unpack_from(chunk)
+    if interval_s == _UNLIMITED_INTERVAL_S:
+        return None
+    remaining_s = expiry_time - int(time.time()) if expiry_time else interval_s  # 0 for a connected client
+    names = chunk[len(chunk) - id_size - name_size :]
+    return ExpiringSession(names[:id_size], names[id_size:], max(0, min(remaining_s, interval_s)))
+
+
+def replace_damaged_file(directory: Path) -> None:
+    """Rename `mosquitto.db`, and put the previous save in its place if there is one."""
+    path, previous_path, damaged_path = (directory / name for name in (FILE_NAME, _PREVIOUS_NAME, _DAMAGED_NAME))
+    damaged_path.unlink(missing_ok=True)
+    path.rename(damaged_path)
+    if previous_path.exists():
+        previous_path.rename(path)
+    result = "the previous save is used" if path.exists() else "every reader's session is lost"
+    _logger.error("%s is incomplete or damaged, and is renamed to %s: %s", path, _DAMAGED_NAME, result)
+
+
+def link_complete_save(directory: Path) -> None:
+    """Make `mosquitto.db` the previous save, unless it is incomplete. A hard link needs no free block."""
+    path, link_path = directory / FILE_NAME, directory / _LINK_NAME
+    try:
+        link_path.unlink(missing_ok=True)
+        link_path.hardlink_to(path)  # Mosquitto can replace `path` during the check
+        if read_expiring_sessions(link_path) is None:
+            _logger.error("%s was not saved completely; check the free space on its disk", path)
+        else:
+            link_path.replace(directory / _PREVIOUS_NAME)
+        link_path.unlink(missing_ok=True)  # a rename leaves it if both names are of one file
+        synchronize_directory(directory)
+    except FileNotFoundError:
+        pass
+    except OSError as error:
+        _logger.warning("cannot keep a link to %s: %s", path, error)
+
+
+async def follow_saves(directory: Path) -> None:
+    """Link each periodic save, until cancelled."""
+    checked_time_ns = None
+    while True:
+        await asyncio.sleep(_POLL_INTERVAL_S)
+        try:
+            saved_time_ns = (directory / FILE_NAME).stat().st_mtime_ns
+        except OSError:
+            continue
+        if saved_time_ns != checked_time_ns:
+            checked_time_ns = saved_time_ns
+            await asyncio.to_thread(link_complete_save, directory)
