@@ -93,6 +93,12 @@ def test_playback_without_a_duration_is_recognised_at_any_later_keyframe():
     assert list_repeated_numbers(history, range(4200)) == [*range(2000, 2025), *range(4000, 4070)]
 
 
+def test_motion_after_a_picture_that_was_still_for_two_keyframes_is_recognised():
+    history, get_picture = FrameHistory(None), lambda number: b"%d" % max(number, 11)
+    list_repeated_numbers(history, range(30), get_picture=get_picture)
+    assert set(list_repeated_numbers(history, range(40), get_picture=get_picture)) - {10, 11} == {*range(30)} - {10, 11}
+
+
 def test_looping_live_stream_loses_one_cycle_at_a_reconnection():
     history, get_picture = FrameHistory(None), lambda number: b"%d" % (number % 2000)
     assert list_repeated_numbers(history, range(4505), get_picture=get_picture) == []
@@ -196,6 +202,51 @@ def test_clip_that_another_file_holds_is_repeated_unless_it_is_still(tmp_path, m
     assert list_repeated_indexes("third") == list(range(30))
 
 
+def list_repeated_indexes_of_join(directory, *patterns, may_loop=False):
+    """Read a file that joins one clip of 30 frames for each of FFmpeg's `patterns`, with the history of `directory`."""
+    content = b""
+    for pattern in patterns:
+        run_ffmpeg(
+            "-f",
+            "lavfi",
+            "-i",
+            pattern,
+            "-frames:v",
+            30,
+            "-c:v",
+            "libx264",
+            "-sc_threshold",
+            0,
+            path := directory / "clip.ts",
+        )
+        content += path.read_bytes()
+    path.write_bytes(content)
+    options = {"identity": identify_file(path), "history_path": directory / "history", "may_loop": may_loop}
+    frames = read_frames(VideoSource("file", str(path), **options), None, threading.Event())
+    return [frame.frame_index for frame in frames if frame.is_repeated]
+
+
+@pytest.mark.parametrize("may_loop", [False, True])
+def test_clip_that_moves_inside_a_joined_file_is_repeated(tmp_path, may_loop):
+    first, second, third = "testsrc2", "testsrc2,hflip", "testsrc2,vflip"
+    assert list_repeated_indexes_of_join(tmp_path, first, third, may_loop=may_loop) == []
+    assert list_repeated_indexes_of_join(tmp_path, first, second, third, may_loop=may_loop) == list(range(60, 90))
+
+
+def test_clips_that_share_only_a_black_first_frame_are_distinct(tmp_path):
+    first, second = (f"testsrc2,{name},tpad=start=1" for name in ("null", "hflip"))
+    assert list_repeated_indexes_of_join(tmp_path, first) == []
+    assert list_repeated_indexes_of_join(tmp_path, second) == [0]
+
+
+def test_service_that_starts_again_still_plays_a_loop(tmp_path):
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2", "-frames:v", 30, "-g", 10, segment_path := tmp_path / "segment.mp4")
+    run_ffmpeg("-stream_loop", 2, "-i", segment_path, "-c", "copy", path := tmp_path / "loop.mkv")
+    source = VideoSource("file", str(path), identity=identify_file(path), history_path=tmp_path / "history")
+    for _ in range(2):
+        assert not any(frame.is_repeated for frame in read_frames(source, None, threading.Event()))
+
+
 @pytest.mark.xfail(reason="bug 314: a joined clip is recognised only by motion after a keyframe", raises=OpenBugError)
 def test_clip_of_keyframes_only_is_recognised_in_a_joined_file(tmp_path):
     first, second = (
@@ -210,12 +261,12 @@ def test_clip_of_keyframes_only_is_recognised_in_a_joined_file(tmp_path):
 
 
 def test_keyframes_outlast_a_torn_write_and_are_limited(tmp_path, monkeypatch):
-    monkeypatch.setattr("dpsplit.camera.frame_history.MAX_KEYFRAME_COUNT", 3)
+    monkeypatch.setattr("dpsplit.camera.frame_history.MAX_KEYFRAME_ENTRY_COUNT", 3)
     path, digests = tmp_path / "history", [bytes([number]) * 32 for number in range(5)]
     for digest in digests:
-        KeyframeOwners(path, b"a" * 32).record_keyframe(digest)
+        KeyframeOwners(path, b"a" * 32).record_keyframe(digest, 0)
         path.write_bytes(path.read_bytes() + b"torn")
-    assert list(map(KeyframeOwners(path, b"b" * 32).has_other_owner, digests)) == [False, False, True, True, True]
+    assert [KeyframeOwners(path, b"b" * 32).has_other_owner(each, 0) for each in digests] == [False] * 2 + [True] * 3
 
 
 def test_history_reserves_its_space_at_the_start(tmp_path):

@@ -165,7 +165,7 @@ def test_sender_reports_of_an_rtsp_server_reach_the_clock(tmp_path, monkeypatch)
     with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=60)) as server:
         assert any(observe_report.called for _ in read_frames(parse_source(server.url), 15, threading.Event()))
     ntp_time_s = time.time() + 2_208_988_800
-    assert observe_report.call_args.args[0] == pytest.approx(time.monotonic() - ntp_time_s, abs=30)
+    assert observe_report.call_args.args[0] == pytest.approx(ntp_time_s, abs=30)
 
 
 @pytest.mark.parametrize("is_service", [False, True])

@@ -137,7 +137,7 @@ def list_reconnection_times_s(intervals_s, get_report_time_s=None):
         schedule.add_idle_time(interval_s)
         try:
             if get_report_time_s and index % 125 == 0:
-                schedule.clock.observe_report(now_s - get_report_time_s(index / 25, now_s))
+                schedule.clock.observe_report(get_report_time_s(index / 25, now_s), now_s)
             schedule.admit_frame(index / 25, now_s)
         except UnavailableError:
             times_s.append(index / 25)
@@ -170,6 +170,13 @@ def test_sender_reports_tell_a_backlog_of_frames_of_one_size_from_a_slow_clock()
 
 def test_step_of_the_wall_clock_in_the_sender_reports_is_no_backlog():
     assert list_reconnection_times_s([1 / 25] * 1500, lambda time_s, _: time_s - 3600 * (time_s > 20)) == []
+
+
+@pytest.mark.parametrize(
+    "get_report_time_s", [lambda time_s, now_s: now_s - 5 * (time_s > 20), lambda *_: 0], ids=["step", "constant"]
+)
+def test_slow_clock_stays_connected_whatever_its_wall_clock_does(get_report_time_s):
+    assert list_reconnection_times_s([1 / 20] * 1500, get_report_time_s) == []
 
 
 @pytest.mark.xfail(reason="bug 753: without sender reports, frames of one size hide a slow link", raises=OpenBugError)

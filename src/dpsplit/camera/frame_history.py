@@ -23,7 +23,7 @@ _ENTRY_SIZE_BYTES = 8
 _MAX_QUEUED_WRITE_COUNT = 1500
 _MAX_LOST_FRAME_COUNT = 8  # that an earlier connection has skipped between those that it has recorded
 _CLOSE_TIMEOUT_S = 1
-MAX_KEYFRAME_COUNT = 2**18  # 145 hours at one keyframe in 2 s
+MAX_KEYFRAME_ENTRY_COUNT = 2**19  # a keyframe has two, so this is 145 hours at one keyframe in 2 s
 _MIN_MOTION_LEVEL = 32  # the least change of a pixel that counts as motion
 
 _logger = logging.getLogger(__name__)
@@ -48,7 +48,7 @@ class FrameHistory:
     def start_connection(self, *, is_recording: bool) -> None:
         self._is_recording = is_recording
         self._new_frame_count = self._still_frame_count = 0
-        self._follows_match = True  # otherwise only a keyframe is searched for
+        self._follows_match = True  # otherwise a still frame is not searched for
         self._picture_digest = b""
         self._sorted_entries = np.sort(self._entries[self._entries != 0])  # those of the earlier connections
         self._is_matched = np.zeros(MAX_FRAME_COUNT, np.bool_)
@@ -61,7 +61,7 @@ class FrameHistory:
         self._picture_digest, self._still_frame_count = picture_digest, self._still_frame_count + 1 if is_still else 0
         digest = hashlib.sha256(picture_digest + b"%d" % self._still_frame_count).digest()
         entry = int.from_bytes(digest[:_ENTRY_SIZE_BYTES]) | 1
-        if (is_keyframe or self._follows_match) and self._match_entry(np.uint64(entry)):
+        if (self._follows_match or not is_still) and self._match_entry(np.uint64(entry)):
             return True
         # After a lost packet, the earlier connection has decoded other pixels, up to the next keyframe.
         if self._following_count and not is_keyframe:
@@ -123,34 +123,44 @@ class FrameHistory:
 
 
 class KeyframeOwners:
-    """Which file a device first read each keyframe in. `path` holds pairs of a keyframe's and a file's short digest."""
+    """Where a device first read each keyframe. An owner is the short digest of a file and a frame index.
+
+    `path` holds pairs of a picture's short digest and its owner.
+    """
 
     def __init__(self, path: Path, file_digest: bytes) -> None:
-        self._path, self._owner = path, file_digest[:_ENTRY_SIZE_BYTES]
+        self._path, self._file_digest = path, file_digest
+        self._verdicts: dict[bytes, bool] = {}  # the first one also applies to a loop of this file
         self._has_write_failed, content = False, b""
         with contextlib.suppress(OSError):
             content, pair_size = path.read_bytes(), 2 * _ENTRY_SIZE_BYTES
             size = len(content)
-            content = content[: size - size % pair_size][-MAX_KEYFRAME_COUNT * pair_size :]
+            content = content[: size - size % pair_size][-MAX_KEYFRAME_ENTRY_COUNT * pair_size :]
             if len(content) < size:
                 write_file_atomically(path, content)
         pairs = np.frombuffer(content, "<u8").reshape(-1, 2)
         self._entries, self._owners = pairs[pairs[:, 0].argsort()].T.copy()
 
-    def has_other_owner(self, picture_digest: bytes) -> bool:
-        return self._find_owner(picture_digest) not in (None, self._owner)
+    def has_other_owner(self, picture_digest: bytes, frame_index: int) -> bool:
+        if (owner := self._find_owner(picture_digest)) is None:
+            return False
+        return self._verdicts.setdefault(picture_digest, owner != self._compute_owner(frame_index))
 
-    def record_keyframe(self, picture_digest: bytes) -> None:
-        if self._find_owner(picture_digest):
+    def record_keyframe(self, picture_digest: bytes, frame_index: int) -> None:
+        if picture_digest in self._verdicts or self._find_owner(picture_digest):
             return
+        self._verdicts[picture_digest] = False
         try:
             self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "wb") as file:
-                file.write(picture_digest[:_ENTRY_SIZE_BYTES] + self._owner)
+                file.write(picture_digest[:_ENTRY_SIZE_BYTES] + self._compute_owner(frame_index))
         except OSError as error:
             if not self._has_write_failed:
                 _logger.warning("the keyframes' digests are not saved, so another file can repeat them: %s", error)
             self._has_write_failed = True
+
+    def _compute_owner(self, frame_index: int) -> bytes:
+        return hashlib.sha256(self._file_digest + b"%d" % frame_index).digest()[:_ENTRY_SIZE_BYTES]
 
     def _find_owner(self, picture_digest: bytes) -> bytes | None:
         (entry,) = np.frombuffer(picture_digest, "<u8", 1)
@@ -168,7 +178,7 @@ class SegmentHistory:
         self._owners, self._may_loop, self._has_other_owner = owners, may_loop, False
         self._frame_counts: dict[bytes, int] = {}  # from each such keyframe to the next one
         self._keyframe_digest, self._keyframe_rows = b"", np.zeros(0, np.int16)
-        self._position = self._repeated_count = 0
+        self._position = self._repeated_count = self._frame_index = 0
 
     def record_frame(self, rows: NDArray[np.uint8], picture_digest: bytes, *, is_keyframe: bool) -> bool:
         """Return whether an earlier segment has this frame."""
@@ -176,11 +186,16 @@ class SegmentHistory:
         if is_keyframe:
             self._keyframe_digest, self._keyframe_rows = picture_digest, rows.astype(np.int16)
             self._repeated_count = self._frame_counts.get(picture_digest, 0)
-            self._has_other_owner = self._owners is not None and self._owners.has_other_owner(picture_digest)
         elif self._keyframe_digest in self._frame_counts or (self._position == 1 and self._has_motion(rows)):
-            if self._owners and self._keyframe_digest not in self._frame_counts:
-                self._owners.record_keyframe(self._keyframe_digest)
             self._frame_counts[self._keyframe_digest] = max(self._repeated_count, self._position + 1)
+        if self._owners and self._position <= 1:
+            # The frame after a keyframe decides the rest, since unrelated clips can share one picture, such as black.
+            digest = picture_digest if is_keyframe else hashlib.sha256(self._keyframe_digest + picture_digest).digest()
+            self._has_other_owner = self._owners.has_other_owner(digest, self._frame_index)
+            if not is_keyframe and self._has_motion(rows):
+                self._owners.record_keyframe(self._keyframe_digest, self._frame_index - 1)
+                self._owners.record_keyframe(digest, self._frame_index)
+        self._frame_index += 1
         return self._has_other_owner or (not self._may_loop and self._position < self._repeated_count)
 
     def _has_motion(self, rows: NDArray[np.uint8]) -> bool:

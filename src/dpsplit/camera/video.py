@@ -337,7 +337,7 @@ def _read_connection(
             schedule.add_idle_time((read_at_s := time.monotonic()) - start_s)
             if packet.has_sidedata("rtcp_sr"):
                 ntp_time = _SENDER_REPORT_STRUCT.unpack_from(bytes(packet.get_sidedata("rtcp_sr")))[1]
-                schedule.clock.observe_report(read_at_s - ntp_time / 2**32)
+                schedule.clock.observe_report(ntp_time / 2**32, read_at_s)
             yield packet
             start_s = time.monotonic()
 

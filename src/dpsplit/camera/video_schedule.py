@@ -145,16 +145,21 @@ class SourceClock:
     def start_connection(self) -> None:
         self._intervals_s: list[tuple[float, float]] = []
         self._window_s = self._real_window_s = self._drift_s = self._max_drift_s = self._lag_s = 0.0
-        self._min_report_delay_s = math.inf
+        self._report = -math.inf, math.inf, 0.0  # the latest one's time and delay, and the drift at its arrival
+        self._report_lags_s: list[float] = []  # added by each of the successive reports that lagged as the frames did
 
-    def observe_report(self, delay_s: float) -> None:
-        """Take the arrival time of an RTCP sender report, minus the time on the camera's wall clock that it states.
+    def observe_report(self, report_time_s: float, now_s: float) -> None:
+        """Take an RTCP sender report, which states the time on the camera's wall clock.
 
-        A backlog delays the reports like the frames. A slow clock of the frames' timestamps does not.
+        A backlog delays each report as much as the frames. A slow clock of the frames' timestamps delays none, and a
+        step of the wall clock only one.
         """
-        self._min_report_delay_s = min(self._min_report_delay_s, delay_s)
-        backlog_s = min(delay_s - self._min_report_delay_s, self._drift_s)
-        if self.ratio > _MIN_SUSPECT_RATIO and backlog_s > _MAX_BACKLOG_S:
+        previous_time_s, previous_delay_s, previous_drift_s = self._report
+        self._report = report_time_s, now_s - report_time_s, self._drift_s
+        lag_s, drift_s = now_s - report_time_s - previous_delay_s, self._drift_s - previous_drift_s
+        is_lagging = report_time_s > previous_time_s and self.ratio > _MIN_SUSPECT_RATIO and lag_s > drift_s / 2 > 0
+        self._report_lags_s = [*self._report_lags_s, lag_s] if is_lagging else []
+        if sum(sorted(self._report_lags_s)[:-1]) > _MAX_BACKLOG_S:
             self._is_trusted, self.ratio = False, 1
             raise BacklogError(f"the source's reports arrive more than {_MAX_BACKLOG_S:g} s late")
 
