@@ -9,6 +9,7 @@ from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.settings import read_toml_file
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.pki.helper_keys import HelperKeys
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import reset_store
 from dpsplit.transport.rpc_server import serve_methods
@@ -22,9 +23,8 @@ async def move_server(fleet, role, port=None):
     """Restart the first server of `role` on a new port. `fleet.configuration` keeps the old one."""
     path, name = fleet.directory / "dpsplit.toml", fleet.configuration.get_endpoints(role)[0].name
     table = read_toml_file(path)
-    (table["store"]["members"] if role is Role.STORE else table["feed_services"])[0]["port"] = port or next(
-        generate_free_ports()
-    )
+    tables = {Role.STORE: table["store"]["members"], Role.ACCOUNTANT: table["accountants"]}
+    tables.get(role, table["feed_services"])[0]["port"] = port or next(generate_free_ports())
     path.write_text(tomli_w.dumps(table))
     fleet.deployment.configuration = load_configuration(path)
     await fleet.stop_server(name)
@@ -59,6 +59,20 @@ async def test_accountant_that_was_down_learns_the_stores_new_address(fleet):
         assert not accountant.fleet.current.is_set()
         await fleet.start_server(Role.STORE, store.name)
         await wait_until(accountant.fleet.current.is_set)
+
+
+async def test_helper_that_was_down_learns_the_accountants_new_address(fleet):
+    path, keys = fleet.directory / "dpsplit.toml", HelperKeys()
+    table = {"name": "helper", "port": next(generate_free_ports()), "public_keys": keys.format_public_keys()}
+    path.write_text(tomli_w.dumps(read_toml_file(path) | {"aggregation_helper": table}))
+    fleet.deployment.configuration, fleet.deployment.helper_keys = load_configuration(path), keys
+    fleet.deployment.directory = fleet.directory
+    helper = fleet.deployment.build_runtime(Role.AGGREGATION_HELPER)
+    accountant = await move_server(fleet, Role.ACCOUNTANT)
+    await fleet.run_command("fleet", "publish", "--yes")
+    async with serve_methods(helper, {}):
+        await wait_until(helper.fleet.current.is_set)
+        assert [endpoint.port for endpoint in helper.fleet.get_endpoints(Role.ACCOUNTANT)] == [accountant.port]
 
 
 async def test_coordinator_that_was_down_learns_the_stores_new_address(fleet):

@@ -170,7 +170,7 @@ async def synchronize_server(runtime: Runtime, *, edge_count: int | None = None)
     fleet.source_error = min(errors.get(source, "") for source in sources)
     if numbers:
         fleet.current.set()
-    elif not edges and runtime.role is not Role.AGGREGATION_HELPER:
+    elif not edges:
         # The sources may have moved. Any server can relay their addresses, but that does not make this one current.
         servers = [item for role in (Role.ACCOUNTANT, *_EDGE_POLLING_ROLES) for item in fleet.get_endpoints(role)]
         others = [item for item in servers if item not in errors and (item.role, item.name) != own_key]
