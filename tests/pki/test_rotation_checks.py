@@ -12,6 +12,7 @@ from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, EdgeListing
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signer, verify_statement
 from tests.pki.test_concurrent_operators import copy_operator_directory, open_client, restart_store
+from tests.support.command import run_command_async
 from tests.support.edge_cluster import poll_until
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
@@ -59,6 +60,22 @@ async def test_finish_fails_while_a_revoked_server_holds_the_new_signing_key(fle
         assert (await run_step("finish", expected_status=1))["revoked_key_holders"] == ["accountant late"]
     for step in "start", "switch", "finish":
         assert not (await run_step(step))["revoked_key_holders"]
+
+
+@pytest.mark.parametrize("copied_step", ["start", "switch"])
+async def test_finish_with_another_copy_names_a_server_that_was_revoked_after_switch(fleet, tmp_path, copied_step):
+    options, other_directory = ("--force", "--yes", "--json"), tmp_path / "other"
+    for step, name in ("start", "early"), ("switch", "late"):
+        await fleet.run_command("rotate", step, *options)
+        await restart_store(fleet)
+        if step == copied_step:
+            copy_operator_directory(fleet, other_directory)
+        Authority(fleet.directory / "authority").issue_credentials(tmp_path / name, Role.ACCOUNTANT, name)
+        await fleet.run_command("revoke", name, "--role", "accountant")
+    await fleet.run_command("revoke", "early", "--role", "accountant")
+    await run_command_async(other_directory, "rotate", "switch", *options)
+    result = await run_command_async(other_directory, "rotate", "finish", *options, expected_status=1)
+    assert result["revoked_key_holders"] == ["accountant late"]
 
 
 async def test_version_stays_valid_if_no_coordinator_has_run_between_switch_and_finish(fleet):

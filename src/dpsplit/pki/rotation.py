@@ -17,7 +17,7 @@ from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.coordinator.registry import Registry, SigningKeys
-from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, Authority, Rotation, Step, get_step
+from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, ROTATED_ROLES, Authority, Rotation, Step, get_step
 from dpsplit.pki.authority_checks import check_authority, check_authority_keys, check_authority_number
 from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
 from dpsplit.protocol.health_messages import GET_HEALTH
@@ -104,6 +104,22 @@ async def _retire_coordinator_key(client: OperatorClient, authority: Authority) 
     assert role_key is not None
     registry = Registry(client.store, SigningKeys(role_key, msgspec.json.decode(authority.trust_json, type=Trust)))
     await retry_unavailable(registry.retire_previous_key)
+
+
+async def list_revoked_key_holders(client: OperatorClient, authority: Authority) -> list[str]:
+    """Return the servers that were revoked after `switch`. Only the log has what another copy of `authority` did."""
+    logged_holders: set[str] = set()
+    revoked_keys, is_switched = set(), False
+    for action in await client.read_actions():
+        if action.action == "start_rotation":
+            logged_holders, is_switched = set(), False
+        is_switched |= action.action == "switch_rotation"
+        for name, fields in action.changes.items() if action.action == "revoke_certificate" else ():
+            if fields.get("role") in ROTATED_ROLES and fields["key_digest"] not in revoked_keys:
+                revoked_keys.add(fields["key_digest"])
+                if is_switched:
+                    logged_holders.add(f"{fields['role']} {name}")
+    return sorted(logged_holders | {f"{item.role} {item.name}" for item in authority.list_revoked_key_holders()})
 
 
 async def list_lagging_hosts(client: OperatorClient, rotation: Rotation) -> list[str]:
