@@ -59,6 +59,13 @@ def test_init_can_be_repeated_after_a_disk_error(tmp_path):
     run_command("init", tmp_path, "--key-directory", tmp_path / "approval")
 
 
+def test_init_works_on_a_file_system_without_links(tmp_path):
+    error = PermissionError(errno.EPERM, os.strerror(errno.EPERM))
+    with mock.patch.object(Path, "symlink_to", side_effect=error), mock.patch.object(os, "link", side_effect=error):
+        initialization.initialize_deployment(tmp_path, initialization.build_deployment_table())
+    assert (tmp_path / "dpsplit.toml").exists()
+
+
 # Kills a child at the nth change of the file system, for each n, and repeats its call in the same directory.
 KILL_SCRIPT = """
 import itertools, os, sys

@@ -1,7 +1,8 @@
 """Tells what an interrupted `init` has left from a deployment that has lost its configuration file.
 
 The configuration is written under another name first, and one rename completes the deployment. Until then, each new
-directory holds a symbolic link to that file, so no directory of another deployment is ever taken for a leftover.
+directory holds a link to that file, so no directory of another deployment is ever taken for a leftover. The link is a
+regular file with the relative path, because FAT has no symbolic links.
 """
 
 import contextlib
@@ -11,7 +12,12 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.common.files import create_private_directory, synchronize_directory, write_file_atomically
+from dpsplit.common.files import (
+    create_private_directory,
+    get_temporary_path,
+    synchronize_directory,
+    write_file_atomically,
+)
 from dpsplit.configuration.deployment import load_configuration
 
 _SUFFIX = ".incomplete"
@@ -45,8 +51,7 @@ class StagedConfiguration:
         self.delete_leftovers()
         for directory in self._new_directories:
             create_private_directory(directory)
-            (directory / _LINK_NAME).symlink_to(os.path.relpath(self._staged_path.resolve(), directory.resolve()))
-            synchronize_directory(directory)
+            write_file_atomically(directory / _LINK_NAME, self._encode_link(directory))
 
     def delete_leftovers(self) -> None:
         """The link goes last, so that this can be interrupted too."""
@@ -69,4 +74,9 @@ class StagedConfiguration:
     def _is_leftover(self, path: Path) -> bool:
         if not (self._staged_path.exists() and path.is_dir()) or path.is_symlink():
             return False
-        return (path / _LINK_NAME).resolve() == self._staged_path.resolve() or not any(path.iterdir())
+        if (link_path := path / _LINK_NAME).is_file():
+            return link_path.read_bytes() == self._encode_link(path)
+        return all(item == get_temporary_path(link_path) for item in path.iterdir())
+
+    def _encode_link(self, directory: Path) -> bytes:
+        return os.fsencode(os.path.relpath(self._staged_path.resolve(), directory.resolve()))
