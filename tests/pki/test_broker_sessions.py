@@ -171,6 +171,18 @@ async def test_periodic_save_becomes_the_previous_save(fleet, settings, database
         assert await read_queued_payloads(fleet, settings) == ["periodic"]
 
 
+async def test_save_just_before_a_stop_becomes_the_previous_save(fleet, settings, database_path, monkeypatch):
+    monkeypatch.setattr(broker, "_SAVE_INTERVAL_S", 1)
+    monkeypatch.setattr(session_file, "_POLL_INTERVAL_S", 3600)
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+        await publish_crossings(fleet, settings, ["periodic"])
+        await wait_until(lambda: database_path.exists() and b"periodic" in database_path.read_bytes())
+    os.truncate(database_path, 0)
+    async with start_broker(fleet, settings):
+        assert await read_queued_payloads(fleet, settings) == ["periodic"]
+
+
 async def test_broker_starts_if_both_saves_are_damaged(fleet, settings, database_path, caplog):
     async with start_broker(fleet, settings):
         await create_session(fleet, settings)

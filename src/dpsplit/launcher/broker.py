@@ -88,6 +88,7 @@ async def _load_sessions(
                     pass
         session_file.replace_damaged_file(state_directory)
     await asyncio.to_thread(session_file.link_complete_save, state_directory)
+    stack.callback(session_file.link_complete_save, state_directory)  # before Mosquitto's last save
     for session in sessions:  # Mosquitto before 2.0.15 starts no expiry timer for a loaded session
         with contextlib.suppress(OSError):  # the caller notices an exit
             await mqtt_packets.set_session_expiry(socket_path, *session)

@@ -7,6 +7,7 @@ import asyncio
 import logging
 import os
 import struct
+import threading
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -22,6 +23,7 @@ _UNLIMITED_INTERVAL_S = 2**32 - 1
 _BLOCK_BYTES = 4096
 _POLL_INTERVAL_S = 1.0
 
+_link_lock = threading.Lock()
 _logger = logging.getLogger(__name__)
 
 
@@ -74,16 +76,19 @@ def replace_damaged_file(directory: Path) -> None:
 
 def link_complete_save(directory: Path) -> None:
     """Make `mosquitto.db` the previous save, unless it is incomplete. A hard link needs no free block."""
-    path, link_path = directory / FILE_NAME, directory / _LINK_NAME
+    path, previous_path, link_path = (directory / name for name in (FILE_NAME, _PREVIOUS_NAME, _LINK_NAME))
     try:
-        link_path.unlink(missing_ok=True)
-        link_path.hardlink_to(path)  # Mosquitto can replace `path` during the check
-        if read_expiring_sessions(link_path) is None:
-            _logger.error("%s was not saved completely; check the free space on its disk", path)
-        else:
-            link_path.replace(directory / _PREVIOUS_NAME)
-        link_path.unlink(missing_ok=True)  # a rename leaves it if both names are of one file
-        synchronize_directory(directory)
+        with _link_lock:
+            link_path.unlink(missing_ok=True)
+            if previous_path.exists() and path.samefile(previous_path):
+                return
+            link_path.hardlink_to(path)  # Mosquitto can replace `path` during the check
+            if read_expiring_sessions(link_path) is None:
+                _logger.error("%s was not saved completely; check the free space on its disk", path)
+                link_path.unlink()
+            else:
+                link_path.replace(previous_path)
+                synchronize_directory(directory)
     except FileNotFoundError:
         pass
     except OSError as error:
