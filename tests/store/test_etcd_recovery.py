@@ -270,13 +270,11 @@ async def test_member_rejoins_at_a_new_peer_port_while_the_others_run(deployment
         await load.wait_for_progress()
 
 
-async def test_all_members_return_to_retired_addresses(deployment, members, store):
-    await start_members(members)
-    await write_values(store, {"accounts/0": b"1"})
-    await kill_members(members)
+async def retire_members(deployment, moved_members, informed_members):
+    """Save a statement that has moved `moved_members` to another host."""
     credentials = deployment.build_runtime(Role.OPERATOR).credentials
-    addresses = list_configured_addresses(deployment.configuration)
-    retired = tuple(address for address in addresses if address.role is Role.STORE)
+    addresses, names = list_configured_addresses(deployment.configuration), [member.name for member in moved_members]
+    retired = tuple(address for address in addresses if address.role is Role.STORE and address.name in names)
     statement = FleetStatement(
         deployment_id=credentials.trust.deployment_id,
         number=1,
@@ -285,10 +283,28 @@ async def test_all_members_return_to_retired_addresses(deployment, members, stor
         revoked_devices_digest=hashlib.sha256().digest(),
     )
     signed = sign_fleet_statement(statement, b"", credentials.private_key, credentials.certificate_der)
-    for member in members:
+    for member in informed_members:
         await deployment.build_runtime(Role.STORE, member.name).fleet.adopt_statement(signed)
+
+
+async def test_all_members_return_to_retired_addresses(deployment, members, store):
+    await start_members(members)
+    await write_values(store, {"accounts/0": b"1"})
+    await kill_members(members)
+    await retire_members(deployment, members, members)
     await start_members(members)
     assert await read_value(store, "accounts/0") == b"1"
+
+
+@pytest.mark.parametrize("first_informed_index", [0, 2])
+async def test_earlier_hosts_do_not_restart_the_third_member(deployment, members, first_informed_index):
+    await start_members(members)
+    await kill_members(members)
+    await retire_members(deployment, members[:2], members[first_informed_index:])
+    for member in members:
+        member.start()
+    await wait_until(lambda: members[0].is_ready() or members[0].get_events().count("member_stopped") > 8, 120)
+    assert "member_stopped" not in members[2].get_events()
 
 
 async def test_compaction_continues_after_a_member_that_is_down(deployment, members, store):

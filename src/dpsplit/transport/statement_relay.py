@@ -116,14 +116,15 @@ async def prefer_configured_store(runtime: Runtime) -> None:
 
 
 async def follow_returned_members(runtime: Runtime) -> None:
-    """On an etcd member: call another at its retired, configured address while only that one answers.
+    """On an etcd member at a retired address: call others at theirs, while their published ones are silent.
 
     Otherwise members that all return to earlier addresses could never form the quorum that publishes them.
     """
     while True:
         published = merge_endpoints(runtime.configuration, runtime.fleet.statement, Role.STORE)
         retired = [member for member in runtime.configuration.store.members if member not in published]
-        names = await _list_answering_names(runtime, retired)
+        has_returned = any(member.name == runtime.name for member in retired)
+        names = await _list_answering_names(runtime, retired if has_returned else [])
         names -= await _list_answering_names(runtime, [member for member in published if member.name in names])
         runtime.fleet.set_returned_members(names)
         await asyncio.sleep(_SERVER_POLL_INTERVAL_S)

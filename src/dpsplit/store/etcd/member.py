@@ -140,7 +140,8 @@ class LocalMember:
             await self.stop_process()
             return True
 
-    async def stop_member(self, caller: Identity, _: Empty) -> messages.StopResponse:
+    async def stop_member(self, caller: Identity, request: messages.StopRequest) -> messages.StopResponse:
+        self._check_current_host(caller.name, request.peer_url)
         async with self._transition_lock:
             await self.stop_process()
             self._runtime.emit_event(events.MemberStopped())
@@ -382,7 +383,7 @@ class LocalMember:
         )
 
     def _check_current_host(self, name: str, peer_url: str) -> None:
-        """The earlier host of a moved member must not replace its successor."""
+        """The earlier host of a moved member must not replace its successor, unless this member has returned too."""
         statement, host = self._runtime.fleet.statement, urlsplit(peer_url).hostname
         is_retired, is_published = (
             any((server.role, server.name, server.host.lower()) == (Role.STORE, name, host) for server in servers)

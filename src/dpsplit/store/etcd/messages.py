@@ -64,6 +64,10 @@ class MemberStatus(Struct, frozen=True):
     is_closed: bool = False  # by evidence of a rollback
 
 
+class StopRequest(Struct, frozen=True):
+    peer_url: str = ""  # the caller's, from its own file; release 0.3 sends none
+
+
 class StopResponse(Struct, frozen=True):
     run_id: int
     epoch: int
@@ -169,7 +173,7 @@ class DigestRequest(Struct, frozen=True):
 GET_MEMBER_STATUS = Method(
     "get_member_status", Empty, MemberStatus, [Role.STORE, Role.COORDINATOR, Role.OPERATOR, Role.MONITOR], version=1
 )
-STOP_MEMBER = Method("stop_member", Empty, StopResponse, [Role.STORE], version=1)
+STOP_MEMBER = Method("stop_member", StopRequest, StopResponse, [Role.STORE], version=1)
 INSPECT_MEMBER = Method("inspect_member", InspectRequest, DiskReport, [Role.STORE], version=1)
 START_MEMBER = Method("start_member", StartRequest, Empty, [Role.STORE], version=1)
 ADMIT_LEARNER = Method("admit_learner", AdmitRequest, AdmitResponse, [Role.STORE], version=1)

@@ -14,7 +14,6 @@ from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import StoreEndpoint
-from dpsplit.protocol.messages import Empty
 from dpsplit.store.etcd import messages
 from dpsplit.store.etcd.agreement import AgreementChecker
 from dpsplit.store.etcd.backend import PROBE_KEY, EtcdBackend
@@ -255,8 +254,9 @@ class _Supervisor:
         call_method = self._runtime.client.call_method
         await asyncio.sleep(_EXIT_DELAY_S if self._restart_count else 0)
         self._restart_count += 1
+        stop_request = messages.StopRequest(self._member.peer_url)
         stops = {
-            endpoint.name: await call_method(endpoint, messages.STOP_MEMBER, Empty(), timeout_s=_STOP_TIMEOUT_S)
+            endpoint.name: await call_method(endpoint, messages.STOP_MEMBER, stop_request, timeout_s=_STOP_TIMEOUT_S)
             for endpoint in self._endpoints
         }
         epoch = 1 + max(stop.epoch for stop in stops.values())
