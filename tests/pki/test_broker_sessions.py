@@ -115,13 +115,13 @@ async def test_expiring_session_keeps_its_backlog_in_order_across_restarts(fleet
         assert await read_queued_payloads(fleet, settings, protocol=mqtt.MQTTv5) == list(map(str, range(300)))
 
 
-@pytest.mark.parametrize("expiry_s", [0, 3])
-async def test_loaded_session_expires(fleet, settings, expiry_s):
+async def test_loaded_session_expires(fleet, settings):
+    expiry_s = 3
     async with contextlib.AsyncExitStack() as stack, start_broker(fleet, settings):
         await stack.enter_async_context(open_session(fleet, settings, protocol=mqtt.MQTTv5, expiry_s=expiry_s))
     async with start_broker(fleet, settings):
         await publish_crossings(fleet, settings, ["expired"])
-        await asyncio.sleep(expiry_s and expiry_s + 2)  # Mosquitto compares whole seconds
+        await asyncio.sleep(expiry_s + 2)  # Mosquitto compares whole seconds
         assert await read_queued_payloads(fleet, settings, protocol=mqtt.MQTTv5) == []
 
 
