@@ -299,3 +299,11 @@ def test_standby_takes_over_from_an_edge_that_is_late_only_after_the_capture():
     edges = TwoEdges(0.03, capture_lead_s=LIVE_LEAD_S)
     edges.run_frames(5 * FPS, lambda number, _: 0.14 - LIVE_LEAD_S if number == PRIMARY else 0.03)
     assert len(edges.takeover_times_s) == 1
+
+
+@pytest.mark.parametrize("keyframe_delay_s", [0, 0.1])
+def test_period_does_not_depend_on_which_frames_arrive_late(camera, keyframe_delay_s):
+    indexes = np.array([index for index in range(300) if index % 45 not in (*range(10, 14), *range(25, 29))])
+    arrivals_s = np.maximum.accumulate(indexes / 15 + keyframe_delay_s * (indexes % 45 == 36))
+    run_source(camera, arrivals_s, timestamps_s=indexes / 15)
+    assert {message.period_s for message in camera.messages if isinstance(message, StartTicks)} == {1 / 15}

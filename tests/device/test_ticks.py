@@ -47,10 +47,7 @@ def test_paused_link_keeps_the_phase_of_a_live_source_and_every_frame_of_a_recor
 
 
 def observe_frames(pacing, times_s):
-    changes = [
-        pacing.observe_live_frame(time_s, time_s, follows_empty_tick=interval_s > 1.2 * pacing.period_s)
-        for time_s, interval_s in zip(times_s[1:], np.diff(times_s), strict=True)
-    ]
+    changes = [pacing.observe_live_frame(time_s, time_s) for time_s in times_s[1:]]
     return [change.period_s for change in changes if change]
 
 
@@ -123,9 +120,7 @@ def test_live_period_follows_a_slow_clock_and_shows_no_arrival_time():
         pacing, clock, changes = Pacing(period_s=1 / 15, lead_s=0.04), SourceClock(), []
         for index, (now_s, interval_s) in enumerate(zip(arrivals_s[1:], np.diff(arrivals_s), strict=True)):
             clock.measure_lag_s(1 / 15, interval_s, idle_s=interval_s - decoding_s)
-            changes.append(
-                pacing.observe_live_frame(index / 15, now_s, follows_empty_tick=True, clock_ratio=clock.ratio)
-            )
+            changes.append(pacing.observe_live_frame(index / 15, now_s, clock_ratio=clock.ratio))
         return [change.period_s for change in changes if change]
 
     arrivals_s = np.arange(900) / 12.7
@@ -149,9 +144,6 @@ def test_service_plays_a_variable_rate_in_real_time():
 def test_ticks_do_not_depend_on_the_decoding_time():
     def list_schedules(decoding_s):
         pacing, interval_s = Pacing(period_s=1 / 15, lead_s=0.04), max(decoding_s, 1 / 15)
-        return [
-            pacing.observe_live_frame(index / 15, index * interval_s, follows_empty_tick=decoding_s > 1 / 15)
-            for index in range(150)
-        ]
+        return [pacing.observe_live_frame(index / 15, index * interval_s) for index in range(150)]
 
     assert list_schedules(0.08) == list_schedules(0.01)

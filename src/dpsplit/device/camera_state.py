@@ -164,10 +164,7 @@ class CameraStateMachine:
             is_late = follows_empty_tick and now_s > self._outcome_at_s + pacing.lead_s
             self._send_schedule(pacing.observe_call(now_s, previous_capture_s=self._captured_at_s, is_late=is_late))
         elif self._source_kind is SourceKind.LIVE and now_s >= self._held_until_s:
-            start = pacing.observe_live_frame(
-                frame.timestamp_s, now_s, follows_empty_tick=follows_empty_tick, clock_ratio=frame.clock_ratio
-            )
-            self._send_schedule(start)
+            self._send_schedule(pacing.observe_live_frame(frame.timestamp_s, now_s, clock_ratio=frame.clock_ratio))
 
     def handle_message(self, message: object) -> None:
         """Take any message of the link. Those that concern neither ticks nor frames only show that it runs."""

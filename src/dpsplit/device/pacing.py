@@ -33,7 +33,6 @@ class Pacing:
         self.lead_s = lead_s
         self.request_lead_s = max(lead_s, min_request_lead_s)
         self._source_times_s: list[float] = []
-        self._gap_count = 0
         self._clock_ratios = collections.deque([1.0], maxlen=2)  # of the latest windows
         self._late_call_times_s: collections.deque[float] = collections.deque(maxlen=_MIN_GAP_COUNT)
         self._follows_calls_until_s: float | None = None
@@ -45,22 +44,25 @@ class Pacing:
         return StartTicks(first_capture_s, self.period_s, self.request_lead_s)
 
     def discard_window(self) -> None:
-        self._source_times_s, self._gap_count = [], 0
+        self._source_times_s = []
 
-    def observe_live_frame(
-        self, source_time_s: float, now_s: float, *, follows_empty_tick: bool, clock_ratio: float = 1
-    ) -> StartTicks | None:
-        """Return a new schedule if the source's rate has changed, as that of a camera does at night."""
+    def observe_live_frame(self, source_time_s: float, now_s: float, *, clock_ratio: float = 1) -> StartTicks | None:
+        """Return a new schedule if the source's rate has changed, as that of a camera does at night.
+
+        The timestamps decide. Which ticks were really empty also depends on the frames' sizes.
+        """
         times_s = self._source_times_s
         times_s.append(source_time_s)
-        self._gap_count += follows_empty_tick
         if len(times_s) < _MIN_WINDOW_FRAME_COUNT or source_time_s < times_s[0] + _MIN_WINDOW_S:
             return None
         intervals_s = sorted(later - earlier for earlier, later in itertools.pairwise(times_s))
         self._clock_ratios.append(clock_ratio)
-        period_s = max(statistics.fmean(intervals_s[1:-1]), self._min_period_s) * self._compute_clock_factor()
-        is_slower = self._gap_count >= _MIN_GAP_COUNT and period_s > self.period_s * _RATE_TOLERANCE
-        self._source_times_s, self._gap_count = [source_time_s], 0
+        clock_factor = self._compute_clock_factor()
+        period_s = max(statistics.fmean(intervals_s[1:-1]), self._min_period_s) * clock_factor
+        tick_indexes = (round((time_s - times_s[0]) * clock_factor / self.period_s) for time_s in times_s)
+        gap_count = sum(later > earlier + 1 for earlier, later in itertools.pairwise(tick_indexes))
+        is_slower = gap_count >= _MIN_GAP_COUNT and period_s > self.period_s * _RATE_TOLERANCE
+        self._source_times_s = [source_time_s]
         if not is_slower and period_s * _RATE_TOLERANCE > self.period_s:
             return None
         self.period_s = period_s
