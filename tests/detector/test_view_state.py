@@ -7,7 +7,7 @@ from PIL import Image, ImageDraw
 from dpsplit.detector.frames import INPUT_SHAPE, Letterbox
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.detector.view_state import ViewMonitor
-from dpsplit.privacy.layout import STATUS_INTERVAL
+from dpsplit.edge.reporting.edge_feed import _MAX_MOVE_DURATION_S
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
@@ -112,6 +112,26 @@ def test_turned_camera_is_reported_for_a_minute_and_its_new_view_then_counts():
     assert np.abs(np.diff(turned[:100, 1])).max() < 0.2
 
 
+@pytest.mark.parametrize("width", [160, 200])
+def test_partial_match_with_the_old_view_does_not_prolong_the_report_of_a_turn(width):
+    def show_part_of_old_view(frame, index):
+        turned_frame = turn_camera(frame, index)
+        if index % 75 == 0:
+            turned_frame[:, :width] = frame[:, :width]
+        return turned_frame
+
+    _, turned = observe_stages((20, keep_frame), (100, show_part_of_old_view))
+    assert turned[200, 1] == 1 and not turned[round(70 / INTERVAL_S) :].any()
+
+
+def test_view_that_changes_twice_a_minute_is_not_moved_forever():
+    def change_view(frame, index):
+        turn_count = int((index * INTERVAL_S + 10) // 30)
+        return np.roll(frame, (24 * turn_count, 30 * turn_count), (0, 1))
+
+    assert not observe_stages((400, change_view))[0][-200:].any()
+
+
 def test_bus_is_not_moved_when_it_leaves_a_long_stop_or_reaches_the_next():
     frames = render_frames(is_moving=True)
     stages = [(60, lambda *_: frames[0]), (25, keep_frame), (30, lambda *_: frames[15]), (5, keep_frame)]
@@ -164,27 +184,32 @@ def test_bus_that_starts_at_a_stop_and_soon_stops_again_is_not_moved():
         assert not stopped[:, 1].any()
 
 
-def observe_two_turns(fps, delay_s):
-    """Return `moved_probability` in the 40 s after a second turn, which follows the first by `delay_s`."""
+def observe_two_turns(fps, delay_s, duration_s=40):
+    """Return `moved_probability` in the `duration_s` after a second turn, which follows the first by `delay_s`."""
     monitor, frames = ViewMonitor(CameraView(fps=fps, warp_secret=None)), render_frames(is_moving=False)
     probabilities = []
-    for time_s in np.arange(0, 60 + delay_s, 1 / fps):
+    for time_s in np.arange(0, 20 + delay_s + duration_s, 1 / fps):
         turn_count = sum(time_s > start_s for start_s in (20, 20 + delay_s))
         frame = frames[int(time_s / INTERVAL_S) % len(frames)]
         monitor.observe_frame(np.roll(frame, (24 * turn_count, 30 * turn_count), (0, 1)), time_s)
         probabilities.append(monitor.moved_probability)
-    return np.array(probabilities[-40 * fps :])
+    return np.array(probabilities[-duration_s * fps :])
 
 
-@pytest.mark.parametrize(("fps", "delay_s"), [(15, 10), (5, 10), (5, 30)])
-def test_second_turn_interrupts_the_state_moved_for_several_status_cells(fps, delay_s):
-    probabilities = observe_two_turns(fps, delay_s)
-    assert (probabilities < 0.5).sum() >= 4 * STATUS_INTERVAL and probabilities[-1] == 1
+@pytest.mark.parametrize(("fps", "delay_s"), [(15, 8), (15, 10), (5, 10), (5, 30), (2, 10)])
+def test_second_turn_prolongs_the_state_moved_until_the_edge_reports_a_further_move(fps, delay_s):
+    probabilities = observe_two_turns(fps, delay_s, duration_s=90)
+    assert (probabilities[: _MAX_MOVE_DURATION_S * fps] == 1).all() and probabilities[-1] == 0
 
 
-@pytest.mark.xfail(reason="bug 208: a slow camera takes two close turns for a drive", raises=OpenBugError)
-def test_second_turn_of_a_slow_camera_is_reported():
-    probabilities = observe_two_turns(2, 10)
+@pytest.mark.xfail(reason="bug 208: two close turns of 4 s each read as a drive", raises=OpenBugError)
+def test_second_of_two_gradual_turns_is_reported():
+    def pan_twice(frame, index):
+        step_count = np.clip(index - 75, 0, 14) + np.clip(index - 115, 0, 14)
+        return np.roll(frame, (24 * step_count, 30 * step_count), (0, 1))
+
+    probabilities = observe_stages((60, pan_twice))[0][:, 1]
+    assert probabilities[:115].max() > 0.5
     with expect_open_bug():
         assert probabilities[-1] > 0.5
 

@@ -2,16 +2,12 @@
 
 import itertools
 
-import pytest
-
 from tests.detector.test_view_state import observe_two_turns
 from tests.feed.test_state import open_service
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 FPS = 5
 
 
-@pytest.mark.xfail(reason="bug 208: counts have no flag while a second turn suspends `moved`", raises=OpenBugError)
 def test_time_after_a_second_turn_is_missing_or_flagged():
     """The edge sees the device's state without noise or delay."""
     moved_states = [True, *(observe_two_turns(FPS, 30)[::FPS] > 0.5).tolist()]
@@ -25,5 +21,4 @@ def test_time_after_a_second_turn_is_missing_or_flagged():
         service.time_s += 60
         service.store_reports(edge.reports)
         series = service.query_gate()
-    with expect_open_bug():
-        assert series.observed_s == (series.flagged_s or [0])
+    assert series.observed_s == (series.flagged_s or [0])

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.detector.view import CameraView
 from dpsplit.privacy.emission import compute_ramp
-from dpsplit.privacy.layout import STATUS_INTERVAL
 
 Tiles = NDArray[np.float32]  # one row of edge strengths per tile
 
@@ -31,8 +30,8 @@ _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this 
 # `_DRIVE_RANGE_S`, they may have been turns by hand, and the camera is fixed again once still for `_SETTLING_RANGE_S`.
 _TRIP_END_RANGE_S, _DRIVE_RANGE_S, _SETTLING_RANGE_S = (5.0, 15.0), (35.0, 45.0), (80.0, 90.0)
 _PERSISTENCE_RANGE_S = (1.5, 4.0)
-_CONFIRMATION_RANGE_S = (4.0, 6.0)  # from then on, traffic does not prolong the report of a new view
-_CERTAIN_MOVE_RANGE = (0.9, 1.0)  # the motion of a turn with this probability does not count as a drive
+_CERTAIN_MOVE_RANGE = (0.9, 1.0)  # a turn with this probability is no drive, and a further turn does not interrupt it
+_REPEATED_TURN_RANGE_S = (70.0, 80.0)  # after trips of this total duration, turns add up to a drive again
 _STEADY_RANGE_S = (5.0, 10.0)  # a camera is fixed once it has kept one view for this long
 # A message such as "VIDEO LOSS" marks two adjacent rows of tiles on a uniform background. It may blink or jump.
 _MARK_CONTRAST_RANGE, _STRAY_MARK_RANGE, _MESSAGE_CHANGE_RANGE = (3.0, 6.0), (0.5, 1.5), (3.0, 6.0)
@@ -41,9 +40,10 @@ _MIN_USUAL_DETAIL = 0.08
 _MIN_TILE_COUNT = 10
 _RECENT_TIME_CONSTANT_S, _REFERENCE_TIME_CONSTANT_S, _MOTION_TIME_CONSTANT_S = 1.0, 20.0, 4 * 3600.0
 # A new view is reported for this long, which gives a slow camera several status cells, and is then the reference.
-_MOVED_DURATION_RANGE_S = (60.0, 70.0)
-# A further turn suspends that report for this many status cells, so that the edge sees its end and a new start.
-_SUSPENDED_STATUS_COUNT, _MAX_SUSPENSION_S = 6, 30.0
+_MOVED_DURATION_RANGE_S = (56.0, 66.0)
+_ADOPTION_DECAY_S = 60.0  # the new view's weight falls from 1 to 0 in this time, so a partial adoption continues
+# A further turn restarts that duration and adds this. The edge takes a report of over 72 s for a further move.
+_FURTHER_TURN_EXTENSION_S = 12.0
 
 
 class ViewMonitor:
@@ -61,8 +61,7 @@ class ViewMonitor:
         self._shows_cover = is_inner | (is_inner.sum() < _MIN_TILE_COUNT)
         self._inner_indexes, self._inner_rows = self._tile_indexes[is_inner], tile_rows[is_inner]
         self._inner_levels = self._other_levels = np.zeros(self._inner_indexes.shape, np.float32)
-        self._message_change = self._suspended_s = 0.0
-        self._suspension_s = min(_SUSPENDED_STATUS_COUNT * STATUS_INTERVAL / view.fps, _MAX_SUSPENSION_S)
+        self._message_change = self._confirmed_s = self._extension_s = self._is_adopted = 0.0
         self._checked_at_s = -math.inf
         self._reference = self._recent = np.zeros(self._tile_indexes.shape, np.float32)
         self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
@@ -90,13 +89,12 @@ class ViewMonitor:
         self._observe_motion(is_unsteady, step_s)
         self._steady_s += is_open * (1 - is_displaced) * step_s
         is_fixed = _step(self._steady_s, _STEADY_RANGE_S) * (1 - _step(self._motion_s, _MOTION_RANGE_S))
-        is_steady = max(1 - is_unsteady, _step(self._moved_s, _CONFIRMATION_RANGE_S))
-        self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + is_steady * step_s)
-        is_adopted = _step(self._moved_s, _MOVED_DURATION_RANGE_S)
+        self._moved_s = is_displaced * (1 - is_changing) * (self._moved_s + (1 - is_unsteady) * step_s)
+        is_confirmed = _step(self._moved_s, _PERSISTENCE_RANGE_S)
+        is_held = is_displaced * _step(self.moved_probability, _CERTAIN_MOVE_RANGE)
+        is_adopted = self._update_adoption(is_confirmed, is_held, is_changing, step_s)
         self.covered_probability = _step(self._covered_s, _PERSISTENCE_RANGE_S)
-        self._suspended_s = max(self._suspended_s - step_s, self.moved_probability * is_changing * self._suspension_s)
-        is_reported = 1 - min(self._suspended_s, 1)
-        self.moved_probability = is_fixed * is_reported * _step(self._moved_s, _PERSISTENCE_RANGE_S)
+        self.moved_probability = is_fixed * max(is_confirmed, is_held)
 
         # The reference waits while the view is covered, or displaced and not yet adopted.
         weight = is_open * max(step_s / min(self._age_s, _REFERENCE_TIME_CONSTANT_S), is_adopted)
@@ -104,6 +102,18 @@ class ViewMonitor:
         self._reference = self._reference + weight * (tiles - self._reference)
         self._usual_detail += weight * (detail - self._usual_detail)
         self._recent = self._recent + is_open * min(1, step_s / _RECENT_TIME_CONSTANT_S) * (tiles - self._recent)
+
+    def _update_adoption(self, is_confirmed: float, is_held: float, is_changing: float, step_s: float) -> float:
+        """Return the weight of the current view in the reference.
+
+        `_moved_s` cannot be the timer: traffic and the adoption itself lower `is_displaced`, which scales it down.
+        """
+        self._confirmed_s = is_confirmed * (self._confirmed_s + step_s)
+        extension_s = is_held * _step(is_changing, _CERTAIN_MOVE_RANGE) * _FURTHER_TURN_EXTENSION_S
+        self._extension_s = max(self.moved_probability * self._extension_s, extension_s)
+        is_due = _step(self._confirmed_s - self._extension_s, _MOVED_DURATION_RANGE_S)
+        self._is_adopted = (1 - is_changing) * max(self._is_adopted - step_s / _ADOPTION_DECAY_S, is_due)
+        return self._is_adopted
 
     def _observe_message(self, thumbnail: NDArray[np.float32]) -> float:
         """Return to what degree the picture is a message on an empty screen."""
@@ -129,6 +139,7 @@ class ViewMonitor:
         self._trip_s = self._trip_s * decay + (1 - _step(self._still_s, _TRIP_END_RANGE_S)) * step_s
         is_settled = _step(self._still_s, _SETTLING_RANGE_S) * (1 - _step(self._trip_s, _DRIVE_RANGE_S))
         is_turned = _step(self.moved_probability, _CERTAIN_MOVE_RANGE) * (1 - is_unsteady)
+        is_turned *= 1 - _step(self._trip_s, _REPEATED_TURN_RANGE_S)
         self._motion_s = self._motion_s * decay + (is_unsteady - max(is_settled, is_turned)) * step_s
         self._motion_s = min(max(self._motion_s, 0), 100 * _MOTION_RANGE_S[1])
 
