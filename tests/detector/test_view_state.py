@@ -202,6 +202,10 @@ def test_second_turn_prolongs_the_state_moved_until_the_edge_reports_a_further_m
     assert (probabilities[: _MAX_MOVE_DURATION_S * fps] == 1).all() and probabilities[-1] == 0
 
 
+def test_turn_in_traffic_is_reported_at_one_frame_per_second():
+    assert (observe_two_turns(1, 0)[10:] == 1).all()
+
+
 @pytest.mark.xfail(reason="bug 208: two close turns of 4 s each read as a drive", raises=OpenBugError)
 def test_second_of_two_gradual_turns_is_reported():
     def pan_twice(frame, index):

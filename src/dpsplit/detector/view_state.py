@@ -24,6 +24,8 @@ _DETAIL_RANGE = (0.08, 0.15)  # the deviation of the edge strengths in a tile
 _CORRELATION_RANGE = (0.45, 0.75)
 _MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match
 _STEADY_MATCH_RANGE = (0.7, 0.9)  # a new view must match its own last second this well
+# Traffic moves farther between the checks of a slow camera, so its match gets up to this allowance.
+_SLOW_STEP_RANGE_S, _SLOW_MATCH_ALLOWANCE = (0.5, 1.0), 0.3
 _DETAIL_RATIO_RANGE = (0.12, 0.3)  # the fraction of detailed tiles, relative to the usual one
 _MOTION_RANGE_S = (5.0, 10.0)  # a camera whose view has kept changing for this long is mounted on a vehicle
 # A trip lasts until the view has been still for `_TRIP_END_RANGE_S`. If all trips together were shorter than
@@ -83,7 +85,8 @@ class ViewMonitor:
         is_displaced = is_open * (1 - _step(_measure_match(tiles, self._reference), _MATCH_RANGE))
         recent_match = _measure_match(tiles, self._recent)
         is_changing = is_open * (1 - _step(recent_match, _MATCH_RANGE))
-        is_unsteady = max(is_changing, is_displaced * (1 - _step(recent_match, _STEADY_MATCH_RANGE)))
+        steady_match = recent_match + _SLOW_MATCH_ALLOWANCE * _step(step_s, _SLOW_STEP_RANGE_S)
+        is_unsteady = max(is_changing, is_displaced * (1 - _step(steady_match, _STEADY_MATCH_RANGE)))
 
         self._covered_s = (1 - is_open) * min(self._covered_s + step_s, _PERSISTENCE_RANGE_S[1])
         self._observe_motion(is_unsteady, step_s)
