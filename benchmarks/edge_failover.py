@@ -25,11 +25,11 @@ from dpsplit.device.budget import Budget
 from dpsplit.device.edge_link import STANDBY_DELAY_S, EdgeLink
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, OffloadQueue, Tick
 from dpsplit.device.overload_backoff import OverloadBackoff
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.protocol.datagrams import ENVELOPE_STRUCT, REPLY_STRUCT, TAG_BYTES, ReplyHeader, Status
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.transport.runtime import Runtime
 
 import numpy as np
@@ -57,8 +57,11 @@ class ReplayingDevice:
         self._first_edge, self._is_link_slow = connector.configuration.edges[0], False
         budget = Budget(LIMITS, fps=MEAN_FPS, is_recorded=False)
         budget.grant = connector.sign_grant(self.runtime.name)
-        self._sessions, self._backoff = session_pair.SessionPair(budget, self._actions, LIVE_LEAD_S), OverloadBackoff()
-        self._queue = OffloadQueue(self._sessions, self._actions, LIVE_LEAD_S)
+        self._sessions, self._backoff = (
+            session_pair.SessionPair(budget, self._actions, CAPTURE_LEAD_S),
+            OverloadBackoff(),
+        )
+        self._queue = OffloadQueue(self._sessions, self._actions, CAPTURE_LEAD_S)
         self.link = EdgeLink(
             self.runtime,
             home_edge=connector.configuration.edges[district],

@@ -51,7 +51,7 @@ def test_report_counts_what_the_devices_did(script):
     assert report["frames"] == counts
     assert [district["offloaded_fraction"] for district in report["districts"]] == [200 / 206, None]
     assert not report["metrics"]["D5"]["is_met"]
-    assert report["latency_ms"] == pytest.approx({"p50": 55.25, "p99": 55.25, "max": 230}, abs=0.3)
+    assert report["latency_ms"] == pytest.approx({"p50": 65.25, "p99": 65.25, "max": 240}, abs=0.3)
     assert report["edge_queue_time_ms"] == {"p99": 15, "worst_second_p99": 15}
     assert report["retransmissions"] == {"releases": 100, "uploads": 0}
     assert (report["accuracy"]["delivered"]["map50"], report["accuracy"]["edge"]["map50"]) == (1, 0)

@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
+from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.simulation.monitor import follow_idle_time
 from dpsplit.simulation.scenario import NetworkSettings
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera
@@ -68,7 +68,7 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
     scene, recorder, frames = build_frame_bank([CameraKind()], seed=0, frame_count=40)[0], ListRecorder(), []
 
     def submit_frame(frame):
-        assert time.monotonic() >= frame.captured_at_s - LIVE_LEAD_S - 1e-6
+        assert time.monotonic() >= frame.captured_at_s - CAPTURE_LEAD_S - 1e-6
         frames.append(frame)
         if len(frames) == 1:
             time.sleep(1)

@@ -20,7 +20,6 @@ from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.device.events import CostChosen, ModelActivated, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
@@ -37,7 +36,7 @@ from dpsplit.protocol.signatures import Signed
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.simulation import recorder, recorder_network
 from dpsplit.simulation.final_read import FinalState, StoredVersion, write_final_state
-from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, write_run_record
+from dpsplit.simulation.history import CAPTURE_LEAD_S, DeviceRecord, FaultRecord, RunRecord, write_run_record
 from dpsplit.transport.network import Network
 
 APPROVAL_KEY = Ed25519PrivateKey.generate()
@@ -200,7 +199,7 @@ class ScriptedDevice(ScriptedProcess):
             self.script.time_s,
             get_clip().frames[0],
             get_clip().labels[0],
-            age_s=LIVE_LEAD_S,
+            age_s=CAPTURE_LEAD_S,
         )
         self.recorder.record_capture(frame)
         return frame
@@ -241,7 +240,7 @@ class ScriptedDevice(ScriptedProcess):
             self.channel.send_message(
                 REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 2)) + OBSERVATION.candidates[0].tobytes()
             )
-        delays_s = {"late reply": 0.2, "reply 155 ms after the capture": 0.155 - LIVE_LEAD_S - RELEASE_OFFSET_S}
+        delays_s = {"late reply": 0.2, "reply 155 ms after the capture": 0.155 - CAPTURE_LEAD_S - RELEASE_OFFSET_S}
         self.script.time_s += delays_s.get(defect, 0.01)
         return self._answer_release(frame, defect)
 

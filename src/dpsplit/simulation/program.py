@@ -23,7 +23,6 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.privacy.emission import EmittedObjects
@@ -33,7 +32,7 @@ from dpsplit.simulation.approver import run_approver
 from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
-from dpsplit.simulation.history import INELIGIBLE_REASONS
+from dpsplit.simulation.history import CAPTURE_LEAD_S, INELIGIBLE_REASONS
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.peer_relay import relay_peer_traffic
@@ -196,7 +195,7 @@ class SimulationProgram:
             runtime,
             camera=Camera(
                 view=CameraView(fps=fps, warp_secret=runtime.credentials.compute_keyed_digest(b"warp")),
-                capture_lead_s=LIVE_LEAD_S,
+                capture_lead_s=CAPTURE_LEAD_S,
             ),
             on_result=record_result,
             home_edge=self._configuration.edges[plan.district].name,

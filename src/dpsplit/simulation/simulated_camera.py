@@ -12,11 +12,11 @@ from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.device.frames import Frame
 from dpsplit.device.link_messages import StartTicks
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.ticker import Ticker
 from dpsplit.device.transitions import FrameDue
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import BankCamera
+from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import NetworkSettings
 from dpsplit.simulation.timer_wheel import TimerWheel
@@ -45,7 +45,9 @@ class LoadShedder:
     """
 
     def __init__(self, table: FaultTable, host_frame_rate: float, network: NetworkSettings) -> None:
-        slack_s = REPLY_TIMEOUT_S - LIVE_LEAD_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
+        slack_s = (
+            REPLY_TIMEOUT_S - CAPTURE_LEAD_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
+        )
         self.slack_s = max(slack_s, _MIN_SLACK_S)
         self._table = table
         self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
@@ -70,7 +72,7 @@ class LoadShedder:
 
 @dataclass(frozen=True)
 class SimulatedCamera:
-    """Frame n has its tick at `phase_s + n / fps`, `LIVE_LEAD_S` after its capture. The scene advances in real time.
+    """Frame n has its tick at `phase_s + n / fps`, `CAPTURE_LEAD_S` after its capture. The scene advances in real time.
 
     A frame is submitted when the `Ticker` requests it. It is recorded as skipped if the ticker or the shedder omits it.
     """
@@ -87,10 +89,12 @@ class SimulatedCamera:
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
         # A precomputed frame is submitted when its release is due, and omitted once its reply would probably be late.
-        lead_s = max(LIVE_LEAD_S, self.shedder.slack_s - _EDGE_ALLOWANCE_S) if self.is_precomputed else LIVE_LEAD_S
+        lead_s = (
+            max(CAPTURE_LEAD_S, self.shedder.slack_s - _EDGE_ALLOWANCE_S) if self.is_precomputed else CAPTURE_LEAD_S
+        )
         ticker_start_s = start_monotonic_s + (lead_s + RELEASE_OFFSET_S if self.is_precomputed else 0)
         elapsed_s = time.monotonic() - start_monotonic_s
-        index, frame_count = map(self._count_frames_before, (elapsed_s + LIVE_LEAD_S, duration_s))
+        index, frame_count = map(self._count_frames_before, (elapsed_s + CAPTURE_LEAD_S, duration_s))
         completion = asyncio.get_running_loop().create_future()
         ticker = Ticker(None, wall_offset_s=-ticker_start_s)
         ticker.start_ticks(StartTicks(ticker_start_s + self.phase_s + index / self.fps, 1 / self.fps, lead_s))
@@ -143,7 +147,7 @@ class SimulatedCamera:
             start_monotonic_s + timestamp_s,
             clip.frames[position],
             clip.labels[position],
-            age_s=LIVE_LEAD_S,
+            age_s=CAPTURE_LEAD_S,
         )
         self.recorder.record_capture(frame, clip.ignore_regions[position])
         start_cpu_time_s = time.thread_time()

@@ -8,7 +8,6 @@ import numpy as np
 
 from dpsplit.device.events import ModelActivated
 from dpsplit.device.frames import Reason
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.protocol.budget_messages import RESERVE_BUDGET
 from dpsplit.protocol.datagrams import DEADLINE_MS, ENVELOPE_STRUCT, REPLY_STRUCT, REQUEST_STRUCT, TAG_BYTES
 from dpsplit.simulation.checker.device_history import (
@@ -21,7 +20,7 @@ from dpsplit.simulation.checker.device_history import (
 from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S, EligibleFrames, add_fault_impact, get_fault_key
 from dpsplit.simulation.checker.summary import count_in_bins
 from dpsplit.simulation.feed_observer import DeviceObservations
-from dpsplit.simulation.history import INELIGIBLE_REASONS, FaultRecord, RunRecord
+from dpsplit.simulation.history import CAPTURE_LEAD_S, INELIGIBLE_REASONS, FaultRecord, RunRecord
 from dpsplit.simulation.recorded_events import CallAnswered, CallStarted, ReleaseSampled, ResultSampled
 from dpsplit.simulation.scenario import STOPPING_ACTIONS
 
@@ -75,7 +74,7 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
     results = join_records(run.results, "frame_index", captures["frame_index"])
     times_s = captures["value"] - run_record.start_monotonic_s
     has_result, is_offloaded = results["kind"] > 0, results["status"] == 1
-    latencies_ms = (results["time_s"] - captures["value"] + LIVE_LEAD_S) * 1000
+    latencies_ms = (results["time_s"] - captures["value"] + CAPTURE_LEAD_S) * 1000
     pauses = [fault for fault in history.own_faults if fault.action in STOPPING_ACTIONS]
     is_timed = has_result & ~history.is_during(captures["value"], pauses, margin_s=_PAUSE_MARGIN_S)
     is_eligible = ~run.has_reason(results, *INELIGIBLE_REASONS)

@@ -7,7 +7,6 @@ from dpsplit.device.events import CostChosen, StatusObserved
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import MAX_RECOVERY_S
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
@@ -22,6 +21,7 @@ from dpsplit.simulation.checker.device_history import (
     is_first_occurrence,
     join_records,
 )
+from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.simulation.recorded_events import ReleaseSampled, ScoresSampled
 from dpsplit.simulation.recorder_network import compute_body_digest
 
@@ -98,7 +98,7 @@ def _check_schedule(run: ProcessRun) -> None:
     detail = "the release of frame {} left before the fixed offset, or was withheld from an open session"
     run.check_items("P5", frame_indexes, is_timely, detail)
     unreleased = run.results[~find_first_indexes(frame_indexes, run.results["frame_index"])[1]]
-    tick_delays_s = unreleased["value"] / 1000 - LIVE_LEAD_S
+    tick_delays_s = unreleased["value"] / 1000 - CAPTURE_LEAD_S
     is_overdue = run.has_reason(unreleased, Reason.DEVICE_OVERLOADED) & (tick_delays_s > REPLY_TIMEOUT_S)
     refusal_times_s = np.append(-np.inf, run.replies["time_s"][run.replies["status"] == Status.OVERLOADED])
     refused_at_s = refusal_times_s[refusal_times_s.searchsorted(unreleased["time_s"]) - 1]

@@ -3,7 +3,6 @@
 import numpy as np
 
 from dpsplit.device.frames import Reason
-from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.protocol.datagrams import DEADLINE_MS, Kind, Status
 from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
@@ -12,6 +11,7 @@ from dpsplit.simulation.checker.device_history import (
     is_first_occurrence,
     join_records,
 )
+from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.simulation.scenario import DISK_ACTIONS, STOPPING_ACTIONS, Action
 
 # A release counts as ignored if the same session answers one that was sent at least this much later.
@@ -57,7 +57,7 @@ def _check_labels(run: ProcessRun) -> None:
     has_reply = (releases["kind"] > 0) & (replies["kind"] > 0) & (replies["time_s"] <= offloaded["time_s"])
     run.check_items("D4", indexes, has_reply, "frame {} is offloaded without an edge's reply to its release")
     tick_times_s = join_records(run.captures, "frame_index", indexes)["value"]
-    reply_latencies_ms = (replies["time_s"] - tick_times_s + LIVE_LEAD_S) * 1000
+    reply_latencies_ms = (replies["time_s"] - tick_times_s + CAPTURE_LEAD_S) * 1000
     is_on_time = np.maximum(reply_latencies_ms, offloaded["value"]) <= DEADLINE_MS
     run.check_items("D2", indexes, is_on_time, f"frame {{}} is delivered as offloaded after {DEADLINE_MS} ms")
 
