@@ -256,6 +256,22 @@ async def test_queue_outlasts_a_stop_whose_save_fails(fleet, settings, database_
         assert payloads == ["acknowledged"]
 
 
+@pytest.mark.xfail(reason="bug 880: the broker's saved queue has no checksum and no copy", raises=OpenBugError)
+@pytest.mark.parametrize("damaged_part", [b"mosquitto db", b"acknowledged"], ids=["header", "payload"])
+async def test_queue_outlasts_damage_to_its_file(fleet, settings, database_path, damaged_part):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["acknowledged"])
+    content = database_path.read_bytes()
+    assert damaged_part in content
+    database_path.write_bytes(content.replace(damaged_part, damaged_part.capitalize()))
+    async with start_broker(fleet, settings):
+        payloads = await read_queued_payloads(fleet, settings)
+    with expect_open_bug():
+        assert payloads == ["acknowledged"]
+
+
 @pytest.mark.xfail(reason="bug 776: Mosquitto acknowledges a message before it saves it", raises=OpenBugError)
 async def test_queue_outlasts_a_crash(fleet, settings):
     async with start_broker(fleet, settings):
