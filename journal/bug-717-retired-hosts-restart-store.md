@@ -8,4 +8,4 @@
 
 **Cost.** Two members cannot return to retired addresses at once. A first supervisor of release 0.3 names no host.
 
-**Test.** `test_earlier_hosts_do_not_restart_the_third_member` in `tests/store/test_etcd_recovery.py`.
+**Test.** `test_earlier_hosts_do_not_restart_the_third_member` in `tests/store/test_etcd_recovery.py`. The expected failure beside it shows the supervisor of release 0.3, which is open.

@@ -5,4 +5,4 @@
 - Cause: the broker gave Mosquitto the file unchecked, and Mosquitto exits if it cannot load it.
 - Fix: if Mosquitto exits before it listens, but starts without the file, the broker renames the file to `mosquitto.db.damaged` and logs an error. It then uses the previous save (bug 881), or starts without sessions.
 - Limit: what only the damaged save held is lost. In the tester's run the broker was under a minute old and had no previous save, so it started, and its readers got 2 of 66 crossings. The file has no checksum, so damage inside a payload is not noticed.
-- Tests: the tests of damaged files in tests/pki/test_broker_sessions.py.
+- Tests: the tests of damaged files in tests/pki/test_broker_sessions.py, with an expected failure for the limit, which is open.

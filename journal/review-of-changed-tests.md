@@ -22,3 +22,31 @@ A reviewer who wrote none of the changes read each removed or changed line of th
 | Expected failures | Each is strict, and accepts only its own assertion. The open part of 606 has none. |
 | Tests without `assert` | Each new one waits for a condition or checks an exit status. |
 | Machine paths and private names | None found. |
+
+## Second review
+
+Another reviewer, who also wrote none of the changes, read each removed or changed line of the tests, the checker, the audit and the benchmarks from bb8bd86 to 05da4b4, and of the manual from 7213ceb. The adapted reproduction scripts were not read.
+
+| Item | Verdict |
+| --- | --- |
+| The simulated wait before a tick, 30 ms instead of 40 (862) | **Weaker; restored** in the simulator, the checker and `edge_failover.py`, which now have their own constant. The link of a real camera keeps 30 ms. |
+| `test_deadline.py` (862) | As strict: the same arrivals and thresholds. Its mock mechanism drops no request for a shift, and `test_tick_phase.py` has the real one. The test of arrival times is stricter. |
+| Former expected failures of 117, 208, 217, 503, 521, 604, 734, 751, 753, 759, 863 | The same fault and assertion, or a stricter one. Each open part has a further expected failure. |
+| Those of 212, 218, 420, 722, 736, 768, 780, 785, 841, 842 | The set-up follows the fix, and still has the fault. Those of 212, 736, 768 and 785 now run the product's code where they had imitated it. |
+| A repeated `init` after a disk error (768) | A later fault, and no deletion by the test. The test of kills covers every earlier step. |
+| Large values in `test_etcd_maintenance.py` | Only the set-up repeats a commit. |
+| The warning about classes of one name (503) | Deleted with the warning, whose cause is fixed. |
+| Serial numbers, format versions, the packet capture, changed signatures | Only the expected value or the set-up changed. |
+| The canary scan | Stricter: 47 pixels instead of 95. |
+| Forty parked cars (225) | Unchanged, but its ten sessions miss a fault that 6 of 500 had. An expected failure now shows it. |
+| The manual | No promise is weaker. |
+| Known issues | **Incomplete; completed.** Parts of 128, 208, 212, 218, 224, 225, 710, 717, 852 and 880 were only in the journal. Each has an expected failure, as do two clauses of 720 and one of 803 that had none. |
+
+Three RTSP cameras on two busy x86 cores ran for 30 s per round trip. Each cell is an offloaded frame's latency without the round trip and the release's offset, so it includes a few milliseconds of the edge and the proxy. It gives the median and the 99th percentile, in ms.
+
+| Round trip | 10 frames/s | 15 | 25 |
+| --- | --- | --- | --- |
+| 80 ms | 35; 40 | 34; 41 | 37; 49, with 88% offloaded |
+| 50 ms | 34; 39 | 34; 47 | 34; 61 |
+
+So 30 ms is about the median, while D5 asks for 99% of the frames. Without a network delay, two of three cameras had a median latency of 112 ms for 40 s: a frame that has moved to a later tick is skipped only if its reply would be late.
