@@ -6,4 +6,4 @@
 
 **Fix.** The keyframe decides only itself. The digest of it and the following frame decides the rest, which doubles the history to 8 MiB. Clips that share both pictures, with motion between them, still count as one up to the next keyframe.
 
-**Test.** `test_clips_that_share_only_a_black_first_frame_are_distinct`
+**Test.** `test_clips_that_share_only_a_black_first_frame_are_distinct`. The expected failure beside it shows two shared pictures, which is open.

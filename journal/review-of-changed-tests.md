@@ -25,7 +25,7 @@ A reviewer who wrote none of the changes read each removed or changed line of th
 
 ## Second review
 
-Another reviewer, who also wrote none of the changes, read each removed or changed line of the tests, the checker, the audit and the benchmarks from bb8bd86 to 05da4b4, and of the manual from 7213ceb. The adapted reproduction scripts were not read.
+Another reviewer, who also wrote none of the changes, read each removed or changed line of the tests, the checker, the audit and the benchmarks from bb8bd86 to c02ea71, and of the manual from 7213ceb. The adapted reproduction scripts were not read.
 
 | Item | Verdict |
 | --- | --- |
@@ -34,13 +34,14 @@ Another reviewer, who also wrote none of the changes, read each removed or chang
 | Former expected failures of 117, 208, 217, 503, 521, 604, 734, 751, 753, 759, 863 | The same fault and assertion, or a stricter one. Each open part has a further expected failure. |
 | Those of 212, 218, 420, 722, 736, 768, 780, 785, 841, 842 | The set-up follows the fix, and still has the fault. Those of 212, 736, 768 and 785 now run the product's code where they had imitated it. |
 | A repeated `init` after a disk error (768) | A later fault, and no deletion by the test. The test of kills covers every earlier step. |
+| A second turn (208) | The test of the suspension went with the suspension. Its successor has the same cases and two more, and the counts' expected failure passes unchanged. |
 | Large values in `test_etcd_maintenance.py` | Only the set-up repeats a commit. |
 | The warning about classes of one name (503) | Deleted with the warning, whose cause is fixed. |
 | Serial numbers, format versions, the packet capture, changed signatures | Only the expected value or the set-up changed. |
 | The canary scan | Stricter: 47 pixels instead of 95. |
 | Forty parked cars (225) | Unchanged, but its ten sessions miss a fault that 6 of 500 had. An expected failure now shows it. |
 | The manual | No promise is weaker. |
-| Known issues | **Incomplete; completed.** Parts of 128, 208, 212, 218, 224, 225, 710, 717, 852 and 880 were only in the journal. Each has an expected failure, as do two clauses of 720 and one of 803 that had none. |
+| Known issues | **Incomplete; completed.** Parts of 128, 208, 212, 218, 224, 225, 226, 710, 717, 852, 872 and 880 were only in the journal, and that of 208 has since been fixed. Each has an expected failure, which for 226 is that of any backlog at a start. So do two clauses of 720 and one of 803 that had none. |
 
 Three RTSP cameras on two busy x86 cores ran for 30 s per round trip. Each cell is an offloaded frame's latency without the round trip and the release's offset, so it includes a few milliseconds of the edge and the proxy. It gives the median and the 99th percentile, in ms.
 

@@ -239,6 +239,20 @@ def test_clips_that_share_only_a_black_first_frame_are_distinct(tmp_path):
     assert list_repeated_indexes_of_join(tmp_path, second) == [0]
 
 
+@pytest.mark.xfail(reason="bug 872: two shared pictures decide a whole keyframe interval", raises=OpenBugError)
+def test_clips_that_share_two_frames_at_a_keyframe_are_distinct_after_them(tmp_path):
+    def list_repeated_indexes(name, filters):
+        options = "-frames:v", 30, "-c:v", "libx264", "-qp", 0, "-g", 10, "-sc_threshold", 0
+        run_ffmpeg("-f", "lavfi", "-i", f"testsrc2,{filters}", *options, path := tmp_path / f"{name}.ts")
+        source = VideoSource("file", str(path), identity=identify_file(path), history_path=tmp_path / "history")
+        return [frame.frame_index for frame in read_frames(source, None, threading.Event()) if frame.is_repeated]
+
+    assert list_repeated_indexes("first", "null") == []
+    repeated_indexes = list_repeated_indexes("second", "hflip=enable='not(between(n,10,11))'")
+    with expect_open_bug():
+        assert set(repeated_indexes) <= {10, 11}, repeated_indexes
+
+
 def test_service_that_starts_again_still_plays_a_loop(tmp_path):
     run_ffmpeg("-f", "lavfi", "-i", "testsrc2", "-frames:v", 30, "-g", 10, segment_path := tmp_path / "segment.mp4")
     run_ffmpeg("-stream_loop", 2, "-i", segment_path, "-c", "copy", path := tmp_path / "loop.mkv")
