@@ -119,7 +119,7 @@ async def test_report_states_the_largest_budget_and_every_action(operator_direct
     assert report["guarantees"]["lifetime"]["epsilon"] == 30
     assert report["max_spend"]["features"]["epsilon"] == 30
     expected_actions = ["enroll", "raise_budget", "pause_rounds", "stop_offloading", "resume_offloading"]
-    assert [action["action"] for action in report["actions"]] == [*expected_actions, "rollback_model"]
+    assert [action["action"] for action in report["actions"]] == [*expected_actions, "rollback_model", "approve_model"]
     assert report["actions"][1]["changes"] == {"bus-2": {"feature_epsilon": "30"}}
     assert (
         "ticket 7" in text
