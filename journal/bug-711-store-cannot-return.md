@@ -10,4 +10,4 @@ A fallback in every client was rejected: the earlier host of a moved store can s
 
 **Cost.** Both commands wait up to 2 s for a configured member that is silent.
 
-**Tests.** `test_store_returns_to_its_earlier_address` in `tests/pki/test_server_moves.py`, and `test_all_members_return_to_retired_addresses` in `tests/store/test_etcd_recovery.py`.
+**Tests.** `test_store_returns_to_its_earlier_address` in `tests/pki/test_server_moves.py`, and `test_members_return_to_retired_addresses` in `tests/store/test_etcd_recovery.py`.

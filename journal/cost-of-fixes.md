@@ -8,6 +8,8 @@ Release 0.3 (bbe796b) and a later commit ran alternately, three times each, on a
 | Of that, counts and reports | 89024f1 | 1.82 (1.65 to 1.83) | 1.92 (1.91 to 2.27) |
 | `benchmarks/edge_stages.py`, µs per frame | 7213ceb | 13.3 (13.2 to 13.5) | 12.7 (12.5 to 13.2) |
 | Of that, counts and reports | 7213ceb | 1.49 (1.49 to 1.76) | 1.66 (1.58 to 1.92) |
+| `benchmarks/edge_stages.py`, µs per frame | aea33d1 | 13.9 (11.8 to 14.3) | 13.6 (13.3 to 15.3) |
+| Of that, counts and reports | aea33d1 | 1.61 (1.26 to 1.62) | 2.19 (1.79 to 2.47) |
 | `benchmarks.device_cost`, 30 s, camera process, ms per frame | 4d1c588 | 15.7 (14.7 to 15.8) | 15.3 (13.5 to 17.9) |
 | Link process, ms per frame | 4d1c588 | 1.75 (1.47 to 1.91) | 1.69 (1.51 to 2.26) |
 | Camera process, MiB | 4d1c588 | 174 (173 to 176) | 180 (177 to 181) |

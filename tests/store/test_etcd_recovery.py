@@ -289,11 +289,12 @@ async def retire_members(deployment, moved_members, informed_members):
         await deployment.build_runtime(Role.STORE, member.name).fleet.adopt_statement(signed)
 
 
-async def test_all_members_return_to_retired_addresses(deployment, members, store):
+@pytest.mark.parametrize("returned_indexes", [[0], [1], [0, 1, 2]])
+async def test_members_return_to_retired_addresses(deployment, members, store, returned_indexes):
     await start_members(members)
     await write_values(store, {"accounts/0": b"1"})
     await kill_members(members)
-    await retire_members(deployment, members, members)
+    await retire_members(deployment, [members[index] for index in returned_indexes], members)
     await start_members(members)
     assert await read_value(store, "accounts/0") == b"1"
 

@@ -116,15 +116,16 @@ async def prefer_configured_store(runtime: Runtime) -> None:
 
 
 async def follow_returned_members(runtime: Runtime) -> None:
-    """On an etcd member at a retired address: call others at theirs, while their published ones are silent.
+    """On an etcd member: call others at their retired, configured addresses, while the published ones are silent.
 
-    Otherwise members that all return to earlier addresses could never form the quorum that publishes them.
+    Otherwise returning members could never form the quorum that publishes them. A member that has not returned itself
+    accepts only one, because the store tolerates one old disk, and this member's file may be outdated.
     """
     while True:
         published = merge_endpoints(runtime.configuration, runtime.fleet.statement, Role.STORE)
         retired = [member for member in runtime.configuration.store.members if member not in published]
         has_returned = any(member.name == runtime.name for member in retired)
-        names = await _list_answering_names(runtime, retired if has_returned else [])
+        names = await _list_answering_names(runtime, retired if has_returned or len(retired) == 1 else [])
         names -= await _list_answering_names(runtime, [member for member in published if member.name in names])
         runtime.fleet.set_returned_members(names)
         await asyncio.sleep(_SERVER_POLL_INTERVAL_S)
