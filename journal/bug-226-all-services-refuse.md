@@ -12,4 +12,13 @@
 
 A prototype let each edge state the first minute of its unread reports, and answered the queries that end before it. With both services started on a backlog, it answered a query that ended an hour earlier, and still refused one that reached the present, as `dpsplit counts` and the page do by default. A first version, which ignored that an edge may be down, refused both. It was not kept, since it decodes an edge's whole backlog in every poll.
 
-**Left to try:** the same with each report's first minute in the edge's log, which helps only queries of earlier intervals. No fix is left for the others, since answering them would break F2.
+A second prototype kept each report's first minute in a table of the edge's log. Two services started on a backlog of 1,500 reports, which they read at different rates. An edge that was gone had supplied 20 crossings three hours earlier. Each service got five queries of each kind:
+
+| Variant | Query that ends an hour ago | Query that reaches the present |
+| --- | --- | --- |
+| It waits for the peer's counts | The faster service answered 20. The slower one refused all, since its copy from the peer waits for the backlog. | All refused |
+| It does not wait | Both answered 20, but a service with a new disk answered 0, which breaks F2. | All refused |
+
+The first variant was not kept. It answers no default query, and F2 would depend on a bound that it lacks for the reports of release 0.3, for those in an edge's memory, for those that are dated again after a reboot, and for those written since the last poll.
+
+No fix is left to try for queries that reach the present, since answering them would break F2. Queries of earlier intervals could be answered with a bound that covers those four kinds of report. That was not built.

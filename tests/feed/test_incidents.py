@@ -1,7 +1,11 @@
+import time
+
 import pytest
 
 from dpsplit.feed import database
 from dpsplit.feed.incidents import IncidentLog
+from dpsplit.protocol.control_room_messages import LIST_INCIDENTS, IncidentsRequest
+from dpsplit.protocol.feed_messages import REPORT_LIVENESS, LivenessReport
 from dpsplit.protocol.health_messages import ServerHealth
 from dpsplit.protocol.identity import Role
 from tests.feed.test_state import open_service
@@ -101,3 +105,70 @@ def test_restarts_during_an_outage_of_the_service_are_listed_as_its_peer_saw_the
             copy_incidents(source, target)
             assert list_times(peer) == [(stop_s + offset_s, stop_s + offset_s + 15) for offset_s in offsets_s]
         assert list_times(service) == list_times(peer)
+
+
+def list_restart_times(log):
+    return sorted((item.start_s, item.end_s) for item in log.list_ended_incidents(0))
+
+
+@pytest.mark.parametrize("is_answer_first", [False, True])
+def test_restart_of_an_edge_in_an_outage_of_all_services_is_listed_once(is_answer_first):
+    with open_service() as service, open_service() as peer:
+        logs = service.state.incidents, peer.state.incidents
+        for log, resumed_at_s in zip(logs, (200, 300), strict=True):
+            log.record_start(Role.EDGE, "edge-0", "old", 100)
+            log.record_service_outage(100, resumed_at_s)
+            if is_answer_first:
+                health = ServerHealth(None, "new", resumed_at_s - 149, "0.2.0", 1e10, {}, {})
+                log.record_answer(Role.EDGE, "edge-0", health, resumed_at_s)
+            log.record_start(Role.EDGE, "edge-0", "new", 150)
+        for source, target in logs, logs[::-1]:
+            target.merge_incidents(source.list_ended_incidents(0))
+            assert list_restart_times(target) == [(100, 150)]
+
+
+async def test_a_service_dates_the_restart_of_an_edge_by_its_uptime(room):
+    async def report_start(run_id, uptime_s):
+        report = LivenessReport(run_id, time.time(), None, None, [], [], uptime_s)
+        await edge.client.call_method(room.configuration.feed_services[0], REPORT_LIVENESS, report, timeout_s=30)
+
+    edge, start_s = room.build_runtime(Role.EDGE, "edge-0"), time.time()
+    await report_start(1, 2000)
+    await report_start(2, 1000)
+    (item,) = [item for item in await room.call_method(LIST_INCIDENTS, IncidentsRequest()) if item.kind == "restart"]
+    assert start_s - 1 <= item.start_s + 2000 <= item.end_s + 1000 <= time.time() + 1
+
+
+def test_a_restart_that_is_copied_before_the_next_poll_is_listed_once():
+    with open_service() as service, open_service() as peer:
+        log, peer_log = service.state.incidents, peer.state.incidents
+        for item in log, peer_log:
+            item.record_start(Role.FEED, "feed-1", "old", 122)
+        peer_log.record_start(Role.FEED, "feed-1", "new", 126)
+        log.merge_incidents(peer_log.list_ended_incidents(0))
+        log.record_start(Role.FEED, "feed-1", "new", 126.5)
+        assert list_restart_times(log) == [(122, 126)]
+        log.record_start(Role.FEED, "feed-1", "third", 127)
+        assert list_restart_times(log) == [(122, 126), (126.5, 127)]
+
+
+def test_the_later_start_of_two_records_of_a_restart_applies_at_both_services():
+    with open_service() as service, open_service() as peer:
+        logs = service.state.incidents, peer.state.incidents
+        for log, seen_at_s in zip(logs, (120, 186), strict=True):
+            log.record_start(Role.STORE, "store-0", "old", seen_at_s)
+            log.record_start(Role.STORE, "store-0", "new", 190)
+        for source, target in logs, logs[::-1]:
+            target.merge_incidents(source.list_ended_incidents(0))
+            assert list_restart_times(target) == [(186, 190)]
+
+
+def test_a_restored_database_dates_no_restart_from_its_backup(tmp_path):
+    with database.open_writer(tmp_path / "a" / "feed") as connection:
+        for instance_id, start_s in ("first", 100), ("second", 110):
+            IncidentLog(connection).record_start(Role.STORE, "store-0", instance_id, start_s)
+    database.write_backup(tmp_path / "a" / "feed", tmp_path / "backup")
+    database.restore_backup(tmp_path / "b" / "feed", tmp_path / "backup")
+    with database.open_writer(tmp_path / "b" / "feed") as connection:
+        (log := IncidentLog(connection)).record_start(Role.STORE, "store-0", "third", 90_000)
+        assert list_restart_times(log) == [(100, 110)]

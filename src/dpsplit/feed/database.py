@@ -83,6 +83,8 @@ _OPTIONAL_SCHEMA = f"""
     -- The time of the service's last maintenance pass, and the times in which it was stopped or paused.
     CREATE TABLE IF NOT EXISTS running_time AS SELECT max(seen_at_s) AS time_s FROM servers;
     CREATE TABLE IF NOT EXISTS service_outages (start_s REAL, end_s REAL);
+    -- The latest spans of time in which edges have used this service's time.
+    CREATE TABLE IF NOT EXISTS time_spans (start_s REAL, end_s REAL);
 """
 _WRITER_SETTINGS = "PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192;"
 
@@ -159,15 +161,19 @@ def write_backup(path: Path, backup_path: Path) -> None:
 
 
 def restore_backup(path: Path, backup_path: Path) -> None:
-    """Install a backup. An existing database is never replaced."""
+    """Install a backup. An existing database is never replaced.
+
+    The servers' last answers are left out, since each later restart would be dated from the backup's time.
+    """
     files.create_private_directory(path.parent)
     with files.lock_directory(path.parent, _SERVICE):
         if existing_paths := sorted(path.parent.glob(f"{path.name}*")):
             raise InvalidInputError(f"{existing_paths[0]} exists; move the directory {path.parent} away first")
-        _copy_database(backup_path, path)
+        _copy_database(backup_path, path, "DELETE FROM servers")
 
 
-def _copy_database(source_path: Path, target_path: Path) -> None:
+def _copy_database(source_path: Path, target_path: Path, statement: str = "") -> None:
+    """`statement` changes the copy before it gets its name."""
     if not (source_path.is_file() and source_path.stat().st_size):
         raise InvalidInputError(f"{source_path}: expected a feed service's database, got no file or an empty one")
     with (
@@ -177,5 +183,8 @@ def _copy_database(source_path: Path, target_path: Path) -> None:
         temporary_path = files.get_temporary_path(target_path.resolve())
         with sqlite_files.translate_errors(target_path):
             # The file is locked already, and on NFS that lock would exclude SQLite's own.
-            source.execute("VACUUM INTO ?", [f"{temporary_path.as_uri()}?nolock=1"])
+            source.execute("VACUUM INTO ?", [uri := f"{temporary_path.as_uri()}?nolock=1"])
+            if statement:
+                with contextlib.closing(sqlite3.connect(uri, uri=True)) as target:
+                    target.executescript(f"PRAGMA journal_mode = OFF; {statement}")
         files.inherit_directory_owner(temporary_path)

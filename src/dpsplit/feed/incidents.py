@@ -25,6 +25,9 @@ _FIND_COPIED_INCIDENT = """
     SELECT 1 FROM incidents AS item JOIN service_outages AS outage ON item.end_s BETWEEN outage.start_s AND outage.end_s
     WHERE role = ? AND name = ? AND kind = ? AND item.end_s > ? AND item.end_s <= ?
 """
+_FIND_COPIED_RESTART = """
+    SELECT 1 FROM incidents WHERE role = ? AND name = ? AND kind = ? AND end_s > ? AND end_s BETWEEN ? AND ?
+"""
 _MAX_END_DELAY_S = 40  # after its own outage, within which a service ends the incidents that have ended meanwhile
 
 
@@ -33,6 +36,7 @@ class IncidentLog:
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
+        self._edge_stop_times_s: dict[str, float] = {}  # `seen_at_s` before a new process answered a poll
 
     def set_open_incidents(self, role: Role, name: str, incidents: dict[str, tuple[str, float]], now_s: float) -> None:
         """Make `incidents`, descriptions and start times by kind, the open ones of a server or a device."""
@@ -55,6 +59,9 @@ class IncidentLog:
             self.record_start(role, name, health.instance_id, now_s - health.uptime_s)
         elif health.uptime_s <= _START_DURATION_S:  # that report may follow this answer, and replaces the outage
             return
+        else:
+            query = "SELECT name, seen_at_s FROM servers WHERE role = ? AND name = ? AND seen_at_s < ?"
+            self._edge_stop_times_s.update(self._execute(query, [role, name, now_s - health.uptime_s]))
         self._execute("UPDATE servers SET seen_at_s = ? WHERE role = ? AND name = ?", [now_s, role, name])
         problem = (health.problem or "").partition(": ")[0]  # `dpsplit status` prints the details that follow
         is_incident = problem and health.uptime_s > _MIN_PROBLEM_UPTIME_S
@@ -66,12 +73,18 @@ class IncidentLog:
         previous_instance_id, seen_at_s = self._execute(query, [role, name]).fetchone() or (None, start_s)
         if previous_instance_id == instance_id:
             return
+        if role is Role.EDGE and seen_at_s > start_s:  # a poll has preceded this report
+            seen_at_s = self._edge_stop_times_s.pop(name, seen_at_s)
         self._execute("INSERT OR REPLACE INTO servers VALUES (?, ?, ?, ?)", [role, name, instance_id, start_s])
         if previous_instance_id is not None:
             statement = "DELETE FROM incidents WHERE role = ? AND name = ? AND end_s IS NULL AND kind = ?"
             self._execute(statement, [role, name, _OUTAGE])
             times_s = seen_at_s + _MAX_TIME_DIFFERENCE_S, start_s + _MAX_TIME_DIFFERENCE_S
-            if not self._execute(_FIND_COPIED_INCIDENT, [role, name, _RESTART, *times_s]).fetchone():
+            end_times_s = seen_at_s, start_s - _MAX_TIME_DIFFERENCE_S, start_s + _MAX_TIME_DIFFERENCE_S
+            if not (
+                self._execute(_FIND_COPIED_INCIDENT, [role, name, _RESTART, *times_s]).fetchone()
+                or self._execute(_FIND_COPIED_RESTART, [role, name, _RESTART, *end_times_s]).fetchone()
+            ):
                 description = "The server stopped, and started again."
                 self._add_incident(role, name, _RESTART, description, seen_at_s, max(seen_at_s, start_s))
 
@@ -104,6 +117,7 @@ class IncidentLog:
             rows = self._execute(_FIND_OVERLAPPING_INCIDENTS, [item.role, item.name, item.kind, *times_s]).fetchall()
             if rows := [row for row in rows if row[0] not in added_ids]:
                 self._correct_incident(item, *rows[0])
+                self._shorten_restart(item, *rows[0])
             else:
                 added_ids.add(
                     self._add_incident(item.role, item.name, item.kind, item.description, item.start_s, item.end_s)
@@ -129,6 +143,15 @@ class IncidentLog:
         if item.kind == _RESTART and start_s > stopped_at_s - _MAX_TIME_DIFFERENCE_S:  # the server answered until then
             self._execute("UPDATE incidents SET start_s = ? WHERE incident_id = ?", [item.start_s, incident_id])
         self._execute(_END_INCIDENT, [item.end_s, incident_id])
+
+    def _shorten_restart(self, item: Incident, incident_id: int, start_s: float, end_s: float | None) -> None:
+        """Of two records of one restart, the later start is right, since the server has answered until then."""
+        if item.kind != _RESTART or end_s is None or item.end_s is None:
+            return
+        is_same_restart = abs(end_s - item.end_s) <= _MAX_TIME_DIFFERENCE_S
+        if is_same_restart and start_s + _MAX_TIME_DIFFERENCE_S < item.start_s < min(end_s, item.end_s):
+            self._execute("UPDATE incidents SET start_s = ? WHERE incident_id = ?", [item.start_s, incident_id])
+            self._execute(_END_INCIDENT, [item.end_s, incident_id])
 
     def _add_incident(
         self, role: str, name: str, kind: str, text: str, start_s: float, end_s: float | None

@@ -19,6 +19,7 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDen
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
+from dpsplit.edge.reporting.time_spans import MAX_CORRECTION_S
 from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, operators
 from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
 from dpsplit.feed.camera_setups import CameraSetup
@@ -63,6 +64,7 @@ _MAX_CONCURRENT_QUERY_COUNT = 2
 _MAX_QUERY_WAIT_S = 2
 _MAX_SETUP_WAIT_S = 2
 _MAX_LINK_OUTAGE_S = 10
+_MAX_REPORT_DELAY_S = 1
 _MAX_LINK_PROBLEM_COUNT, _MAX_LINK_ERROR_LENGTH = 64, 300  # so that they fit into a health response
 # SQLite releases the interpreter lock for each row, and the default interval of 5 ms would then stall the state thread.
 _THREAD_SWITCH_INTERVAL_S = 0.0005
@@ -195,6 +197,9 @@ class _FeedService:
         self._thread.check_progress()
         self._camera_copies.record_report(caller.name)
         self._clock.add_vote(caller.name, report.wall_time_s, report.feed_time_s)
+        time_s, monotonic_time_s = self._clock.get_time_s(), time.monotonic()
+        if report.feed_time_s is not None and abs(report.feed_time_s - time_s) <= MAX_CORRECTION_S:
+            self._state.time_spans.record_time(monotonic_time_s, time_s - monotonic_time_s)
         for content in report.frame_parts:
             self._live_frames.add_part(decode_message(bytes(content), FramePart))
 
@@ -208,16 +213,26 @@ class _FeedService:
         if self._edge_run_ids.get(caller.name) != report.run_id:
             with contextlib.suppress(UnavailableError):
                 await self._thread.run_transaction(
-                    lambda now_s: self._state.incidents.record_start(Role.EDGE, caller.name, str(report.run_id), now_s)
+                    lambda now_s: self._state.incidents.record_start(
+                        Role.EDGE, caller.name, str(report.run_id), now_s - report.uptime_s
+                    )
                 )
                 self._edge_run_ids[caller.name] = report.run_id
-        digests = report.layout_digests
-        buckets = self._setups.layouts.select_buckets(digests) if digests and self._setups.is_current else None
+        digests, buckets, age_s = report.layout_digests, None, time.monotonic() - self._setups.read_at_s
+        is_newer = report.layouts_age_s > 0 and age_s < report.layouts_age_s + _MAX_REPORT_DELAY_S
+        if digests and (self._setups.is_current or is_newer):
+            buckets = self._setups.layouts.select_buckets(digests)
         watched_ids = self._live_frames.list_watched_devices(caller.name)
         has_all_moves = caller.name in self._current_edge_names
         moved_ids = self._moved_ids.get(caller.name, [])
         is_settled = self._clock.is_settled(len(self._runtime.fleet.get_endpoints(Role.EDGE)))
-        return LivenessResponse(self._clock.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves, is_settled)
+        response = LivenessResponse(
+            self._clock.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves, is_settled
+        )
+        response.later_time_spans = self._state.time_spans.list_later_spans(response.time_s)
+        if buckets is not None and not self._setups.is_current:
+            response.layouts_age_s = age_s
+        return response
 
     def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
         if not (count := len(stored.report.crossings)):

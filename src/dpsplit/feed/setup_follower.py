@@ -6,6 +6,8 @@ The service keeps a copy of each setup, and writes it back if a restore returns 
 import asyncio
 import contextlib
 import itertools
+import math
+import time
 from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
@@ -33,7 +35,7 @@ class SetupFollower:
         self._unshared_moves: dict[str, float] = {}  # `moved_at_s` by device
         self.layouts, self.is_current = LayoutTable(), False
         self.problem = ""  # an error that no retry ends
-        self.read_count = 0
+        self.read_count, self.read_at_s = 0, -math.inf  # the monotonic time at which the last successful read began
         self.is_first_read_done = asyncio.Event()  # also if it has failed
 
     async def run_forever(self) -> NoReturn:
@@ -56,9 +58,10 @@ class SetupFollower:
     async def read_setups(self) -> dict[str, CameraSetup]:
         """Return every camera's current setup."""
         async with self._lock:
+            start_s = time.monotonic()
             if (change_entries := await self._store.scan_prefix(CHANGE_PREFIX)) != self._change_entries:
                 await self._apply_contents(await self._read_contents())
-            self._change_entries, self.is_current = change_entries, True
+            self._change_entries, self.is_current, self.read_at_s = change_entries, True, start_s
             self.read_count += 1
             return self._setups
 

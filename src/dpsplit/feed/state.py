@@ -10,6 +10,7 @@ from typing import cast
 
 from msgspec import Struct, structs
 
+from dpsplit.edge.reporting.time_spans import TimeSpans
 from dpsplit.feed import count_copies, count_tables
 from dpsplit.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.feed.cameras import ALERT_DESCRIPTIONS, CameraRecord, CameraTable
@@ -64,6 +65,7 @@ class FeedState:
             records = {device_id: decode_message(content, CameraRecord) for device_id, content in rows}
             (self._retention_time_s,) = connection.execute("SELECT time_s FROM retention_clock").fetchone()
             self.unpublished_numbers = self.unpublished_reports.read_first_numbers()  # as of the last commit
+            self.time_spans = TimeSpans(connection.execute("SELECT * FROM time_spans ORDER BY rowid").fetchall())
             (self.database_id,) = connection.execute("SELECT database_id FROM identity").fetchone()
             query = "SELECT substr(key, length(?1) + 1), value FROM store_entries WHERE key GLOB ?1 || '*'"
             rows = connection.execute(query, [CAMERA_PREFIX])
@@ -173,6 +175,8 @@ class FeedState:
         """
         self.table.update_alerts(now_s)
         self._save_running_time(now_s)
+        self.connection.execute("DELETE FROM time_spans")
+        self.connection.executemany("INSERT INTO time_spans VALUES (?, ?)", self.time_spans.spans)
         self._unsummed_s += elapsed_s
         for _ in range(min(SHARD_COUNT, int(self._unsummed_s * SHARD_COUNT / _SUM_INTERVAL_S))):
             self._sum_next_shard()

@@ -18,6 +18,7 @@ Corners = tuple[float, float, float, float]
 SmallCount = Annotated[int, Meta(ge=0, lt=2**31)]
 # This admits any clock, also a wrong one: a value out of range makes the service refuse the whole report.
 UnixTime = Annotated[float, Meta(gt=-(2**40), lt=2**40)]
+Duration = Annotated[float, Meta(ge=0, lt=2**40)]
 ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate", "weak_tracks"]
 
 
@@ -82,15 +83,19 @@ class LivenessReport(Struct):
     layout_digests: bytes | None  # of the edge's LayoutTable; None if another service supplies it
     streams: list[StreamLiveness]
     frame_parts: list[Raw]  # encoded FramePart values
+    uptime_s: Duration = 0.0  # since the first report of this run
+    layouts_age_s: Duration = 0.0  # since the store last had the edge's layouts; 0 if unknown
 
 
 class LivenessResponse(Struct):
     time_s: UnixTime
-    layout_buckets: dict[Annotated[int, Meta(ge=0, lt=BUCKET_COUNT)], bytes] | None  # None unless they are current
+    layout_buckets: dict[Annotated[int, Meta(ge=0, lt=BUCKET_COUNT)], bytes] | None  # None unless they may be newer
     watched_device_ids: list[str]
     moved_device_ids: list[str]  # whose lines no operator has checked since their cameras were moved
     has_all_moves: bool = True  # false while the service lacks the store's setups or this edge's reports
     is_time_settled: bool = True  # false while the clocks of further edges may still outvote the service's
+    layouts_age_s: Duration | None = None  # since the service last read the store; None if its layouts are current
+    later_time_spans: list[tuple[UnixTime, UnixTime]] = []  # which edges have counted before the clock stepped back
 
 
 class ReadFramesRequest(Struct, frozen=True):

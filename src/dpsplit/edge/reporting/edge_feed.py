@@ -6,6 +6,7 @@ to every service at once, so no backlog of counts delays them.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import time
@@ -51,6 +52,7 @@ _MAX_MOVE_DURATION_S = 72
 _MAX_CROSSING_DELAY_S = 1.8  # from a release to its report; counts are current within 2 s
 _MAX_OUTPUT_DELAY_S = 5  # within which the workers have returned all that they dated by a previous offset
 _MAX_REBOOT_DURATION_S = 3600  # a longer one may be a wrong clock, whose skipped time no edge has counted
+_MAX_LAYOUTS_AGE_S = 1e9  # that of an edge without layouts
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
 _logger = logging.getLogger(__name__)
@@ -66,13 +68,15 @@ class EdgeFeed:
         self.handlers: Handlers = {count_messages.READ_REPORTS: lambda _, request: self._read_reports(request)}
         self._queues: dict[Endpoint, LivenessQueue] = {}
         self._layouts = LayoutTable()
+        self._layouts_read_at_s: float | None = None  # the monotonic time at which the store last had them
         self._unsent_layout_ids: set[str] = set()
         self._moved_ids: set[str] = set()  # whose last move is not acknowledged
         # By device: the stream whose latest frames have the state `moved`, and when it last reported a move.
         self._moving_streams: dict[str, tuple[int, float]] = {}
         self._time_spans, self._flag_history = TimeSpans([]), FlagHistory()
+        self._service_time_spans: dict[Endpoint, list[tuple[float, float]]] = {}
         self._has_saved_context = False
-        self._dates, self._is_loaded = ReportDates(), asyncio.Event()
+        self._dates, self._is_loaded, self._loaded_at_s = ReportDates(), asyncio.Event(), time.monotonic()
         self._shift_s, self._shifted_at_s = 0, -math.inf  # the correction of the clock after a reboot
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
@@ -120,6 +124,9 @@ class EdgeFeed:
     async def _load_saved_state(self) -> None:
         buckets, content = await self._outbox.read_saved_state()
         self._layouts.apply_buckets(buckets)
+        self._loaded_at_s = time.monotonic()
+        if not buckets:
+            self._layouts_read_at_s = self._loaded_at_s - _MAX_LAYOUTS_AGE_S
         with contextlib.suppress(InvalidInputError):  # the context is empty until a service has answered
             context = decode_message(content, SavedContext)
             self._moved_ids, self._has_saved_context = set(context.moved_device_ids), True
@@ -127,6 +134,8 @@ class EdgeFeed:
             self._time_spans = TimeSpans(context.time_spans, max_downtime_s)
             self._clock_offset_s = context.compute_feed_time(self._runtime.get_wall_time_s()) - time.monotonic()
             self._dates.shifts = context.shifts
+            if context.layouts_time_s is not None:
+                self._layouts_read_at_s = min(context.layouts_time_s - self._clock_offset_s, self._loaded_at_s)
             if context.has_rebooted() or context.undated_run_ids:  # nothing can date the runs of an earlier boot
                 earlier_ids = [] if context.has_rebooted() else context.undated_run_ids
                 self._dates.undated_run_ids = [*earlier_ids, self._outbox.run_id]
@@ -168,6 +177,8 @@ class EdgeFeed:
         wall_time_s = self._runtime.get_wall_time_s()
         context = build_context(self._moved_ids, feed_time_s, wall_time_s, self._time_spans.spans)
         context.undated_run_ids, context.shifts = self._dates.undated_run_ids, self._dates.shifts
+        if self._layouts_read_at_s is not None:
+            context.layouts_time_s = self._layouts_read_at_s + self._clock_offset_s
         return encode_message(context)
 
     def _mark_move(self, summary: StreamSummary) -> None:
@@ -201,9 +212,10 @@ class EdgeFeed:
             self._shift_output(output)
         if output.crossings:
             self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
+        service_spans = list(itertools.chain.from_iterable(self._service_time_spans.values()))
         for summary in output.summaries:
             self._mark_move(summary)
-            summary.repeats_time = self._time_spans.is_repeated(summary.time_s)
+            summary.repeats_time = self._time_spans.is_repeated(summary.time_s, service_spans)
             summary.ended_flags = self._flag_history.take_ended_flags(summary)
             self._builder.add_summary(summary, output.class_names)
         for crossing in output.crossings:
@@ -232,6 +244,7 @@ class EdgeFeed:
             await self._send_liveness(endpoint, self._queues.setdefault(endpoint, LivenessQueue()))
         finally:
             del self._queues[endpoint]
+            self._service_time_spans.pop(endpoint, None)
             self._release_source(endpoint)
 
     async def _send_liveness(self, endpoint: Endpoint, queue: LivenessQueue) -> NoReturn:
@@ -244,6 +257,8 @@ class EdgeFeed:
                 layout_digests=self._layouts.get_digests() if self._source in (None, endpoint) else None,
                 streams=queue.take_streams(),
                 frame_parts=list(map(msgspec.Raw, queue.take_frame_parts())),
+                uptime_s=sent_at_s - self._loaded_at_s,
+                layouts_age_s=0.0 if self._layouts_read_at_s is None else sent_at_s - self._layouts_read_at_s,
             )
             try:
                 response = await self._runtime.client.call_method(endpoint, REPORT_LIVENESS, report)
@@ -261,6 +276,7 @@ class EdgeFeed:
             self._source = None
 
     def _apply_response(self, endpoint: Endpoint, response: LivenessResponse, sent_at_s: float) -> None:
+        self._service_time_spans[endpoint] = response.later_time_spans
         if self._source not in (None, endpoint):
             return
         old_offset_s = self._clock_offset_s
@@ -272,8 +288,20 @@ class EdgeFeed:
         is_confirmed = abs(response.time_s - time.monotonic() - old_offset_s) <= MAX_CORRECTION_S
         if self._dates.undated_run_ids and (response.is_time_settled or is_confirmed):
             self._date_reports(self._clock_offset_s - old_offset_s)
-        self._source = None if response.layout_buckets is None else endpoint
+        is_current = response.layout_buckets is not None and response.layouts_age_s is None
+        self._source = endpoint if is_current else None
         self._moved_ids = set(response.moved_device_ids) | (set() if response.has_all_moves else self._moved_ids)
-        if response.layout_buckets:
-            self._unsent_layout_ids |= self._layouts.apply_buckets(response.layout_buckets)
-            self._outbox.add_layout_buckets(response.layout_buckets)
+        if response.layout_buckets is not None:
+            self._apply_layouts(response.layout_buckets, response.layouts_age_s, sent_at_s)
+
+    def _apply_layouts(self, buckets: dict[int, bytes], age_s: float | None, sent_at_s: float) -> None:
+        """A service that cannot read the store states the `age_s` of its copy, which must not replace a newer one."""
+        if age_s is None:
+            self._layouts_read_at_s = sent_at_s
+        elif self._layouts_read_at_s is not None and self._layouts_read_at_s <= time.monotonic() - age_s:
+            self._layouts_read_at_s = max(self._layouts_read_at_s, sent_at_s - age_s)
+        else:
+            return
+        if buckets:
+            self._unsent_layout_ids |= self._layouts.apply_buckets(buckets)
+            self._outbox.add_layout_buckets(buckets)

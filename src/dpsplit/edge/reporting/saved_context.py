@@ -18,6 +18,7 @@ class SavedContext(Struct):
     time_spans: list[tuple[float, float]] = []  # `TimeSpans.spans`
     undated_run_ids: list[int] = []  # these two are of ReportDates
     shifts: dict[int, tuple[int, int]] = {}
+    layouts_time_s: float | None = None  # the feed's time at which the store last had the edge's layouts
 
     def has_rebooted(self) -> bool:
         return not self.boot_id or self.boot_id != _read_boot_id()
