@@ -139,11 +139,8 @@ def test_parked_cars_have_no_unflagged_crossing_after_a_takeover():
     assert sum(iterate_false_crossing_counts(10)) == 0
 
 
-@pytest.mark.xfail(reason="bug 225: parked cars can give a crossing between the two flags", raises=OpenBugError)
 def test_parked_cars_have_no_unflagged_crossing_after_any_takeover():
-    has_false_crossing = any(iterate_false_crossing_counts(1000))
-    with expect_open_bug():
-        assert not has_false_crossing
+    assert not any(iterate_false_crossing_counts(1000))
 
 
 def test_seven_parked_cars_are_not_flagged_after_a_takeover():

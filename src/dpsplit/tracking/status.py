@@ -55,6 +55,8 @@ _MIN_OVERLAP, _PRIOR_TRAVEL, _TRAVEL_TIME_CONSTANT_S = 0.3, 10.0, 60.0
 _MAX_WEAK_SCORE, _WEAK_COUNT_TIME_CONSTANT_S = 0.6, 1.0
 _FLAGGED_WEAK_COUNT, _CLEARED_WEAK_COUNT, _NEW_SESSION_WEAK_COUNT = 10.0, 7.0, 4.0
 _MIN_VEHICLE_COUNT = 12  # for a new session's lower limit; tracks rarely move between fewer vehicles
+# With this many tracks of vehicles and an excess, all count as weak: their scores rise only after the flag `takeover`.
+_MIN_DENSE_VEHICLE_COUNT = 18
 
 
 @compile_inline
@@ -177,6 +179,8 @@ def observe_frame(session: Record, tracks: Array, frame: Record) -> None:
             session.travel += travel
             session.overlapping_travel += travel * _is_overlapping(track, tracks)
     weak_count *= vehicle_count >= _MIN_VEHICLE_COUNT or weak_count > _CLEARED_WEAK_COUNT
+    if vehicle_count >= _MIN_DENSE_VEHICLE_COUNT and session.excess_count > 0:
+        weak_count = vehicle_count
     weight = min(frame.interval_s / _WEAK_COUNT_TIME_CONSTANT_S, 1)
     session.weak_still_count += weight * (weak_count - session.weak_still_count)
 
