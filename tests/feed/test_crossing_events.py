@@ -268,3 +268,35 @@ async def test_crossings_that_the_broker_refuses_are_a_problem_and_wait_until_it
         await wait_until(lambda: messages)
         await poll_until(fetch_health, lambda health: not health.problem)
     assert count_events(messages) == 1
+
+
+@requires_mosquitto
+async def test_crossing_that_the_broker_keeps_refusing_delays_no_later_one(room):
+    async def wait_for_refusal():
+        await poll_until(fetch_health, lambda health: "refuses crossings" in (health.problem or ""), 20)
+
+    def fetch_health():
+        return room.call_method(GET_HEALTH, Empty())
+
+    await room.enroll_devices("other")
+    async with (
+        serve_broker(room, room.directory) as broker,
+        subscribe_to_topic(room, "dpsplit/crossings/+") as (_, messages),
+        room.run_scripted_edge() as refused_worker,
+        room.run_scripted_edge("edge-1", ScriptedWorker(["other"])) as worker,
+    ):
+        rules = (path := room.directory / "access.acl").read_text()
+        path.write_text(rules.replace("write dpsplit/crossings/+", "write dpsplit/crossings/edge-1"))
+        broker.send_signal(signal.SIGHUP)
+        while b"Reloading" not in await broker.stderr.readline():
+            pass
+        await count_walk(room, refused_worker)
+        await wait_for_refusal()
+        worker.add_frames(WALK)
+        await wait_until(lambda: messages)
+        await wait_for_refusal()
+        path.write_text(rules)
+        broker.send_signal(signal.SIGHUP)
+        await poll_until(fetch_health, lambda health: not health.problem)
+        await wait_until(lambda: len(messages) >= 2)
+    assert [(message["edge"], len(message["crossings"])) for message in messages] == [("edge-1", 1), ("edge-0", 1)]

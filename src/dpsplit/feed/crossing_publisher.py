@@ -3,13 +3,15 @@
 import asyncio
 import functools
 import logging
-from collections.abc import Callable
+import time
+from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 
 from dpsplit.clients.mqtt import CrossingMessage, FeedClient, FeedCrossing, connect_broker, encode_items
 from dpsplit.common.child_process import ParentConnection, start_child
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.feed.report_queue import QueuedReport
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.camera_layout import DIRECTIONS
 from dpsplit.protocol.count_messages import CountReport, decode_camera, decompress_report, split_line_series
@@ -33,7 +35,9 @@ class CrossingPublisher:
     def __init__(self, thread: StateThread, on_dropped: Callable[[str, int], None]) -> None:
         self._thread, self._on_dropped = thread, on_dropped
         self._broker: FeedClient | None = None
-        self.problem = ""  # the broker's refusal of the oldest events
+        self.problem = ""  # the broker's latest refusal, while any refused report is queued
+        self._has_refusal = False  # in the latest page
+        self._refused_payloads: dict[int, list[bytes]] = {}  # by position, of reports that the broker took in part
         self.has_reports = asyncio.Event()
 
     def is_ready(self) -> bool:
@@ -49,38 +53,60 @@ class CrossingPublisher:
         ) as self._broker:
             async with start_child(_encode_crossings) as child:
                 results = child.read_messages()
-                while True:
-                    await _wait_for_connection(self._broker)
-                    self.has_reports.clear()
-                    if not (reports := await self._retry_transaction(queue.read_oldest_reports)):
-                        await wait_with_timeout(self.has_reports.wait(), _POLL_INTERVAL_S)
-                        continue
-                    batches = []
+                async for reports in self._read_pages(self._broker):
                     for _, edge_name, _, content in reports:
                         child.send_message((edge_name, content, self._broker.get_max_payload_bytes(prefix + edge_name)))
-                    for _, edge_name, crossing_count, _ in reports:
-                        batches.append((prefix + edge_name, payloads := await anext(results)))
+                    batches = {}
+                    for position, edge_name, crossing_count, _ in reports:
+                        batches[position] = prefix + edge_name, (payloads := await anext(results))
                         if not payloads:
                             self._on_dropped(edge_name, crossing_count)
-                    await self._deliver_batches(self._broker, batches, reports[-1].position)
-                    await self._retry_transaction(functools.partial(queue.delete_reports, reports[-1].position))
+                    positions = await self._deliver_batches(self._broker, batches)
+                    await self._retry_transaction(functools.partial(queue.delete_listed_reports, positions))
 
-    async def _deliver_batches(self, broker: FeedClient, batches: list[tuple[str, list[bytes]]], position: int) -> None:
-        """Repeat the refused payloads until the broker takes them, or the reports up to `position` have expired."""
-        has_report = functools.partial(self._thread.state.unpublished_reports.has_report, position)
+    async def _read_pages(self, broker: FeedClient) -> AsyncIterator[list[QueuedReport]]:
+        """Yield each new report once. Those that stay queued were refused, and are retried in turn between new ones."""
+        queue = self._thread.state.unpublished_reports
+        sent_position = retry_position = 0
+        retry_time_s = 0.0
+        while True:
+            await _wait_for_connection(broker)
+            self.has_reports.clear()
+            if self.problem and time.monotonic() >= retry_time_s:
+                read_page = functools.partial(queue.read_oldest_reports, retry_position, sent_position)
+                if reports := await self._retry_transaction(read_page):
+                    yield reports
+                    if self._has_refusal:
+                        retry_time_s = time.monotonic() + _REFUSAL_RETRY_INTERVAL_S
+                elif not retry_position:
+                    self.problem, self._refused_payloads = "", {}
+                retry_position = reports[-1].position if reports else 0
+            elif reports := await self._retry_transaction(functools.partial(queue.read_oldest_reports, sent_position)):
+                sent_position = reports[-1].position
+                yield reports
+            else:
+                await wait_with_timeout(self.has_reports.wait(), _POLL_INTERVAL_S)
+
+    async def _deliver_batches(self, broker: FeedClient, batches: dict[int, tuple[str, list[bytes]]]) -> list[int]:
+        """Publish the topic and payloads of each position, and return the positions without a refusal."""
+        for position in batches.keys() & self._refused_payloads.keys():
+            batches[position] = batches[position][0], self._refused_payloads[position]
         await _wait_for_connection(broker)
-        while refusals := await broker.deliver_payloads(batches):
-            is_queued = await self._retry_transaction(has_report)
-            if not is_queued:
-                break
+        refusals = await broker.deliver_payloads(list(batches.values()))
+        self._has_refusal = bool(refusals)
+        if refusals:
             topic, _, reason = refusals[0]
             problem = f"the MQTT broker refuses crossings: {reason} for {topic}; check its access rules and quotas"
             if not self.problem:
                 _logger.error("%s", problem)
-            self.problem, batches = problem, [(topic, [payload]) for topic, payload, _ in refusals]
-            await asyncio.sleep(_REFUSAL_RETRY_INTERVAL_S)
-            await _wait_for_connection(broker)
-        self.problem = ""
+            self.problem = problem
+        refused_messages, delivered_positions = {refusal[:2] for refusal in refusals}, []
+        for position, (topic, payloads) in batches.items():
+            if not (refused_payloads := [payload for payload in payloads if (topic, payload) in refused_messages]):
+                delivered_positions.append(position)
+            elif len(refused_payloads) < len(payloads):
+                self._refused_payloads[position] = refused_payloads
+        return delivered_positions
 
     async def _retry_transaction(self, operation: Callable[[], ResultT]) -> ResultT:
         while True:

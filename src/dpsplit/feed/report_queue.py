@@ -3,8 +3,9 @@
 import contextlib
 import itertools
 import json
+import math
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Literal, NamedTuple
 
 from dpsplit.feed.database import DELETION_STEP_ROW_COUNT
@@ -37,12 +38,15 @@ class ReportQueue:
         row = [len(report.content), now_s, edge_name, report.run_id, report.number, crossing_count, report.content]
         self._execute(f"INSERT INTO {self._name} VALUES ({self._end_position} + ?, ?, ?, ?, ?, ?, ?)", row)
 
-    def read_oldest_reports(self) -> list[QueuedReport]:
+    def read_oldest_reports(self, after_position: int = 0, last_position: float = math.inf) -> list[QueuedReport]:
         query = f"""
             SELECT position, edge, crossing_count, content FROM {self._name}
-            WHERE position <= (SELECT min(position) FROM {self._name}) + ? ORDER BY position
+            WHERE position > :after
+            AND position <= min(:last, (SELECT min(position) FROM {self._name} WHERE position > :after) + :size)
+            ORDER BY position
         """
-        return [QueuedReport(*row) for row in self._execute(query, [_TARGET_PAGE_BYTES])]
+        parameters = {"after": after_position, "last": last_position, "size": _TARGET_PAGE_BYTES}
+        return [QueuedReport(*row) for row in self._execute(query, parameters)]
 
     def read_next_reports(self, stored_numbers: Mapping[int, int]) -> list[tuple[str, NumberedReport]]:
         """A reader never returns to a lower number, so a gap ends a run: its edge may still have those reports."""
@@ -73,8 +77,9 @@ class ReportQueue:
         """
         return dict(json.loads(self._execute(query).fetchone()[0]))
 
-    def has_report(self, position: int) -> bool:
-        return bool(self._execute(f"SELECT 1 FROM {self._name} WHERE position = ?", [position]).fetchone())
+    def delete_listed_reports(self, positions: Iterable[int]) -> None:
+        statement = f"DELETE FROM {self._name} WHERE position IN (SELECT value FROM json_each(?))"
+        self._execute(statement, [json.dumps(list(positions))])
 
     def delete_reports(self, last_position: int) -> None:
         self._execute(f"DELETE FROM {self._name} WHERE position <= ?", [last_position])
