@@ -31,7 +31,9 @@ def settings(fleet):
 
 
 @contextlib.asynccontextmanager
-async def open_session(fleet, settings, role=Role.MONITOR, *, protocol=mqtt.MQTTv311, expiry_s=3600, clean_start=False):
+async def open_session(
+    fleet, settings, role=Role.MONITOR, *, protocol=mqtt.MQTTv311, expiry_s=3600, clean_start=False, topic_filter="#"
+):
     """Yield a client with a persistent session and the user name of another role, and the payloads that it receives."""
     options, properties = {}, Properties(PacketTypes.CONNECT)
     if protocol == mqtt.MQTTv5:
@@ -49,7 +51,7 @@ async def open_session(fleet, settings, role=Role.MONITOR, *, protocol=mqtt.MQTT
     client.loop_start()
     try:
         await wait_until(client.is_connected)
-        client.subscribe("#", 1)
+        client.subscribe(topic_filter, 1)
         await wait_until(lambda: subscriptions)
         yield client, payloads
     finally:
@@ -130,6 +132,13 @@ def database_path(fleet):
     return fleet.deployment.build_runtime(Role.MONITOR, "feed-broker").data_directory / session_file.FILE_NAME
 
 
+def break_hard_link(path):
+    """Make `path` a save that the broker has not checked yet."""
+    content = path.read_bytes()
+    path.unlink()
+    path.write_bytes(content)
+
+
 def corrupt_header(path):
     with path.open("r+b") as file:
         file.write(b"\x01")
@@ -147,6 +156,7 @@ async def test_damaged_file_is_replaced_by_the_previous_save(fleet, settings, da
         await publish_crossings(fleet, settings, ["before"])
     async with start_broker(fleet, settings):
         await publish_crossings(fleet, settings, ["unsaved"])
+    break_hard_link(database_path)
     damage_file(database_path)
     async with start_broker(fleet, settings):
         await publish_crossings(fleet, settings, ["after"])
@@ -178,7 +188,9 @@ async def test_save_just_before_a_stop_becomes_the_previous_save(fleet, settings
         await create_session(fleet, settings)
         await publish_crossings(fleet, settings, ["periodic"])
         await wait_until(lambda: database_path.exists() and b"periodic" in database_path.read_bytes())
-    os.truncate(database_path, 0)
+        database_path.with_suffix(".db.new").mkdir()  # the last save fails
+    database_path.unlink()
+    database_path.touch()
     async with start_broker(fleet, settings):
         assert await read_queued_payloads(fleet, settings) == ["periodic"]
 
@@ -186,7 +198,7 @@ async def test_save_just_before_a_stop_becomes_the_previous_save(fleet, settings
 async def test_broker_starts_if_both_saves_are_damaged(fleet, settings, database_path, caplog):
     async with start_broker(fleet, settings):
         await create_session(fleet, settings)
-    session_file.link_complete_save(database_path.parent)
+    corrupt_header(database_path.with_suffix(".db.previous.gz"))
     corrupt_header(database_path)
     async with start_broker(fleet, settings):
         assert await read_queued_payloads(fleet, settings) == []
@@ -256,7 +268,6 @@ async def test_queue_outlasts_a_stop_whose_save_fails(fleet, settings, database_
         assert payloads == ["acknowledged"]
 
 
-@pytest.mark.xfail(reason="bug 880: the broker's saved queue has no checksum and no copy", raises=OpenBugError)
 @pytest.mark.parametrize("damaged_part", [b"mosquitto db", b"acknowledged"], ids=["header", "payload"])
 async def test_queue_outlasts_damage_to_its_file(fleet, settings, database_path, damaged_part):
     async with start_broker(fleet, settings):
@@ -267,9 +278,60 @@ async def test_queue_outlasts_damage_to_its_file(fleet, settings, database_path,
     assert damaged_part in content
     database_path.write_bytes(content.replace(damaged_part, damaged_part.capitalize()))
     async with start_broker(fleet, settings):
+        assert await read_queued_payloads(fleet, settings) == ["acknowledged"]
+
+
+@pytest.mark.parametrize("file_name", ["mosquitto.db", "mosquitto.db.previous.gz"])
+@pytest.mark.parametrize(
+    "damage_content",
+    [lambda _: b"", lambda content: content[:-9], lambda content: content[:60] + b"damage" + content[66:]],
+    ids=["empty", "truncated", "overwritten"],
+)
+async def test_only_save_outlasts_damage_to_one_file(fleet, settings, database_path, file_name, damage_content):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+        await publish_crossings(fleet, settings, ["acknowledged"])
+    path = database_path.with_name(file_name)
+    path.write_bytes(damage_content(path.read_bytes()))
+    async with start_broker(fleet, settings):
+        assert await read_queued_payloads(fleet, settings) == ["acknowledged"]
+
+
+@pytest.mark.xfail(reason="bug 880: only its copy reveals damage to a saved payload", raises=OpenBugError)
+async def test_queue_outlasts_damage_to_its_file_without_the_copy(fleet, settings, database_path):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+        await publish_crossings(fleet, settings, ["acknowledged"])
+    database_path.with_suffix(".db.previous.gz").unlink()
+    database_path.write_bytes(database_path.read_bytes().replace(b"acknowledged", b"Acknowledged"))
+    async with start_broker(fleet, settings):
         payloads = await read_queued_payloads(fleet, settings)
     with expect_open_bug():
         assert payloads == ["acknowledged"]
+
+
+@pytest.mark.xfail(reason="bug 887: Mosquitto saves no shared subscription", raises=OpenBugError)
+async def test_shared_subscription_outlasts_a_restart(fleet, settings):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings, topic_filter=f"$share/billing/{CROSSINGS_TOPIC}")
+        await publish_crossings(fleet, settings, ["before"])
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["after"])
+        payloads = await read_queued_payloads(fleet, settings)
+    assert "before" in payloads
+    with expect_open_bug():
+        assert payloads == ["before", "after"]
+
+
+async def test_copy_does_not_replace_a_later_save(fleet, settings, monkeypatch):
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings)
+    with monkeypatch.context() as patch:
+        patch.setattr(session_file, "link_complete_save", lambda _: None)  # as if it were killed before the copy
+        async with start_broker(fleet, settings):
+            await publish_crossings(fleet, settings, ["later"])
+    async with start_broker(fleet, settings):
+        assert await read_queued_payloads(fleet, settings) == ["later"]
 
 
 @pytest.mark.xfail(reason="bug 776: Mosquitto acknowledges a message before it saves it", raises=OpenBugError)

@@ -75,6 +75,8 @@ async def _load_sessions(
 ) -> asyncio.subprocess.Process:
     """Start Mosquitto on `stack`, with the latest save in `state_directory` that it can load."""
     path, socket_path = state_directory / session_file.FILE_NAME, directory / _SOCKET_NAME
+    await asyncio.to_thread(session_file.repair_previous_save, state_directory)
+    exit_callbacks = stack.enter_context(contextlib.ExitStack())  # they run after Mosquitto's last save
     while True:
         sessions = await asyncio.to_thread(session_file.read_expiring_sessions, path) if path.exists() else []
         if sessions is not None:
@@ -89,6 +91,7 @@ async def _load_sessions(
         session_file.replace_damaged_file(state_directory)
     await asyncio.to_thread(session_file.link_complete_save, state_directory)
     stack.callback(session_file.link_complete_save, state_directory)  # before Mosquitto's last save
+    exit_callbacks.callback(session_file.link_complete_save, state_directory)
     for session in sessions:  # Mosquitto before 2.0.15 starts no expiry timer for a loaded session
         with contextlib.suppress(OSError):  # the caller notices an exit
             await mqtt_packets.set_session_expiry(socket_path, *session)

@@ -4,18 +4,23 @@ The layout is that of Mosquitto's `persist.h`, format 6: a header, and chunks wi
 """
 
 import asyncio
+import gzip
+import hashlib
 import logging
 import os
+import shutil
 import struct
 import threading
 import time
+import zlib
 from pathlib import Path
 from typing import NamedTuple
 
-from dpsplit.common.files import synchronize_directory
+from dpsplit.common.files import open_file_atomically, synchronize_directory
 
 FILE_NAME = "mosquitto.db"
 _PREVIOUS_NAME, _DAMAGED_NAME, _LINK_NAME = (f"{FILE_NAME}.{suffix}" for suffix in ("previous", "damaged", "link"))
+_COPY_NAME = f"{_PREVIOUS_NAME}.gz"  # gzip adds the checksum that Mosquitto's format lacks
 _HEADER, _CHUNK_HEADER = struct.Struct(">19xI"), struct.Struct(">II")
 _EXPIRY_TIME, _CLIENT_FIELDS = struct.Struct("=q"), struct.Struct(">8xI2xH2xH")
 _FORMAT_VERSION, _SUBSCRIPTION_CHUNK, _CLIENT_CHUNK = 6, 5, 6
@@ -63,6 +68,29 @@ def _decode_session(chunk: bytes) -> ExpiringSession | None:
     return ExpiringSession(names[:id_size], names[id_size:], max(0, min(remaining_s, interval_s)))
 
 
+def repair_previous_save(directory: Path) -> None:
+    """Rewrite the previous save in place if it differs from its intact copy.
+
+    `mosquitto.db` is a link to the same file unless it is a later save, which the copy therefore never replaces.
+    """
+    path, copy_path = directory / _PREVIOUS_NAME, directory / _COPY_NAME
+    try:
+        with gzip.open(copy_path) as copy, path.open("r+b") as file:
+            digest = hashlib.file_digest(copy, "sha256").digest()  # raises for a wrong checksum
+            if not copy.tell() or hashlib.file_digest(file, "sha256").digest() == digest:
+                return
+            copy.seek(0)
+            file.seek(0)
+            shutil.copyfileobj(copy, file)
+            file.truncate()
+        synchronize_directory(path)
+        _logger.error("%s was damaged, and is restored from %s", path, _COPY_NAME)
+    except FileNotFoundError:
+        pass
+    except (OSError, EOFError, zlib.error) as error:
+        _logger.warning("cannot check or restore %s with %s: %s", path, _COPY_NAME, error)
+
+
 def replace_damaged_file(directory: Path) -> None:
     """Rename `mosquitto.db`, and put the previous save in its place if there is one."""
     path, previous_path, damaged_path = (directory / name for name in (FILE_NAME, _PREVIOUS_NAME, _DAMAGED_NAME))
@@ -75,7 +103,7 @@ def replace_damaged_file(directory: Path) -> None:
 
 
 def link_complete_save(directory: Path) -> None:
-    """Make `mosquitto.db` the previous save, unless it is incomplete. A hard link needs no free block."""
+    """Make `mosquitto.db` the previous save and copy it, unless it is incomplete. The link needs no free block."""
     path, previous_path, link_path = (directory / name for name in (FILE_NAME, _PREVIOUS_NAME, _LINK_NAME))
     try:
         with _link_lock:
@@ -87,12 +115,20 @@ def link_complete_save(directory: Path) -> None:
                 _logger.error("%s was not saved completely; check the free space on its disk", path)
                 link_path.unlink()
             else:
+                (directory / _COPY_NAME).unlink(missing_ok=True)  # an outdated copy would revert the new save
+                synchronize_directory(directory)
                 link_path.replace(previous_path)
                 synchronize_directory(directory)
+                _write_copy(previous_path, directory / _COPY_NAME)
     except FileNotFoundError:
         pass
     except OSError as error:
-        _logger.warning("cannot keep a link to %s: %s", path, error)
+        _logger.warning("cannot keep a link to %s, or a copy of it: %s", path, error)
+
+
+def _write_copy(path: Path, copy_path: Path) -> None:
+    with path.open("rb") as file, open_file_atomically(copy_path) as output, gzip.open(output, "wb", 1) as copy:
+        shutil.copyfileobj(file, copy)
 
 
 async def follow_saves(directory: Path) -> None:
