@@ -17,3 +17,7 @@ On real processes, both services lost the broker for 20 s, and then one lost its
 **Cost.** A service that is away for over 60 s can repeat the events that it had queued. So can a cut link: ten cuts of 7 s repeated 7 of 277 events, and lost none. An outage of the broker for 80 s repeated none of 404. An event has two copies, at its edge and at its publisher, so only the loss of both loses it.
 
 **Test.** `tests/feed/test_crossing_events.py`. Its expected failure shows the loss of both copies, which is open.
+
+The other service has a third copy in its relay, but no record of which reports its peer has published. After 10 simulated minutes, that relay held all 120 crossings. Publishing it when the edge and the peer fall silent would repeat up to 24 hours of events at every such outage, so that was rejected.
+
+Left to try, and not prototyped: the services could exchange the numbers of their first unpublished reports, which would limit those repeats. That extends their protocol.

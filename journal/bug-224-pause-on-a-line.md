@@ -39,4 +39,13 @@ The rows that start with "That" each change the first version. The rest of the r
 
 **Open at a doorway.** If one person vanishes just past a line and another appears there and walks the opposite way, the two read as one who turns back. Neither counts, in 57 of 60 scripted walks, and there is no flag. The expected failure is `test_person_who_enters_a_doorway_and_one_who_leaves_it_are_both_counted`.
 
-No fix is left to try. Merging tracks in the head also merges people who walk together: `square` went from 24% to 30%, and most of the wrong pauses remained.
+That is no regression: release 0.3 misses the same walks on the same releases. The smoothed track turns about 2 pixels past the line, inside the margin of 3.2 that a crossing needs. A smaller margin counts such a turn, but also a person who stops 2 pixels short of a line, because that track overshoots as far. Both prototypes were dropped.
+
+| Version | Wrong doorways, of 60: 4; 8; 16 pixels past the line | Wrong stops short of a line, of 300 |
+| --- | --- | --- |
+| Release 0.3 | 56; 9; 0 | 11 |
+| **A margin of 0.2 box widths, as before** | 56; 9; 0 | 8 |
+| A margin of 0.1 | 21; 7; 0 | 22 |
+| No margin | 1; 7; 0 | 137 |
+
+No fix is left to try. A margin only trades missed crossings for false ones. Merging tracks in the head also merges people who walk together: `square` went from 24% to 30%, and most of the wrong pauses remained.

@@ -9,3 +9,5 @@
 **The capacity searches' limit was too short.** A search on uneven traffic took 223 s with a hold of 5 s, because each trial first opens thousands of sessions. With the hold of 60 s that makes 333 s, and each failed hold adds about 80 s. So two failed holds exceed 440 s without any hang. The first run of this check found [bug 890](bug-890-benchmark-reuses-grant.md).
 
 **Open.** The refused connection, the browser test's timeout and the violation of D3 left no log, and were not reproduced. No test shows them.
+
+No fix is left to try: without a log or a reproduction, there is no known cause to remove.

@@ -13,3 +13,7 @@
 **Cost.** One hidden key, and one copy of its data for each rejoin of a member while the store is closed. A fork that release 0.3 started is recognised only by its `reconcile`.
 
 **Tests.** `test_current_disks_outlast_a_rolled_back_one` in `tests/store/test_etcd_recovery.py`, and the forks in `tests/store/test_restart_plan.py`. An expected failure there shows the fork of release 0.3, which is open.
+
+That fork gives the same three reports as a current disk beside a lagging one and an old one, where the first must win. A prototype refused to restart from a disk whose epoch is above both others and has no recorded start. It prevented the loss, but also stopped the store in the second case, which `docs/storage.md` promises to survive, and failed a case of `test_outvoted_disk_is_set_aside`.
+
+No fix is left to try: release 0.3 stored nothing that tells the two histories apart.

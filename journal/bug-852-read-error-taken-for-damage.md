@@ -9,3 +9,12 @@
 **Cost.** A bad sector delays the backlog behind it by 10 minutes. Read errors that last longer, while no write fails, still lose the reports that they hit.
 
 **Test.** `test_read_errors_skip_no_report_unless_they_last` in `tests/edge/test_report_disk_faults.py`. The expected failure beside it shows that loss, which is open.
+
+Two remedies for that loss were tried on 20 reports.
+
+| Prototype | Gain | Loss |
+| --- | --- | --- |
+| No timeout | 20 reports arrive after 11 minutes of errors, against 2 | Behind a lasting error, no readable report arrives in 24 hours, after which they expire |
+| The skipped reports are offered again as a new run | A service that lacked them counts 20 crossings, against 2 | One that had them, as from its peer, counts 38 |
+
+Left to try, and not prototyped: a service could list the gaps in each run and store late reports. Today it keeps one number per run, so that changes the protocol and the database.

@@ -7,3 +7,7 @@
 **Fix.** The keyframe decides only itself. The digest of it and the following frame decides the rest, which doubles the history to 8 MiB. Clips that share both pictures, with motion between them, still count as one up to the next keyframe.
 
 **Test.** `test_clips_that_share_only_a_black_first_frame_are_distinct`. The expected failure beside it shows two shared pictures, which is open.
+
+**Failed: a digest for every frame.** With keyframes 50 frames apart, that prototype withheld 2 frames of the other clip instead of 50. But a copy of a released clip that had lost one frame decoded to other pixels, and 44 of its 99 frames were no longer withheld, against none. The history was also 25 times as large.
+
+No fix is left to try: a digest cannot tell a damaged copy from other footage, and releasing a frame twice is worse than a local result.

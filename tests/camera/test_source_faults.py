@@ -20,6 +20,7 @@ from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.device.video_pipeline import VideoJob, open_source
 from dpsplit.launcher.local_configuration import generate_free_ports
 from tests.support.command import run_command
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
 
 V4L2_PROGRAM = """
@@ -174,3 +175,14 @@ def test_rtsp_source_with_a_duration_is_a_recording_unless_a_service_plays_it(tm
         job = VideoJob(*open_source(parse_source(server.url), None), is_service=is_service, min_score=0)
     assert job.is_recording != is_service
     assert not dataclasses.replace(job, properties=job.properties._replace(duration_s=None)).is_recording
+
+
+@pytest.mark.xfail(reason="bug 867: a playback without a stated duration counts as live", raises=OpenBugError)
+def test_rtsp_playback_without_a_duration_is_a_recording(tmp_path):
+    """The server finds no duration in the header of a fragmented file."""
+    path = write_test_pattern(tmp_path / "street.mp4", duration_s=20, options=("-movflags", "empty_moov+skip_trailer"))
+    with RtspServer(path) as server:
+        job = VideoJob(*open_source(parse_source(server.url), None), is_service=False, min_score=0)
+    assert job.properties.duration_s is None
+    with expect_open_bug():
+        assert job.is_recording

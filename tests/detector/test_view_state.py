@@ -218,6 +218,16 @@ def test_second_of_two_gradual_turns_is_reported():
         assert probabilities[-1] > 0.5
 
 
+@pytest.mark.xfail(reason="bug 208: traffic that fills most of the view reads as a turn", raises=OpenBugError)
+def test_standing_traffic_that_fills_most_of_the_view_is_no_turn():
+    def add_vehicles(frame, index):
+        return np.concatenate([turn_camera(frame, index)[:, :430], frame[:, 430:]], 1)
+
+    _, congested = observe_stages((20, keep_frame), (30, add_vehicles))
+    with expect_open_bug():
+        assert congested[:, 1].max() < 0.5
+
+
 def observe_message(get_left, background=add_noise):
     """Return `covered_probability` from 10 s on. `get_left` gives the message's x by frame index, or None."""
 

@@ -38,6 +38,7 @@ from dpsplit.protocol.identity import Role
 from tests.support.approval import serve_model
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.releases import extract_release
 from tests.support.video import OFFLOADED_DURATION_S, RtspServer, run_ffmpeg, write_test_pattern
 
@@ -114,6 +115,21 @@ async def test_segment_that_is_added_later_moves_no_released_frame_above_the_lim
     results = await detect_file(cluster, gap_path)
     assert len(results) == 10 and any(result.sequence for result in results)
     assert [result.reason for result in await detect_file(cluster, path)][55:] == [Reason.REPEATED_FRAME] * 5
+
+
+@pytest.mark.xfail(reason="bug 871: the frame limit of a file also covers an inserted clip", raises=OpenBugError)
+async def test_clip_that_is_inserted_into_a_released_file_is_not_repeated(cluster, tmp_path):
+    first, inserted, last = (
+        write_test_pattern(tmp_path / f"{name}.ts", options=("-vf", name)).read_bytes()
+        for name in ("null", "hflip", "vflip")
+    )
+    (path := tmp_path / "joined.ts").write_bytes(first + last)
+    assert any(result.sequence for result in await detect_file(cluster, path))
+    path.write_bytes(first + inserted + last)
+    results = await detect_file(cluster, path)
+    assert len(results) == 90
+    with expect_open_bug():
+        assert Reason.REPEATED_FRAME not in {result.reason for result in results[30:60]}
 
 
 async def test_recording_that_release_0_3_has_charged_is_not_released_again(cluster, tmp_path, monkeypatch):
