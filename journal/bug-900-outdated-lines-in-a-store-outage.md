@@ -4,12 +4,12 @@
 
 **Cause.** A service that could not read the store supplied no lines, so that it could not undo a newer copy.
 
-**Partly fixed.** An edge saves when the store last had its lines, and a service states how long ago it read the store. The edge takes the service's copy only if that read is later, and still prefers any service that reads the store. Both send ages, so a step of a clock does not change the order. In the same run, the old line then gained no second, and the new one 31.
+**Partly fixed.** An edge saves when the store last had its lines, and a service states how long ago it read the store. The edge takes the service's copy only if that read is later, and still prefers any service that reads the store. Both send ages, so a step of a clock does not change the order. In the same run, the old line then gained no second, and the new one 31. A service that starts during the outage supplies the copy on its disk. It dates that copy by its latest change, which it saves with the last of its transactions. With both services restarted, the result was the same.
 
-**Cost.** Optional fields in the messages and in the edge's context. An edge whose lines release 0.3 has saved takes no such copy until a current service has answered once. After a reboot with a clock that is too fast, an edge overestimates its copy's age, and can take an older one until a current service answers.
+**Cost.** Optional fields in the messages and in the edge's context, and an optional table. An edge whose lines release 0.3 has saved takes no such copy until a current service has answered once. After a reboot with a clock that is too fast, an edge overestimates its copy's age, and can take an older one until a current service answers. So can one whose service has saved a change under such a clock.
 
-**Open.** The old lines apply, without a flag, while the edge reaches no service that has read the store since its own start.
+**Open.** The old lines apply, without a flag, while the edge reaches no service whose copy is known to be newer.
 
-**Tests.** The first three in `tests/feed/test_edge_starts.py`. The third is an expected failure.
+**Tests.** The first four in `tests/feed/test_edge_starts.py`. The fourth is an expected failure.
 
-No fix is possible while no service answers: the edge must count, and cannot know of the change. **Left to try:** a restarted service could supply the copy on its disk, if it saved that copy's age. Its disk may be an old one, and it saves a change in several transactions, so that age must follow the last of them.
+No fix is left to try: the edge must count during an outage, and cannot know of the change. A flag for all such time would mark the right counts of every other camera.

@@ -44,10 +44,18 @@ async def room(tmp_path):
         yield room
 
 
+def execute_statement(room, statement, *parameters):
+    with contextlib.closing(sqlite3.connect(room.directory / "data/feed/feed" / database.FILE_NAME)) as connection:
+        rows = connection.execute(statement, parameters).fetchall()
+        connection.commit()
+        return rows
+
+
 async def save_layout_on_edge(room):
     async with room.run_scripted_edge() as worker:
         worker.add_frames(WALK)
         await poll_until(room.count_crossings)
+    await asyncio.sleep(1)  # the edge's time may lead the service's by a report's delay
 
 
 async def change_layout(room):
@@ -93,17 +101,34 @@ async def test_a_service_that_is_cut_off_from_the_store_replaces_no_newer_lines(
             await poll_until(room.count_crossings, lambda count: count == 2)  # the layout is saved with this report
         await room.kill_server(name="second")
         assert await read_layout_after_start(room) == NEW_LAYOUT
+    await room.kill_server(Role.STORE, "store-0")
+    await room.start_server()  # with the old layout on its disk
+    await wait_for_store_outage(room)
+    assert await read_layout_after_start(room) == NEW_LAYOUT
 
 
-@pytest.mark.xfail(reason="bug 900: a service that has not read the store supplies no lines", raises=OpenBugError)
 async def test_an_edge_and_a_service_that_start_in_a_store_outage_use_the_newer_lines(room):
     await room.kill_server(name="second")
     await save_layout_on_edge(room)
+    stopped_at_s = time.time()
     await change_layout(room)
+    query = "SELECT 1 FROM setups_time WHERE time_s > ?"
+    await poll_until(lambda: asyncio.to_thread(execute_statement, room, query, stopped_at_s))
     await room.kill_server(Role.STORE, "store-0")
     await room.kill_server()
     await room.start_server()
-    layout = await read_layout_after_start(room)
+    await wait_for_store_outage(room)
+    assert await read_layout_after_start(room) == NEW_LAYOUT
+
+
+@pytest.mark.xfail(reason="bug 900: an edge that reaches no service counts with outdated lines", raises=OpenBugError)
+async def test_an_edge_that_starts_without_a_service_uses_the_newer_lines(room):
+    await room.kill_server(name="second")
+    await save_layout_on_edge(room)
+    await change_layout(room)
+    await room.kill_server()
+    async with room.run_scripted_edge() as worker:
+        layout = worker.layouts[-1]
     assert layout in (LAYOUT, NEW_LAYOUT)
     with expect_open_bug():
         assert layout == NEW_LAYOUT
@@ -111,12 +136,6 @@ async def test_an_edge_and_a_service_that_start_in_a_store_outage_use_the_newer_
 
 @pytest.mark.parametrize(("step_s", "expected_flags"), [(0, []), (3600, ["clock_step"])])
 async def test_an_edge_flags_repeated_time_that_only_a_service_knows(room, step_s, expected_flags):
-    def execute_statement(statement, *parameters):
-        with contextlib.closing(sqlite3.connect(room.directory / "data/feed/feed" / database.FILE_NAME)) as connection:
-            rows = connection.execute(statement, parameters).fetchall()
-            connection.commit()
-            return rows
-
     async def fetch_series():
         worker.add_frames(WALK)
         return (await room.call_method(QUERY_COUNTS, CountsRequest([0, 2**30], "camera"))).series
@@ -125,11 +144,11 @@ async def test_an_edge_flags_repeated_time_that_only_a_service_knows(room, step_
     start_s = time.time()
     async with room.run_scripted_edge("edge-1"), room.run_scripted_edge():
         ((first_s, last_s),) = await poll_until(
-            lambda: asyncio.to_thread(execute_statement, "SELECT * FROM time_spans")
+            lambda: asyncio.to_thread(execute_statement, room, "SELECT * FROM time_spans")
         )
     assert start_s - 1 <= first_s <= last_s <= time.time() + 1
     await room.kill_server()
-    execute_statement("UPDATE time_spans SET end_s = end_s + ?", step_s)  # as if the clock had stepped back since
+    execute_statement(room, "UPDATE time_spans SET end_s = end_s + ?", step_s)  # as if the clock had stepped back since
     await room.start_server()
     async with room.run_scripted_edge(network=(network := ReportCounter())) as worker:
         async with room.run_scripted_edge("edge-1", has_layout=False):

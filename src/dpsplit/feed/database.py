@@ -83,6 +83,8 @@ _OPTIONAL_SCHEMA = f"""
     -- The time of the service's last maintenance pass, and the times in which it was stopped or paused.
     CREATE TABLE IF NOT EXISTS running_time AS SELECT max(seen_at_s) AS time_s FROM servers;
     CREATE TABLE IF NOT EXISTS service_outages (start_s REAL, end_s REAL);
+    -- `store_entries` has every change of the cameras' setups up to this time.
+    CREATE TABLE IF NOT EXISTS setups_time AS SELECT 0.0 AS time_s;
     -- The latest spans of time in which edges have used this service's time.
     CREATE TABLE IF NOT EXISTS time_spans (start_s REAL, end_s REAL);
 """

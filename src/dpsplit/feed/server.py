@@ -218,14 +218,14 @@ class _FeedService:
                     )
                 )
                 self._edge_run_ids[caller.name] = report.run_id
-        digests, buckets, age_s = report.layout_digests, None, time.monotonic() - self._setups.read_at_s
+        is_settled = self._clock.is_settled(len(self._runtime.fleet.get_endpoints(Role.EDGE)))
+        digests, buckets, age_s = report.layout_digests, None, self._setups.compute_age_s(is_time_settled=is_settled)
         is_newer = report.layouts_age_s > 0 and age_s < report.layouts_age_s + _MAX_REPORT_DELAY_S
         if digests and (self._setups.is_current or is_newer):
             buckets = self._setups.layouts.select_buckets(digests)
         watched_ids = self._live_frames.list_watched_devices(caller.name)
         has_all_moves = caller.name in self._current_edge_names
         moved_ids = self._moved_ids.get(caller.name, [])
-        is_settled = self._clock.is_settled(len(self._runtime.fleet.get_endpoints(Role.EDGE)))
         response = LivenessResponse(
             self._clock.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves, is_settled
         )

@@ -35,7 +35,8 @@ class SetupFollower:
         self._unshared_moves: dict[str, float] = {}  # `moved_at_s` by device
         self.layouts, self.is_current = LayoutTable(), False
         self.problem = ""  # an error that no retry ends
-        self.read_count, self.read_at_s = 0, -math.inf  # the monotonic time at which the last successful read began
+        self.read_count, self._read_at_s = 0, -math.inf  # the monotonic time at which the last successful read began
+        self._copy_time_s: float | None = None  # the feed's time of the saved layouts, once they are loaded
         self.is_first_read_done = asyncio.Event()  # also if it has failed
 
     async def run_forever(self) -> NoReturn:
@@ -47,6 +48,8 @@ class SetupFollower:
                 self.problem = ""
             except UnavailableError:  # the service's health check tells a cut link from the store's outage
                 self.is_current = False
+                with contextlib.suppress(DpsplitError):
+                    await self._load_saved_layouts()
             except DpsplitError as error:
                 self.is_current, self.problem = False, f"the lines and zones reach no edge: {error}"
             self.is_first_read_done.set()
@@ -61,9 +64,35 @@ class SetupFollower:
             start_s = time.monotonic()
             if (change_entries := await self._store.scan_prefix(CHANGE_PREFIX)) != self._change_entries:
                 await self._apply_contents(await self._read_contents())
-            self._change_entries, self.is_current, self.read_at_s = change_entries, True, start_s
+            self._change_entries, self.is_current, self._read_at_s = change_entries, True, start_s
             self.read_count += 1
             return self._setups
+
+    def compute_age_s(self, *, is_time_settled: bool) -> float:
+        """Return an upper bound of the time since the store last had `layouts`."""
+        now_s = self._thread.state.get_time_s()
+        if not self.read_count and is_time_settled and self._copy_time_s and self._copy_time_s < now_s:
+            return now_s - self._copy_time_s
+        return time.monotonic() - self._read_at_s
+
+    async def _load_saved_layouts(self) -> None:
+        """Until the first read of the store, this service's copies may be newer than an edge's."""
+        connection = self._thread.state.connection
+
+        def read_layouts() -> tuple[dict[str, bytes], float]:
+            rows = connection.execute("SELECT key, value FROM store_entries WHERE key GLOB ? || '*'", [CAMERA_PREFIX])
+            layouts = {
+                key.removeprefix(CAMERA_PREFIX): encode_message(decode_record(key, content, CameraSetup).layout)
+                for key, content in rows
+            }
+            return layouts, connection.execute("SELECT time_s FROM setups_time").fetchone()[0]
+
+        if not self.read_count and self._copy_time_s is None:
+            self._copy_time_s = 0
+            layouts, time_s = await self._thread.run_function(read_layouts)
+            if not self.read_count and not self.layouts.layouts:  # a request may have read the store meanwhile
+                self.layouts.set_layouts(layouts)
+                self._copy_time_s = time_s
 
     async def _share_moves(self) -> None:
         """Write moves to the store, so that their alerts outlast this service's disk and the edge's reports."""
@@ -105,12 +134,16 @@ class SetupFollower:
 
     async def _save_setups(self) -> None:
         setups = dict(itertools.islice(self._unsaved_setups.items(), _TRANSACTION_SETUP_COUNT))
+        is_last = len(setups) == len(self._unsaved_setups)
+        changed_at_s = max(setup.changed_at_s for setup in self._setups.values()) if is_last else 0
 
         def write_setups(now_s: float) -> None:
             state = self._thread.state
             state.counts.set_current_layouts({name: get_shape_names(setup.layout) for name, setup in setups.items()})
             rows = [(CAMERA_PREFIX + name, encode_message(setup)) for name, setup in setups.items()]
             state.connection.executemany("REPLACE INTO store_entries VALUES (?, ?)", rows)
+            if is_last:
+                state.connection.execute("UPDATE setups_time SET time_s = ?", [changed_at_s])
 
         await self._thread.run_transaction(write_setups)
         for name, setup in setups.items():
