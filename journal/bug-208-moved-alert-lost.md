@@ -40,8 +40,6 @@ Both repeated reports are of one cropped clip of heavy traffic, which also reads
 
 **Tests.** `tests/feed/test_second_turn.py`, and those of a second turn, a partial match and a changing view in `tests/detector/test_view_state.py`.
 
-**Open.** Two turns within about a minute can still read as a drive, above all if they are gradual or the first is uncertain. Traffic that fills most of the view can read as a turn. Expected failures in that file show both.
+**Open.** Two turns within about a minute can still read as a drive, above all if they are gradual or the first is uncertain. An expected failure in that file shows it. The false turn in heavy traffic is the monitor's error, and belongs to bug 227.
 
 For the second turn, no fix is left to try: the device does not see it, so no cell could report it. Finding more turns accuses more buses, as in [bug 227](bug-227-turned-camera.md).
-
-Left to try for traffic, and not prototyped: the monitor could ignore the tiles under the detector's boxes.

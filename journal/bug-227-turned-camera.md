@@ -26,3 +26,5 @@ Two further remedies were prototyped on 35 fixed cameras and 10 moving ones.
 | The monitor keeps its state across a restart | A tilt of 10% while off: 31 of 35 | 9 of 10 buses that stood, and restarted elsewhere, were `moved`. A change of light while off could not be tested. |
 
 No fix is left to try. Both are safe only with a new setting that declares a camera fixed, and the second also needs a new stored file. Those are new features, and a camera is meant to need no type.
+
+**Heavy traffic.** Traffic that fills most of the view can also read as a turn, as the work on [bug 208](bug-208-moved-alert-lost.md) showed. Left to try for that, and not prototyped: the monitor could ignore the tiles under the detector's boxes.

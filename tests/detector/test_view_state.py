@@ -218,7 +218,7 @@ def test_second_of_two_gradual_turns_is_reported():
         assert probabilities[-1] > 0.5
 
 
-@pytest.mark.xfail(reason="bug 208: traffic that fills most of the view reads as a turn", raises=OpenBugError)
+@pytest.mark.xfail(reason="bug 227: traffic that fills most of the view reads as a turn", raises=OpenBugError)
 def test_standing_traffic_that_fills_most_of_the_view_is_no_turn():
     def add_vehicles(frame, index):
         return np.concatenate([turn_camera(frame, index)[:, :430], frame[:, 430:]], 1)
