@@ -13,8 +13,11 @@ Release 0.3 (bbe796b) and a later commit ran alternately, three times each, on a
 | `benchmarks.device_cost`, 30 s, camera process, ms per frame | 4d1c588 | 15.7 (14.7 to 15.8) | 15.3 (13.5 to 17.9) |
 | Link process, ms per frame | 4d1c588 | 1.75 (1.47 to 1.91) | 1.69 (1.51 to 2.26) |
 | Camera process, MiB | 4d1c588 | 174 (173 to 176) | 180 (177 to 181) |
+| Camera process, ms per frame | daf34ac | 15.9 (13.5 to 16.3) | 16.8 (16.3 to 19.0) |
+| Link process, ms per frame | daf34ac | 1.83 (1.59 to 1.86) | 1.70 (1.69 to 2.18) |
+| Camera process, MiB | daf34ac | 173 (172 to 173) | 178 (177 to 179) |
 
-Only the counts' stage and the camera's memory lie outside the release's range. Every run offloaded all 450 frames.
+The counts' stage, the camera's memory and the camera's latest CPU time (5% more) lie above the release's range. Every run offloaded all 450 frames.
 
 The first two rows precede the changes to the tracker (bugs 222 to 225 and 845). A repeat on 4d1c588 gave no figure, because it was pinned to one core, on which the benchmark's parallel set-up exceeded its limit of 200 s.
 
