@@ -51,3 +51,5 @@ Three RTSP cameras on two busy x86 cores ran for 30 s per round trip. Each cell 
 | 50 ms | 34; 39 | 34; 47 | 34; 61 |
 
 So 30 ms is about the median, while D5 asks for 99% of the frames. Without a network delay, two of three cameras had a median latency of 112 ms for 40 s: a frame that has moved to a later tick is skipped only if its reply would be late.
+
+A tester checked the changes from aea33d1 to fb2ab9a. 98a16f3 had weakened `test_save_just_before_a_stop_becomes_the_previous_save`, which passed without the line that it guards. It now empties the file as Mosquitto exits, and fails without that line again.

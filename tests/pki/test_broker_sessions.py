@@ -184,13 +184,23 @@ async def test_periodic_save_becomes_the_previous_save(fleet, settings, database
 async def test_save_just_before_a_stop_becomes_the_previous_save(fleet, settings, database_path, monkeypatch):
     monkeypatch.setattr(broker, "_SAVE_INTERVAL_S", 1)
     monkeypatch.setattr(session_file, "_POLL_INTERVAL_S", 3600)
+    run_mosquitto = broker._run_mosquitto
+
+    @contextlib.asynccontextmanager
+    async def run_with_empty_last_save(*arguments):
+        try:
+            async with run_mosquitto(*arguments) as process:
+                yield process
+        finally:
+            database_path.unlink()
+            database_path.touch()
+
+    monkeypatch.setattr(broker, "_run_mosquitto", run_with_empty_last_save)
     async with start_broker(fleet, settings):
         await create_session(fleet, settings)
         await publish_crossings(fleet, settings, ["periodic"])
         await wait_until(lambda: database_path.exists() and b"periodic" in database_path.read_bytes())
-        database_path.with_suffix(".db.new").mkdir()  # the last save fails
-    database_path.unlink()
-    database_path.touch()
+    monkeypatch.setattr(broker, "_run_mosquitto", run_mosquitto)
     async with start_broker(fleet, settings):
         assert await read_queued_payloads(fleet, settings) == ["periodic"]
 
