@@ -172,3 +172,15 @@ def test_a_restored_database_dates_no_restart_from_its_backup(tmp_path):
     with database.open_writer(tmp_path / "b" / "feed") as connection:
         (log := IncidentLog(connection)).record_start(Role.STORE, "store-0", "third", 90_000)
         assert list_restart_times(log) == [(100, 110)]
+
+
+@pytest.mark.parametrize(("was_service_down", "expected_end_s"), [(False, 150), (True, 105)])
+def test_restart_of_an_unreachable_edge_lasts_until_its_first_report(was_service_down, expected_end_s):
+    with open_service() as service:
+        (log := service.state.incidents).record_start(Role.EDGE, "edge-0", "old", 100)
+        log.record_silence(Role.EDGE, "edge-0", 101)
+        service.connection.execute("DELETE FROM service_outages")
+        if was_service_down:
+            log.record_service_outage(103, 149)
+        log.record_first_report("edge-0", "new", 105, 150)
+        assert list_restart_times(log) == [(100, expected_end_s)]

@@ -28,6 +28,10 @@ _FIND_COPIED_INCIDENT = """
 _FIND_COPIED_RESTART = """
     SELECT 1 FROM incidents WHERE role = ? AND name = ? AND kind = ? AND end_s > ? AND end_s BETWEEN ? AND ?
 """
+_FIND_WATCHED_OUTAGE = """
+    SELECT 1 FROM incidents WHERE role = ? AND name = ? AND kind = ? AND end_s IS NULL
+    AND NOT EXISTS (SELECT 1 FROM service_outages AS outage WHERE outage.end_s >= ?)
+"""
 _MAX_END_DELAY_S = 40  # after its own outage, within which a service ends the incidents that have ended meanwhile
 
 
@@ -66,6 +70,11 @@ class IncidentLog:
         problem = (health.problem or "").partition(": ")[0]  # `dpsplit status` prints the details that follow
         is_incident = problem and health.uptime_s > _MIN_PROBLEM_UPTIME_S
         self.set_open_incidents(role, name, {_PROBLEM: (problem, now_s)} if is_incident else {}, now_s)
+
+    def record_first_report(self, name: str, instance_id: str, start_s: float, now_s: float) -> None:
+        """If this service has watched the edge's outage since `start_s`, the restart lasts as long as that outage."""
+        is_silent = self._execute(_FIND_WATCHED_OUTAGE, [Role.EDGE, name, _OUTAGE, start_s]).fetchone()
+        self.record_start(Role.EDGE, name, instance_id, now_s if is_silent else start_s)
 
     def record_start(self, role: Role, name: str, instance_id: str, start_s: float) -> None:
         """A new `instance_id` shows a restart, however short. It replaces the outage that it ends."""

@@ -213,8 +213,8 @@ class _FeedService:
         if self._edge_run_ids.get(caller.name) != report.run_id:
             with contextlib.suppress(UnavailableError):
                 await self._thread.run_transaction(
-                    lambda now_s: self._state.incidents.record_start(
-                        Role.EDGE, caller.name, str(report.run_id), now_s - report.uptime_s
+                    lambda now_s: self._state.incidents.record_first_report(
+                        caller.name, str(report.run_id), now_s - report.uptime_s, now_s
                     )
                 )
                 self._edge_run_ids[caller.name] = report.run_id
