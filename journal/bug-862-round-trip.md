@@ -62,3 +62,19 @@ No fix is left to try: further ticks would exceed the token bucket, and a tick a
 ## Test
 
 `tests/device/test_deadline.py` and `tests/device/test_tick_phase.py`. The expected failure is `test_camera_offloads_frames_that_arrive_unevenly`.
+
+## The three failures are worse than with release 0.3
+
+`three_failures.toml` ran three times on each commit, alternately, on 32 AMD EPYC cores that the simulation saturates. No run violated a safety condition, and each committed five rounds. Cells give the median and the range.
+
+| | bbe796b | 67bf55c |
+| --- | --- | --- |
+| D5, worst district | 98.5% (95.1 to 98.9) | 88.7% (71.1 to 93.9) |
+| L1, recovery | 2 s (2 to 3) | 12 s (9 to 20) |
+| L3, other districts' rate | 98.2% (94.9 to 98.9) | 77.7% (63.7 to 82.5) |
+| Frames skipped without a free core | 19,049 | 76,059 |
+| CPU time of the whole run | 4,097 s (3,843 to 4,280) | 4,563 s (4,226 to 4,585) |
+
+The later checker counts from 40 ms earlier, and the later run needs 11% more CPU time. These runs do not separate the two. On another machine, one run of 7213ceb gave 98.9% and 1 s, and one of 0d4bf0f on 28 shared cores 95.7% and 4 s. A first round also committed from 300 or 436 devices in two of four later runs, and always from 1,500 before. No test shows any of this.
+
+Left to try: the CPU time of each role and of the simulator at bbe796b, 7213ceb and 67bf55c, and the cause of the small first round.
