@@ -3,13 +3,16 @@ import gzip
 import io
 import json
 import zlib
+from unittest import mock
 
 import msgspec
 import numpy as np
 import pytest
 from PIL import Image
 
+from dpsplit.audit import canary
 from dpsplit.audit.canary import find_canary
+from dpsplit.scenes.canary_pixels import CANARY_VALUES
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
@@ -111,3 +114,22 @@ def test_small_or_interpolated_copy_is_reported(transform):
     (frame,) = render_clip(SceneSettings(seed=3, frame_count=1, has_canary=True)).frames
     with expect_open_bug():
         assert find_canary(transform(frame).tobytes())
+
+
+@pytest.mark.parametrize("stride", [1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 16, 24, 27, 28, 32])
+def test_shortest_stripe_is_reported_at_both_ends_of_a_message(stride):
+    generator = np.random.default_rng(stride)
+    for first_index in range(32):
+        stripe = generator.integers(0, 256, 46 * stride + 1, np.uint8)
+        stripe[::stride] = np.roll(CANARY_VALUES, -first_index)[:47]
+        for size_bytes in (0, first_index + 1, 1100):
+            other_bytes = generator.bytes(size_bytes)
+            assert find_canary(other_bytes + stripe.tobytes()) and find_canary(stripe.tobytes() + other_bytes)
+
+
+@pytest.mark.parametrize(("size_bytes", "max_search_count"), [(300, 0), (200_000, 15)])
+def test_message_without_the_canary_needs_at_most_one_search_per_stride(monkeypatch, size_bytes, max_search_count):
+    """A simulation scans every message in its devices' processes, so the searches delay frames."""
+    monkeypatch.setattr(canary, "_has_pattern", search := mock.Mock(wraps=canary._has_pattern))
+    assert find_canary(np.random.default_rng(0).bytes(size_bytes) + bytes(100)) is None
+    assert search.call_count <= max_search_count

@@ -6,12 +6,14 @@ match with probability below 1e-39 per position.
 """
 
 import base64
+import functools
 import io
 import re
 import zlib
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 from PIL import Image
 
 from dpsplit.scenes.canary_pixels import CANARY_BITS
@@ -22,7 +24,9 @@ _PIXEL_STRIDES = (1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 16, 24, 27, 28, 32)
 _MATCH_LENGTH, _START_INDEXES = 44, range(0, 32, 4)
 _WINDOWS = [np.roll(CANARY_BITS, -start)[:_MATCH_LENGTH] for start in _START_INDEXES]
 _EQUALITY_PATTERNS = [(bits[1:] == bits[:-1]).tobytes() for bits in _WINDOWS]
-_MIN_CHANGE_COUNT = min(int(np.diff(bits[1:] == bits[:-1]).sum()) for bits in _WINDOWS)  # skips padding quickly
+# Every pattern contains this one, so data without it needs no further search.
+_COMMON_PATTERN = _EQUALITY_PATTERNS[0][_START_INDEXES[-1] :]
+_MAX_SHORT_SIZE_BYTES, _SIZE_STEP_BYTES = 1024, 32
 _MAX_DECODED_SIZE_BYTES = 2**24
 _MAX_NESTING_DEPTH = 3
 
@@ -55,25 +59,40 @@ def find_canary(data: bytes, depth: int = 0) -> str | None:
 
 
 def _find_pixel_stride(data: bytes) -> int | None:
-    """Match all offsets at once: bit i of `candidates` is set while the canary can still start at byte i."""
     values = np.frombuffer(data, np.uint8)
+    if len(values) <= _MAX_SHORT_SIZE_BYTES:  # one pass for all strides, since a simulation scans every datagram
+        ordered = values.take(
+            _build_stride_indexes(-(-len(values) // _SIZE_STEP_BYTES) * _SIZE_STEP_BYTES), mode="clip"
+        )
+        if _COMMON_PATTERN not in (ordered[1:] == ordered[:-1]).tobytes():
+            return None
     for stride in _PIXEL_STRIDES:
-        offset_count = len(values) - stride * (_MATCH_LENGTH - 1)
-        if offset_count <= 0:
+        if len(values) <= stride * (_MATCH_LENGTH - 1):
             break
         equal_bits = int.from_bytes(np.packbits(values[stride:] == values[:-stride], bitorder="little"), "little")
-        change_count = (equal_bits ^ equal_bits >> stride).bit_count()
-        for pattern in _EQUALITY_PATTERNS if change_count >= _MIN_CHANGE_COUNT else ():
-            candidates, shifted_bits = (1 << offset_count) - 1, equal_bits
-            for is_equal in pattern:
-                matches = candidates & shifted_bits
-                candidates = matches if is_equal else candidates ^ matches
-                if not candidates:
-                    break
-                shifted_bits >>= stride
-            else:
-                return stride
+        has_pattern = functools.partial(_has_pattern, equal_bits, len(values), stride)
+        if has_pattern(_COMMON_PATTERN) and any(map(has_pattern, _EQUALITY_PATTERNS)):
+            return stride
     return None
+
+
+@functools.cache
+def _build_stride_indexes(size_bytes: int) -> NDArray[np.intp]:
+    """Return the concatenation of the index sequences `offset::stride`, for each stride at which the canary fits."""
+    strides = [stride for stride in _PIXEL_STRIDES if size_bytes > stride * (_MATCH_LENGTH - 1)]
+    return np.concatenate([np.arange(offset, size_bytes, stride) for stride in strides for offset in range(stride)])
+
+
+def _has_pattern(equal_bits: int, size_bytes: int, stride: int, pattern: bytes) -> bool:
+    """Match all offsets at once: bit i of `candidates` is set while `pattern` can still start at byte i."""
+    candidates = (1 << size_bytes - stride * len(pattern)) - 1
+    for is_equal in pattern:
+        matches = candidates & equal_bits
+        candidates = matches if is_equal else candidates ^ matches
+        if not candidates:
+            return False
+        equal_bits >>= stride
+    return True
 
 
 def _decode_contents(data: bytes) -> Iterator[tuple[str, bytes]]:
