@@ -6,15 +6,22 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 import tomli_w
 
+from dpsplit.device.frames import Reason
 from dpsplit.launcher.roles import SERVER_ROLES
+from dpsplit.protocol.datagrams import Kind
 from dpsplit.protocol.identity import Role
+from dpsplit.simulation.history import read_run_record
+from dpsplit.simulation.history_frames import RecordKind, read_records
+from dpsplit.simulation.recorder_network import compute_body_digest
 from dpsplit.simulation.scenario import TRIGGER_EVENTS
 from tests.support.command import COMMAND, is_running
 
@@ -118,6 +125,19 @@ def test_promises_hold_when_a_process_dies_at_each_protocol_event(tmp_path):
         report = read_report(process)
     assert report["uninjected_fault_indexes"] == []
     assert report["versions"]
+
+
+@pytest.mark.slow
+def test_devices_report_no_missing_video_before_time_0(tmp_path):
+    """The first round would omit such devices. The delay of time 0 stands for the start of a large fleet."""
+    code = "import dpsplit.simulation.host as h; h.START_POLL_INTERVAL_S = 2; import dpsplit.cli.main as m; m.main()"
+    path = write_scenario(tmp_path, SMALL_TABLE | {"duration_s": 5, "fleet": {"device_count": 2, "fps": 2}})
+    subprocess.run([sys.executable, "-c", code, "simulate", path, "--output-dir", tmp_path / "output"], check=True)
+    history_directory = tmp_path / "output" / "history"
+    records = np.concatenate([read_records(path) for path in history_directory.glob("device/**/*.frames")])
+    records = records[records["time_s"] < read_run_record(history_directory).start_monotonic_s]
+    reasons = records[(records["kind"] == RecordKind.REQUEST) & (records["status"] == Kind.IDLE_REASON)]
+    assert set(reasons["body_digest"].tolist()) == {compute_body_digest(Reason.STARTING.encode())}
 
 
 @pytest.mark.cluster

@@ -136,6 +136,10 @@ class DeviceStateMachine:
         """Call this while no incarnation is open."""
         self.budget.limits, self._bucket, self._controller = limits, TokenBucket(limits), NoiseController(limits)
 
+    def suspend_video_timeout(self) -> None:
+        """Report no missing video before the next tick. A simulation starts its cameras long after its devices."""
+        self._ticked_at_s = math.inf
+
     def find_local_reason(self, frame_index: int) -> Reason | None:
         """Return what prevents the frame's release at present, apart from the rate limits."""
         budget, reserved_indexes = self.budget, self.budget.reserved_indexes

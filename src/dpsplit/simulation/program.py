@@ -204,6 +204,7 @@ class SimulationProgram:
             call_at=self._timers.call_at if plan.is_precomputed else None,
         )
 
+        device.driver.machine.suspend_video_timeout()  # The round of time 0 would omit devices without video.
         if self._scenario.fleet.has_steady_grants:
             device.driver.machine.budget.initial_age_s = STEADY_AGE_S
         recorder.get_candidates = device.camera.get_candidates
