@@ -1,6 +1,7 @@
 """A restore needs the log of every operator who can have acted, and tells confirmed changes from attempts."""
 
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,8 @@ from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.administration.change_log import append_change, read_last_confirmation
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment
+from dpsplit.administration.restore import reconcile_store
+from dpsplit.administration.restore_plan import RestoreOptions
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.pki.enrollment import log_certificates
@@ -129,3 +132,60 @@ async def test_repeat_confirms_a_batch_that_precedes_another_batchs_confirmation
     assert (await replace_store(deployment, backup_path)).unconfirmed_actions == []
     async with serve_store(deployment), open_operator(deployment) as operator:
         assert (await operator.read_accounts())["a"].feature_budget == LARGE_PLAN.feature_budget
+
+
+async def attempt_command(operator, command):
+    """Run `command` until it has logged its first transaction, which never reaches the store."""
+    with mock.patch.object(operator.store, "commit_transaction", fail_commit), pytest.raises(InterruptedError):
+        await command
+
+
+@pytest.mark.parametrize("action", ["enroll", "replace_board"])
+async def test_reconcile_does_not_repeat_an_attempt_that_a_stored_action_follows(deployment, backup_path, action):
+    is_replacement, clock = action == "replace_board", {"get_wall_time_s": lambda: time.time() + 600}
+    device_id = "a" if is_replacement else "c"
+
+    def enroll_key(operator, key_digest):
+        return operator.enroll_devices({device_id: Enrollment(key_digest, SMALL_PLAN)}, replace_keys=is_replacement)
+
+    async with serve_store(deployment):
+        async with open_operator(deployment) as operator:
+            await operator.revoke_devices(["a"])
+            await attempt_command(operator, enroll_key(operator, b"1" * 32))
+        async with open_operator(deployment, **clock) as operator:
+            await enroll_key(operator, b"2" * 32)
+        result = await reconcile_later(deployment, backup_path)
+        async with open_operator(deployment) as operator:
+            assert (await operator.read_accounts())[device_id].key_digest == b"2" * 32
+    assert result.unconfirmed_actions == []
+
+
+async def reconcile_later(deployment, backup_path):
+    """Reconcile in 20 minutes, as if the store had been running since now."""
+    runtime = deployment.build_runtime(Role.OPERATOR, get_wall_time_s=lambda: time.time() + 1200)
+    with mock.patch("dpsplit.administration.restore_plan._list_gaps", return_value=[(0, time.time())]):
+        return await reconcile_store(runtime, backup_path.with_name("saved"), RestoreOptions(), is_forced=True)
+
+
+async def test_reconcile_keeps_the_stored_statement_over_an_attempt_with_its_number(deployment, backup_path):
+    async with serve_store(deployment):
+        async with open_operator(deployment) as operator:
+            await attempt_command(operator, operator.set_training_paused(True))
+        async with open_operator(deployment, get_wall_time_s=lambda: time.time() + 600) as operator:
+            await operator.revoke_devices(["a"])
+            expected = (await operator.read_statement()).signed
+        await reconcile_later(deployment, backup_path)
+        async with open_operator(deployment) as operator:
+            assert (await operator.read_statement()).signed == expected
+
+
+async def test_restore_keeps_a_confirmed_statement_over_a_later_attempt_with_its_number(deployment, backup_path):
+    async with serve_store(deployment):
+        async with open_operator(deployment, get_wall_time_s=lambda: time.time() + 10) as operator:
+            await attempt_command(operator, operator.set_training_paused(True))
+        async with open_operator(deployment) as operator:
+            await operator.revoke_devices(["a"])
+            expected = (await operator.read_statement()).signed
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_statement()).signed == expected

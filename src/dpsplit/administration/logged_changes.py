@@ -1,6 +1,7 @@
 """Decides whose change logs a restore needs, and which of their changes it repeats."""
 
-from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence, Set
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -12,10 +13,13 @@ from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.identity import Role
 from dpsplit.store.records import decode_record
-from dpsplit.store.statement_records import HEADER_KEY
+from dpsplit.store.statement_records import HEADER_KEY, decode_statement
 from dpsplit.transport.credentials import KEY_FILE_NAME
 
 RESTORE_ACTION = "restore"
+# The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
+CLOCK_MARGIN_S = 60
+_ACCOUNT_ACTIONS = ("enroll", "replace_board", "revoke", "open_budget", "raise_budget")
 # These weaken a guarantee or move servers, so they are repeated only if they are known to have committed. Any other
 # action may have revoked a key or opened a budget that was then spent, which a restore must not forget.
 _CONFIRMED_ONLY_ACTIONS = ("raise_budget", "resume_offloading", "resume_rounds", "publish_servers")
@@ -52,27 +56,70 @@ def _describe_unlogged_models(changes: Sequence[Change]) -> list[str]:
     ]
 
 
-def select_changes(changes: Sequence[Change], committed_keys: Container[str]) -> tuple[list[Change], list[str]]:
-    """Return the changes to repeat, and a description of each action whose log entry is not in `committed_keys`."""
-    committed_actions = [
-        action for change in changes for key, action in decode_actions(change.puts).items() if key in committed_keys
-    ]
-    # An account is enrolled and opened once, so any other attempt than the confirmed one has failed.
-    settled_keys = {
-        (action.action, records.get_account_key(device_id))
-        for action in committed_actions
-        if action.action in ("enroll", "open_budget")
-        for device_id in action.changes
-    }
+def _read_statement_number(values: Mapping[str, bytes]) -> int:
+    signed = decode_statement(values) if HEADER_KEY in values else None
+    return signed.decode_body().number if signed else 0
+
+
+class _CommitEvidence:
+    """Shows that an unconfirmed write has failed, because a committed one excludes it."""
+
+    def __init__(
+        self, values: Mapping[str, bytes], stored_actions: Iterable[OperatorAction], committed_changes: Sequence[Change]
+    ) -> None:
+        self._stored_number = _read_statement_number(values)
+        self._committed_numbers = {_read_statement_number(change.puts) for change in committed_changes}
+        self._stored_actions: dict[str, list[OperatorAction]] = defaultdict(list)
+        for action in stored_actions:
+            for device_id in action.changes if action.action in _ACCOUNT_ACTIONS else ():
+                self._stored_actions[records.get_account_key(device_id)].append(action)
+        self._logged_actions = {
+            (action.action, records.get_account_key(device_id))
+            for change in committed_changes
+            for action in decode_actions(change.puts).values()
+            for device_id in action.changes
+        }
+
+    def has_statement_failed(self, change: Change) -> bool:
+        """Each number goes to one statement, and a store with that number or a higher one has its log entry."""
+        number = _read_statement_number(change.puts)
+        return number > 0 and (number <= self._stored_number or number in self._committed_numbers)
+
+    def has_write_failed(self, change: Change, action: OperatorAction, key: str) -> bool:
+        """An account is enrolled and opened once. A store with a later write of it has every earlier log entry."""
+        stored_actions = self._stored_actions.get(key, ())
+        if action.action in ("enroll", "open_budget"):
+            is_stored = any(item.action == action.action for item in stored_actions)
+            return is_stored or (action.action, key) in self._logged_actions
+        return any(
+            item.time_s > change.time_s + (0 if item.operator == action.operator else CLOCK_MARGIN_S)
+            for item in stored_actions
+        )
+
+
+def select_changes(
+    changes: Sequence[Change],
+    committed_keys: Set[str],
+    values: Mapping[str, bytes],
+    stored_actions: Iterable[OperatorAction],
+) -> tuple[list[Change], list[str]]:
+    """Return the changes to repeat, and a description of each action that may or may not have committed.
+
+    `values` and `stored_actions` are the backup's. `committed_keys` has its log entries and the confirmed ones.
+    """
+    committed_changes = [change for change in changes if not committed_keys.isdisjoint(change.puts)]
+    evidence = _CommitEvidence(values, stored_actions, committed_changes)
     selected_changes, descriptions = [], {}
     for change in changes:
         puts = change.puts
-        for log_key, action in decode_actions(puts if change.awaits_confirmation else {}).items():
+        for log_key, action in decode_actions(puts).items():
             if log_key in committed_keys:
                 continue
-            puts = {key: value for key, value in puts.items() if (action.action, key) not in settled_keys}
-            if len(puts) == 1 < len(change.puts):
+            puts = {key: value for key, value in puts.items() if not evidence.has_write_failed(change, action, key)}
+            if len(puts) == 1 < len(change.puts) or evidence.has_statement_failed(change):
                 puts = {}
+                continue
+            if not change.awaits_confirmation:
                 continue
             outcome = "is applied"
             if action.action in _CONFIRMED_ONLY_ACTIONS:

@@ -19,11 +19,10 @@ from dpsplit.administration.account_restoration import (
 from dpsplit.administration.backup_file import read_pages, write_backup
 from dpsplit.administration.change_log import append_change
 from dpsplit.administration.fenced_writer import SOURCE_PATH_KEY, start_fenced_writer
-from dpsplit.administration.logged_changes import RESTORE_ACTION
+from dpsplit.administration.logged_changes import CLOCK_MARGIN_S, RESTORE_ACTION
 from dpsplit.administration.model_changes import merge_model_changes
 from dpsplit.administration.operator_client import OperatorClient, build_log_put, open_operator_client
 from dpsplit.administration.restore_plan import (
-    CLOCK_MARGIN_S,
     RestoreOptions,
     RestorePlan,
     is_copied_key,

@@ -12,6 +12,7 @@ from dpsplit.accountant import records
 from dpsplit.administration.backup_file import BackupHeader, read_header, read_verified_pages
 from dpsplit.administration.change_log import CHANGE_LOG_FILE_NAME, Change, list_change_logs, read_changes
 from dpsplit.administration.logged_changes import (
+    CLOCK_MARGIN_S,
     decode_actions,
     find_unlogged_operators,
     read_lost_changes,
@@ -26,8 +27,6 @@ from dpsplit.store.rollback import UPTIME_KEY, Uptime, record_heartbeat
 from dpsplit.store.statement_records import decode_statement
 from dpsplit.transport.runtime import Runtime
 
-# The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
-CLOCK_MARGIN_S = 60
 _FEED_ACTION_PREFIX = "feed/actions/"
 _REWRITTEN_PREFIXES = (records.ACCOUNT_PREFIX, *records.LOG_PREFIXES, "policy/", "store/", RESTORE_KEY)
 _OBSOLETE_PREFIX = "answers/"  # release 0.1 let the aggregation helper use the fleet's store
@@ -106,7 +105,7 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
         return any(start_s <= time_s <= end_s + CLOCK_MARGIN_S for start_s, end_s in intervals)
 
     possible_changes = [change for item in log_paths for change in read_lost_changes(item, lost_keys, is_recent)]
-    changes, unconfirmed_actions = select_changes(possible_changes, committed_keys)
+    changes, unconfirmed_actions = select_changes(possible_changes, committed_keys, values, actions.values())
     statement = decode_statement(values)
     unlogged_operators = find_unlogged_operators(
         runtime.configuration,

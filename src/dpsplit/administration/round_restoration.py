@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 
 from dpsplit.accountant.ledger import Account
-from dpsplit.administration.restore_plan import CLOCK_MARGIN_S
+from dpsplit.administration.logged_changes import CLOCK_MARGIN_S
 from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.coordinator.planning import MIN_UPDATE_COST, estimate_remaining_uploads
 from dpsplit.coordinator.round_log import RoundLog
