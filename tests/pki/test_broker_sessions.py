@@ -24,6 +24,8 @@ from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 pytestmark = requires_mosquitto
 
+SHARED_FILTER = f"$share/billing/{CROSSINGS_TOPIC}"
+
 
 @pytest.fixture
 def settings(fleet):
@@ -320,17 +322,63 @@ async def test_queue_outlasts_damage_to_its_file_without_the_copy(fleet, setting
         assert payloads == ["acknowledged"]
 
 
-@pytest.mark.xfail(reason="bug 887: Mosquitto saves no shared subscription", raises=OpenBugError)
 async def test_shared_subscription_outlasts_a_restart(fleet, settings):
     async with start_broker(fleet, settings):
-        await create_session(fleet, settings, topic_filter=f"$share/billing/{CROSSINGS_TOPIC}")
+        await create_session(fleet, settings, topic_filter=SHARED_FILTER)
         await publish_crossings(fleet, settings, ["before"])
     async with start_broker(fleet, settings):
         await publish_crossings(fleet, settings, ["after"])
         payloads = await read_queued_payloads(fleet, settings)
-    assert "before" in payloads
-    with expect_open_bug():
-        assert payloads == ["before", "after"]
+    assert payloads == ["before", "after"]
+
+
+@pytest.mark.parametrize("protocol", [mqtt.MQTTv31, mqtt.MQTTv311, mqtt.MQTTv5])
+async def test_resumed_session_keeps_its_shared_subscription(fleet, settings, protocol):
+    async with contextlib.AsyncExitStack() as stack:
+        await stack.enter_async_context(start_broker(fleet, settings))
+        await create_session(fleet, settings, protocol=protocol, topic_filter=SHARED_FILTER)
+        for _ in range(2):
+            await stack.aclose()
+            await stack.enter_async_context(start_broker(fleet, settings))
+        await publish_crossings(fleet, settings, ["queued"])
+        async with open_session(fleet, settings, protocol=protocol, topic_filter="unused") as (_, payloads):
+            await publish_crossings(fleet, settings, ["live"])
+            await wait_until(lambda: "live" in payloads, timeout_s=20)
+    assert payloads == ["queued", "live"]
+
+
+@pytest.mark.parametrize("ending", ["unsubscribe", "clean_start"])
+async def test_ended_shared_subscription_does_not_return(fleet, settings, ending):
+    options = {"protocol": mqtt.MQTTv5, "topic_filter": "unused"}
+    async with start_broker(fleet, settings):
+        await create_session(fleet, settings, protocol=mqtt.MQTTv5, topic_filter=SHARED_FILTER)
+        async with open_session(fleet, settings, clean_start=ending == "clean_start", **options) as (client, _):
+            if ending == "unsubscribe":
+                client.unsubscribe(SHARED_FILTER)
+            await wait_until(client.publish(CROSSINGS_TOPIC, "forged", 1).is_published)
+    async with start_broker(fleet, settings):
+        await publish_crossings(fleet, settings, ["unexpected"])
+        assert await read_queued_payloads(fleet, settings, protocol=mqtt.MQTTv5) == []
+
+
+async def test_reader_gets_one_reply_per_request(fleet, settings):
+    credentials = fleet.deployment.build_runtime(Role.MONITOR).credentials
+    context = credentials.build_context(ssl.PROTOCOL_TLS_CLIENT, credentials.authority_path)
+    connect, ping = b"\x10\x0d\x00\x04MQTT\x04\x00\x00\x00\x00\x01r", b"\xc0\x00"
+    subscribe = b"\x82\x13\x00\x07\x00\x01a\x00\x00\x0a$share/g/#\x01"
+    unsubscribe = b"\xa2\x0e\x00\x09\x00\x0a$share/g/#"
+    invalid_subscribe = b"\x82\x10\x00\x08\x00\x0b$share/g/#a\x01"
+    async with start_broker(fleet, settings), connect_client(fleet, settings, Role.FEED):
+        for request, expected in (
+            (subscribe + ping, b"\x20\x02\x00\x00" + b"\x90\x04\x00\x07\x00\x01" + b"\xd0\x00"),
+            (unsubscribe + ping, b"\x20\x02\x01\x00" + b"\xb0\x02\x00\x09" + b"\xd0\x00"),
+        ):
+            reader, writer = await asyncio.open_connection(settings.host, settings.port, ssl=context)
+            with contextlib.closing(writer):
+                writer.write(connect + request)
+                assert await reader.readexactly(len(expected)) == expected
+                writer.write(invalid_subscribe)
+                assert await reader.read() == b""
 
 
 async def test_copy_does_not_replace_a_later_save(fleet, settings, monkeypatch):

@@ -21,11 +21,12 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.files import create_private_directory
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.launcher import mqtt_packets, session_file
+from dpsplit.launcher.shared_subscriptions import ReaderConnection, find_shared_subscriptions
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.fleet_state import FleetState
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
-from dpsplit.transport.tls_proxy import TlsProxy
+from dpsplit.transport.tls_proxy import Forwarding, TlsProxy
 
 _ACCESS_RULES = {Role.EDGE: "write {}/detections/+", Role.FEED: "write {}/crossings/+", Role.MONITOR: "read {}/#"}
 _POLL_INTERVAL_S = 1.0
@@ -78,7 +79,8 @@ async def _load_sessions(
     await asyncio.to_thread(session_file.repair_previous_save, state_directory)
     exit_callbacks = stack.enter_context(contextlib.ExitStack())  # they run after Mosquitto's last save
     while True:
-        sessions = await asyncio.to_thread(session_file.read_expiring_sessions, path) if path.exists() else []
+        saved: list[tuple[bytes, mqtt_packets.Subscription]] = []
+        sessions = await asyncio.to_thread(session_file.read_expiring_sessions, path, saved) if path.exists() else []
         if sessions is not None:
             try:
                 process = await stack.enter_async_context(_run_mosquitto(command, socket_path, state_directory))
@@ -92,9 +94,14 @@ async def _load_sessions(
     await asyncio.to_thread(session_file.link_complete_save, state_directory)
     stack.callback(session_file.link_complete_save, state_directory)  # before Mosquitto's last save
     exit_callbacks.callback(session_file.link_complete_save, state_directory)
+    shared = find_shared_subscriptions(saved)
+    sessions += [
+        session_file.ExpiringSession(client_id, Role.MONITOR.encode(), session_file.UNLIMITED_INTERVAL_S)
+        for client_id in shared.keys() - {session.client_id for session in sessions}
+    ]
     for session in sessions:  # Mosquitto before 2.0.15 starts no expiry timer for a loaded session
         with contextlib.suppress(OSError):  # the caller notices an exit
-            await mqtt_packets.set_session_expiry(socket_path, *session)
+            await mqtt_packets.set_session_expiry(socket_path, *session, shared.get(session.client_id, ()))
     return process
 
 
@@ -161,10 +168,15 @@ async def _follow_statement(runtime: Runtime) -> None:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-async def _read_connect_packet(socket_path: Path, client: Identity, reader: asyncio.StreamReader) -> bytes | None:
+async def _read_connect_packet(socket_path: Path, client: Identity, reader: asyncio.StreamReader) -> Forwarding | None:
     try:
         async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-            return await mqtt_packets.rewrite_connect_packet(client.role, reader, socket_path)
+            packet, version = await mqtt_packets.rewrite_connect_packet(client.role, reader, socket_path)
+        if client.role is not Role.MONITOR:
+            return Forwarding(packet, copy_responses=mqtt_packets.forward_packets)
+        connection = ReaderConnection(version)
+        copy_responses = functools.partial(mqtt_packets.forward_packets, accept_packet=connection.accept_response)
+        return Forwarding(packet, connection.forward_requests, copy_responses)
     except InvalidInputError as error:
         _logger.info("%s %s is refused: %s", client.role, client.name, error)
     except (asyncio.IncompleteReadError, TimeoutError):
@@ -190,7 +202,6 @@ def _build_proxy(fleet: FleetState, socket_directory: Path, is_started: asyncio.
         choose_socket=choose_socket,
         is_revoked=fleet.is_revoked,
         read_header=functools.partial(_read_connect_packet, socket_directory / _SOCKET_NAME),
-        copy_responses=mqtt_packets.forward_packets,
     )
     fleet.add_listener(proxy.abort_revoked_connections)
     return proxy

@@ -17,14 +17,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 from dpsplit.common.files import open_file_atomically, synchronize_directory
+from dpsplit.launcher.mqtt_packets import Subscription
 
 FILE_NAME = "mosquitto.db"
 _PREVIOUS_NAME, _DAMAGED_NAME, _LINK_NAME = (f"{FILE_NAME}.{suffix}" for suffix in ("previous", "damaged", "link"))
 _COPY_NAME = f"{_PREVIOUS_NAME}.gz"  # gzip adds the checksum that Mosquitto's format lacks
 _HEADER, _CHUNK_HEADER = struct.Struct(">19xI"), struct.Struct(">II")
 _EXPIRY_TIME, _CLIENT_FIELDS = struct.Struct("=q"), struct.Struct(">8xI2xH2xH")
+_SUBSCRIPTION_FIELDS = struct.Struct(">IHHBB2x")
 _FORMAT_VERSION, _SUBSCRIPTION_CHUNK, _CLIENT_CHUNK = 6, 5, 6
-_UNLIMITED_INTERVAL_S = 2**32 - 1
+UNLIMITED_INTERVAL_S = 2**32 - 1
 _BLOCK_BYTES = 4096
 _POLL_INTERVAL_S = 1.0
 
@@ -38,8 +40,13 @@ class ExpiringSession(NamedTuple):
     remaining_s: int
 
 
-def read_expiring_sessions(path: Path) -> list[ExpiringSession] | None:
-    """Return the sessions with a finite expiry interval, or None if the file is truncated or malformed."""
+def read_expiring_sessions(
+    path: Path, subscriptions: list[tuple[bytes, Subscription]] | None = None
+) -> list[ExpiringSession] | None:
+    """Return the sessions with a finite expiry interval, or None if the file is truncated or malformed.
+
+    Each saved subscription is appended to `subscriptions`, with its client identifier.
+    """
     sessions, chunk_type = [], 0
     with path.open("rb") as file:
         offset, file_size = _HEADER.size, os.fstat(file.fileno()).st_size
@@ -52,6 +59,8 @@ def read_expiring_sessions(path: Path) -> list[ExpiringSession] | None:
                     return None
                 if chunk_type == _CLIENT_CHUNK and (session := _decode_session(file.read(size))):
                     sessions.append(session)
+                if chunk_type == _SUBSCRIPTION_CHUNK and subscriptions is not None:
+                    subscriptions.append(_decode_subscription(file.read(size)))
                 file.seek(offset)
         except struct.error:
             return None
@@ -61,11 +70,17 @@ def read_expiring_sessions(path: Path) -> list[ExpiringSession] | None:
 
 def _decode_session(chunk: bytes) -> ExpiringSession | None:
     [expiry_time], (interval_s, id_size, name_size) = _EXPIRY_TIME.unpack_from(chunk), _CLIENT_FIELDS.unpack_from(chunk)
-    if interval_s == _UNLIMITED_INTERVAL_S:
+    if interval_s == UNLIMITED_INTERVAL_S:
         return None
     remaining_s = expiry_time - int(time.time()) if expiry_time else interval_s  # 0 for a connected client
     names = chunk[len(chunk) - id_size - name_size :]
     return ExpiringSession(names[:id_size], names[id_size:], max(0, min(remaining_s, interval_s)))
+
+
+def _decode_subscription(chunk: bytes) -> tuple[bytes, Subscription]:
+    identifier, id_size, filter_size, qos, options = _SUBSCRIPTION_FIELDS.unpack_from(chunk)
+    names = chunk[len(chunk) - id_size - filter_size :]
+    return names[:id_size], Subscription(names[id_size:], qos | options, identifier)
 
 
 def repair_previous_save(directory: Path) -> None:

@@ -5,6 +5,7 @@ import contextlib
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from cryptography import x509
 
@@ -16,21 +17,26 @@ _CHUNK_BYTES = 2**18
 _Copier = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 
 
+class Forwarding(NamedTuple):
+    """`header` replaces the bytes that were read from the client. A copier replaces the plain copy of its stream."""
+
+    header: bytes = b""
+    copy_requests: _Copier | None = None
+    copy_responses: _Copier | None = None
+
+
 class TlsProxy:
     def __init__(
         self,
         *,
         choose_socket: Callable[[Identity], Awaitable[Path | None]],
         is_revoked: Callable[[Identity], bool],
-        read_header: Callable[[Identity, asyncio.StreamReader], Awaitable[bytes | None]] | None = None,
-        copy_responses: _Copier | None = None,
+        read_header: Callable[[Identity, asyncio.StreamReader], Awaitable[Forwarding | None]] | None = None,
     ) -> None:
         """`choose_socket` returns the path of a client's Unix socket, or None to refuse that client.
 
-        `read_header` reads from the client, and returns the bytes to forward in their place, or None to refuse it.
-        `copy_responses` replaces the plain copy of the program's stream to the client.
+        `read_header` reads from the client, and returns how to forward its connection, or None to refuse it.
         """
-        self._copy_responses = copy_responses or _copy_bytes
         self._read_header = read_header
         self._choose_socket = choose_socket
         self._is_revoked = is_revoked
@@ -59,13 +65,14 @@ class TlsProxy:
             client = self._clients[writer] = read_identity(x509.load_der_x509_certificate(certificate))
             try:
                 if path := await self._choose_socket(client):
-                    if (header := await self._read_header(client, reader) if self._read_header else b"") is None:
+                    forwarding = await self._read_header(client, reader) if self._read_header else Forwarding()
+                    if forwarding is None:
                         return
                     inner_reader, inner_writer = await asyncio.open_unix_connection(path)
-                    inner_writer.write(header)
+                    inner_writer.write(forwarding.header)
                     await asyncio.gather(
-                        _forward_stream(reader, inner_writer, _copy_bytes),
-                        _forward_stream(inner_reader, writer, self._copy_responses),
+                        _forward_stream(reader, inner_writer, forwarding.copy_requests or _copy_bytes),
+                        _forward_stream(inner_reader, writer, forwarding.copy_responses or _copy_bytes),
                     )
             finally:
                 del self._clients[writer]
