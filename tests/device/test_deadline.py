@@ -307,3 +307,37 @@ def test_period_does_not_depend_on_which_frames_arrive_late(camera, keyframe_del
     arrivals_s = np.maximum.accumulate(indexes / 15 + keyframe_delay_s * (indexes % 45 == 36))
     run_source(camera, arrivals_s, timestamps_s=indexes / 15)
     assert {message.period_s for message in camera.messages if isinstance(message, StartTicks)} == {1 / 15}
+
+
+@pytest.mark.parametrize("source_fps", [16, 17, 18, 19])
+@pytest.mark.parametrize("first_delay_s", [0.02, 0.04, 0.06])
+def test_source_slightly_faster_than_the_ticks_does_not_stay_one_tick_late(camera, source_fps, first_delay_s):
+    times_s = np.ceil(np.arange(450) * source_fps / 15 - 1e-9) / source_fps
+    arrivals_s = np.maximum(times_s * 1.001, first_delay_s)
+    is_offloaded = run_source(camera, arrivals_s, response_time_s=0.063, timestamps_s=times_s)
+    assert is_offloaded[150:].mean() > 0.99 and len(camera.list_answers()) > 0.97 * len(times_s)
+
+
+def list_tick_times_s(source_times_s, backlog_s):
+    """Return the ticks for a camera whose decoder holds each frame from 2 s on for `backlog_s`."""
+    camera, ticker, tick_times_s = Camera(SourceKind.LIVE), Ticker(None, wall_offset_s=0), []
+    for index, time_s in enumerate(source_times_s):
+        age_s = backlog_s * (time_s > 2)
+        camera.now_s = 1000.001 + time_s + age_s
+        while (request_at_s := ticker.request_at_s) < camera.now_s:
+            ticker.record_encoded_frame(request_at_s)
+            tick_times_s.append(ticker.take_tick(request_at_s).captured_at_s)
+        camera.machine.submit_frame(Frame(index, time_s, camera.now_s, PIXELS, age_s=age_s))
+        while camera.messages:
+            ticker.start_ticks(camera.messages.pop(0))
+    return [time_s for time_s in tick_times_s if time_s < 1000 + source_times_s[-1]]
+
+
+@pytest.mark.parametrize("backlog_s", [0.05, 0.5, 1.9])
+def test_backlog_of_the_decoder_does_not_move_a_change_of_the_period(backlog_s):
+    source_times_s = np.cumsum([0] + [1 / 15] * 60 + [1 / 5] * 60 + [1 / 15] * 180)
+    expected_times_s = list_tick_times_s(source_times_s, 0)
+    intervals_s = np.diff(expected_times_s)
+    assert np.isclose(intervals_s, 1 / 5).sum() > 30 and intervals_s[-30:] == pytest.approx(1 / 15)
+    assert intervals_s.min() > 1 / 15 - 1e-9 and intervals_s.max() < 2 / 5
+    assert list_tick_times_s(source_times_s, backlog_s) == pytest.approx(expected_times_s, abs=1e-6, rel=0)

@@ -59,6 +59,34 @@ def test_live_period_follows_a_lasting_change_of_rate_and_no_single_stall():
     assert observe_frames(pacing, 40 + times_s)[-1] == pytest.approx(1 / 15)
 
 
+@pytest.mark.parametrize(("fps", "slower_fps"), [(15, 14.2), (10, 9.3), (5, 4.3), (2, 1.8)])
+def test_live_period_follows_a_small_slowdown(fps, slower_fps):
+    periods_s = observe_frames(Pacing(period_s=1 / fps, lead_s=0.04), np.arange(300) / slower_fps)
+    assert periods_s == [pytest.approx(1 / slower_fps)]
+
+
+@pytest.mark.parametrize("fps", [1, 2, 4, 10, 15])
+@pytest.mark.parametrize("rate_factor", [1.1, 1.25, 1.5, 5 / 3, 2.5])
+def test_live_period_stays_if_the_intervals_are_uneven(fps, rate_factor):
+    times_s = np.ceil(np.arange(600) * rate_factor - 1e-9) / (fps * rate_factor)
+    assert observe_frames(Pacing(period_s=1 / fps, lead_s=0.04), times_s) == []
+
+
+@pytest.mark.parametrize(("fps", "new_fps"), [(7.5, 15), (12.5, 15), (15, 5), (5, 10)])
+def test_live_period_is_exact_wherever_in_a_window_the_rate_changes(fps, new_fps):
+    for frame_count in range(100, 150):
+        pacing = Pacing(period_s=1 / 15, lead_s=0.04)
+        observe_frames(pacing, np.cumsum([1 / fps] * frame_count + [1 / new_fps] * 200))
+        assert pacing.period_s == pytest.approx(1 / new_fps, rel=0.005)
+
+
+def test_start_after_a_pause_cancels_a_deferred_period():
+    (ticker := start_ticker(None, 0.1)).start_ticks(StartTicks(105, 0.5, 0.04, is_deferred=True))
+    assert len(take_ticks(ticker, 100, has_frames=False)) < 25
+    ticker.start_ticks(StartTicks(103, 0.2, 0.04))
+    assert np.diff([tick.captured_at_s for tick in take_ticks(ticker, 30)]) == pytest.approx(0.2)
+
+
 @pytest.mark.parametrize("frame_duration_s", [0.025, 0.05, 0.1])
 def test_recording_catches_up_whatever_its_frames_take(frame_duration_s):
     ticker = Ticker(PLAN, wall_offset_s=0)
@@ -120,7 +148,7 @@ def test_live_period_follows_a_slow_clock_and_shows_no_arrival_time():
         pacing, clock, changes = Pacing(period_s=1 / 15, lead_s=0.04), SourceClock(), []
         for index, (now_s, interval_s) in enumerate(zip(arrivals_s[1:], np.diff(arrivals_s), strict=True)):
             clock.measure_lag_s(1 / 15, interval_s, idle_s=interval_s - decoding_s)
-            changes.append(pacing.observe_live_frame(index / 15, now_s, clock_ratio=clock.ratio))
+            changes.append(pacing.observe_live_frame(index / 15, now_s, clock_ratio=clock.sustained_ratio))
         return [change.period_s for change in changes if change]
 
     arrivals_s = np.arange(900) / 12.7
@@ -132,6 +160,22 @@ def test_live_period_follows_a_slow_clock_and_shows_no_arrival_time():
         arrivals_s = np.arange(300) / 15
         arrivals_s[stall_index : stall_index + 27] = arrivals_s[stall_index + 27]
         assert list_periods_s(arrivals_s) == []
+
+
+@pytest.mark.parametrize("first_index", range(400, 440, 7))
+@pytest.mark.parametrize(("frame_count", "decoding_s"), [(1, 0.5), (6, 0.1), (60, 0.1)])
+def test_backlog_of_the_decoder_does_not_change_the_period_of_a_slow_clock(first_index, frame_count, decoding_s):
+    """The clock becomes exact at frame 900."""
+    pacing, clock, decoded_at_s, periods_s = Pacing(period_s=1 / 15, lead_s=0.04), SourceClock(), 0, []
+    for index, arrival_s in enumerate(np.cumsum([1 / 12.7] * 900 + [1 / 15] * 150)):
+        idle_s = max(0, arrival_s - decoded_at_s)
+        interval_s = idle_s + (decoding_s if 0 <= index - first_index < frame_count else 0.01)
+        decoded_at_s += interval_s
+        clock.measure_lag_s(1 / 15, interval_s, idle_s=idle_s)
+        pacing.observe_live_frame(index / 15, arrival_s, clock_ratio=clock.sustained_ratio)
+        periods_s.append(pacing.period_s)
+    assert set(periods_s[150:900]) == {periods_s[150]} and 0.98 / 12.7 < periods_s[150] <= 1 / 12.7
+    assert periods_s[-1] == pytest.approx(1 / 15)
 
 
 def test_service_plays_a_variable_rate_in_real_time():

@@ -366,7 +366,7 @@ def _read_connection(
                     is_withheld,
                     schedule.fps,
                     min(read_at_s, schedule.arrived_at_s),
-                    schedule.clock.ratio,
+                    schedule.clock.sustained_ratio,
                 )
     if stop.is_set():
         return

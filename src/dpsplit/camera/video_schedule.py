@@ -139,12 +139,19 @@ class SourceClock:
 
     def __init__(self) -> None:
         self.ratio = 1.0  # real seconds per second of the timestamps
+        self._confirmed_ratio = 1.0
         self._is_trusted = True
         self.start_connection()
+
+    @property
+    def sustained_ratio(self) -> float:
+        """The `ratio` of two successive windows. A decoder's backlog does not lower it."""
+        return max(1, self._confirmed_ratio) if self._is_trusted else 1
 
     def start_connection(self) -> None:
         self._intervals_s: list[tuple[float, float]] = []
         self._window_s = self._real_window_s = self._drift_s = self._max_drift_s = self._lag_s = 0.0
+        self._span_s = self._real_span_s = 0.0  # since the arrival of a frame for which the decoder had waited
         self._report = -math.inf, math.inf, 0.0  # the latest one's time and delay, and the drift at its arrival
         self._report_lags_s: list[float] = []  # added by each of the successive reports that lagged as the frames did
 
@@ -177,9 +184,19 @@ class SourceClock:
         if is_due and len(self._intervals_s) >= _MIN_CLOCK_SAMPLE_COUNT:
             median = statistics.median(real_s / source_s for source_s, real_s in self._intervals_s)
             mean = sum(real_s for _, real_s in self._intervals_s) / self._window_s
-            self.ratio = max(1, mean if median > _MIN_MEDIAN_FRACTION * mean else median) if self._is_trusted else 1
+            ratio = max(1, mean if median > _MIN_MEDIAN_FRACTION * mean else median) if self._is_trusted else 1
+            self.ratio, self._confirmed_ratio = ratio, max(self._confirmed_ratio, min(self.ratio, ratio))
             self._intervals_s, self._window_s, self._real_window_s = [], 0.0, 0.0
+        self._lower_confirmed_ratio(source_interval_s, interval_s, idle_s)
         return lag_s
+
+    def _lower_confirmed_ratio(self, source_interval_s: float, interval_s: float, idle_s: float) -> None:
+        """Only two frames for which the decoder has waited show that the source has become faster."""
+        self._span_s += source_interval_s
+        if idle_s > _MIN_IDLE_S and self._real_span_s + idle_s >= _CLOCK_WINDOW_S:
+            self._confirmed_ratio = min(self._confirmed_ratio, (self._real_span_s + idle_s) / self._span_s)
+            self._span_s, self._real_span_s = 0.0, -idle_s
+        self._real_span_s += interval_s
 
 
 class LiveSchedule:

@@ -164,7 +164,8 @@ class CameraStateMachine:
             is_late = follows_empty_tick and now_s > self._outcome_at_s + pacing.lead_s
             self._send_schedule(pacing.observe_call(now_s, previous_capture_s=self._captured_at_s, is_late=is_late))
         elif self._source_kind is SourceKind.LIVE and now_s >= self._held_until_s:
-            self._send_schedule(pacing.observe_live_frame(frame.timestamp_s, now_s, clock_ratio=frame.clock_ratio))
+            start = pacing.observe_live_frame(frame.timestamp_s, frame.deadline_start_s, clock_ratio=frame.clock_ratio)
+            self._send_schedule(start)
 
     def handle_message(self, message: object) -> None:
         """Take any message of the link. Those that concern neither ticks nor frames only show that it runs."""
@@ -272,7 +273,13 @@ class CameraStateMachine:
         if self._allowance_s > _MIN_STALL_SHARE * period_s:  # a slow board needs its queue
             return False
         if self._pacing.lead_s:  # otherwise the source issues the ticks, as in a simulation
-            self._phase.observe_frame(pending.ready_at_s, tick_s=tick_s, period_s=period_s)
+            self._phase.observe_frame(
+                pending.ready_at_s,
+                pending.timestamp_s,
+                tick_s=tick_s,
+                period_s=period_s,
+                clock_factor=self._pacing.clock_factor,
+            )
         self._skip_credit = min(self._skip_credit + _SKIP_FRACTION, _MAX_SKIP_COUNT)
         is_due = pending.ready_at_s < self._previous_tick_s + _MAX_START_DELAY_S
         is_due &= tick_s + self._response_s > pending.frame.deadline_start_s + LIVE_TIMEOUT_S - _RESPONSE_MARGIN_S

@@ -12,12 +12,13 @@ from dpsplit.privacy.update_mechanism import UpdateMechanism
 class StartTicks(Struct, frozen=True):
     """Start the ticks, or change their phase and period. A tick's request is issued `lead_s` before its capture time.
 
-    An infinite `period_s` gives one tick.
+    An infinite `period_s` gives one tick. With `is_deferred`, the present ticks continue until `first_capture_s`.
     """
 
     first_capture_s: float
     period_s: float
     lead_s: float
+    is_deferred: bool = False
 
 
 class StopTicks(Struct, frozen=True):

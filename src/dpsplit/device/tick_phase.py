@@ -27,20 +27,32 @@ class PhaseSelector:
     """The half in the camera's process."""
 
     def __init__(self) -> None:
-        self._ready_times_s: list[float] = []
+        self._frames: list[tuple[float, float]] = []  # when each was ready, and its wait behind its predecessor
+        self._source_time_s = -math.inf
         self._statuses: list[int] = []
 
-    def observe_frame(self, ready_at_s: float, *, tick_s: float, period_s: float) -> None:
-        """Request the shift that suits the window's frames best. `tick_s` is any recent tick."""
+    def observe_frame(
+        self, ready_at_s: float, source_time_s: float, *, tick_s: float, period_s: float, clock_factor: float
+    ) -> None:
+        """Request the shift that suits the window's frames best. `tick_s` is any recent tick.
+
+        A frame that follows its predecessor within `period_s` has to wait, since each tick takes one frame. That wait
+        derives from `source_time_s` times `clock_factor`, so that a stall does not count.
+        """
 
         def compute_loss(shift_s: float) -> float:
-            slacks_s = ((tick_s + shift_s - time_s - _MIN_SLACK_S) % period_s + _MIN_SLACK_S for time_s in times_s)
+            slacks_s = (
+                (tick_s + shift_s - time_s - wait_s - _MIN_SLACK_S) % period_s + wait_s + _MIN_SLACK_S
+                for time_s, wait_s in frames
+            )
             return statistics.fmean(math.log1p(((each - _TARGET_SLACK_S) / _LOSS_SCALE_S) ** 2) for each in slacks_s)
 
-        (times_s := self._ready_times_s).append(ready_at_s)
-        if len(times_s) < max(_MIN_WINDOW_FRAME_COUNT, _MIN_WINDOW_S / period_s):
+        frames, interval_s = self._frames, (source_time_s - self._source_time_s) * clock_factor
+        self._source_time_s = source_time_s
+        frames.append((ready_at_s, max(0, frames[-1][1] + period_s - interval_s) % period_s if frames else 0))
+        if len(frames) < max(_MIN_WINDOW_FRAME_COUNT, _MIN_WINDOW_S / period_s):
             return
-        self._ready_times_s, self._statuses = [], []
+        self._frames, self._statuses = [], []
         shift_s = min((each for each in PHASE_SHIFTS_S if abs(each) <= period_s / 2), key=compute_loss, default=0)
         if compute_loss(shift_s) < compute_loss(0) - _MIN_GAIN:
             self._statuses = [PHASE_SHIFTS_S.index(shift_s)] * _REPEAT_COUNT

@@ -44,6 +44,7 @@ class Ticker:
         self._reported_tick_number = self._repeated_tick_number = -_MAX_MISS_COUNT
         self._recovery_tick_count, self._recovery_tick_number = _MIN_RECOVERY_TICK_COUNT, -math.inf
         self._phase, self._phase_shift_s = PhaseReader(), 0.0
+        self._deferred_starts: collections.deque[StartTicks] = collections.deque()
 
     @property
     def request_at_s(self) -> float:
@@ -59,6 +60,19 @@ class Ticker:
         return self._tick_count if self._plan is None else int(self._plan.frame_indexes[self._tick_count])
 
     def start_ticks(self, start: StartTicks) -> None:
+        if start.is_deferred:
+            self._deferred_starts.append(start)
+            self._apply_due_starts()
+        else:
+            self._deferred_starts.clear()
+            self._apply_start(start)
+
+    def _apply_due_starts(self) -> None:
+        starts = self._deferred_starts
+        while starts and self._capture_s + min(self._period_s, starts[0].period_s) > starts[0].first_capture_s:
+            self._apply_start(starts.popleft())
+
+    def _apply_start(self, start: StartTicks) -> None:
         self._period_s = self._slowdown_factor * max(start.period_s, MIN_PERIOD_S)
         self._lead_s, self._phase_shift_s = self._slowdown_factor * start.lead_s, 0
         capture_s = start.first_capture_s + (self._lead_s - start.lead_s)
@@ -138,6 +152,7 @@ class Ticker:
             self.delay_request(self.request_at_s - self._lag_s)
             self._lag_s = max(self._lag_s, 0)
             self._end_slowdown()
+        self._apply_due_starts()
         return tick
 
     def _end_slowdown(self) -> None:
