@@ -265,6 +265,36 @@ async def test_live_camera_that_becomes_faster_gets_a_run_at_its_new_rate(cluste
     assert min(np.diff([result.frame_index for result in results])) > 0
 
 
+async def read_rtsp_results(cluster, directory, fps):
+    """Return the results of an H.264 camera, once ten of them have a release."""
+    results = []
+    with RtspServer(write_test_pattern(directory / "street.mp4", fps=fps, duration_s=300)) as server:
+        source = parse_source(server.url)
+        job = VideoJob(source, probe_source(source), CALIBRATION, is_service=False, min_score=0.25)
+        task = asyncio.create_task(
+            VideoPipeline(await cluster.enroll_device(), job, results.append, warp_secret=b"a").run()
+        )
+        try:
+            await wait_until(lambda: sum(result.sequence is not None for result in results) >= 10, timeout_s=120)
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+    return results
+
+
+@pytest.mark.slow
+async def test_latency_includes_the_wait_for_the_next_rtsp_frame(cluster, tmp_path):
+    assert np.median([result.latency_ms for result in await read_rtsp_results(cluster, tmp_path, 3)]) > 300
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="bug 930: an RTSP frame waits for the next one, outside its deadline", raises=OpenBugError)
+async def test_result_of_a_slow_rtsp_camera_comes_within_the_deadline(cluster, tmp_path):
+    results = await read_rtsp_results(cluster, tmp_path, 3)
+    with expect_open_bug():
+        assert np.median([result.latency_ms for result in results]) <= 150
+
+
 async def test_camera_that_becomes_faster_keeps_its_run_until_an_accountant_answers(cluster, tmp_path):
     class FasterJob(VideoJob):
         def read_frames(self, fps, stop):

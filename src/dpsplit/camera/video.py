@@ -1,5 +1,6 @@
 """Decodes video files, RTSP streams and V4L2 devices. No message names an RTSP address, which may hold a password."""
 
+import collections
 import contextlib
 import errno
 import hashlib
@@ -42,6 +43,10 @@ _MAX_DIGEST_FRAME_COUNT = 300
 _SPARSE_DIGEST_ROW_COUNT = 64
 _FILE_PREFIX_BYTES = 2**16
 _DURATION_TOLERANCE_S = 2
+_SAME_END_TOLERANCE_S = 0.01
+# FFmpeg ignores the RTP marker bit, so it returns a frame of these codecs only when the next one begins.
+_PARSED_CODEC_NAMES = ("h264", "hevc", "mpeg4")
+_MAX_HELD_PACKET_COUNT = 32  # by a decoder that reorders frames
 _OPEN_TIMEOUT_S = 10
 _RECONNECT_DELAY_S = 1
 # After successive refusals of the password. Cameras lock an account after about five in half an hour.
@@ -69,6 +74,10 @@ _logger = logging.getLogger(__name__)
 
 class FileReplacedError(DpsplitError):
     """A path holds another recording than the one that was identified."""
+
+
+class TruncatedRecordingError(DpsplitError):
+    """Two successive playbacks of an RTSP recording have ended at the same time, which is not its stated end."""
 
 
 class RecordingIdentity(NamedTuple):
@@ -109,6 +118,7 @@ class SourceFrame(NamedTuple):
     fps: float = 0  # the present rate of a live source's schedule
     arrived_at_s: float = math.inf  # of a live frame, on `time.monotonic`, before its decoding and any backlog
     clock_ratio: float = 1  # see `SourceClock`
+    held_s: float = 0  # before `arrived_at_s`, while FFmpeg had the frame's data and waited for later frames
 
 
 class VideoProperties(NamedTuple):
@@ -233,15 +243,17 @@ def read_frames(source: VideoSource, fps: float | None, stop: threading.Event) -
         return
     assert fps is not None
     schedule, last_message = LiveSchedule(fps, source.max_fps, has_min_interval=source.has_min_interval), None
-    refusal_delays_s = _generate_refusal_delays()
+    refusal_delays_s, end_times_s = _generate_refusal_delays(), collections.deque[float](maxlen=1)
     with contextlib.closing(FrameHistory(source.history_path)) as history:
         while not stop.is_set():
             try:
-                for frame in _read_connection(source, schedule, history, stop):
+                for frame in _read_connection(source, schedule, history, stop, end_times_s):
                     if last_message:
                         last_message, refusal_delays_s = None, _generate_refusal_delays()
                     yield frame
                 return
+            except TruncatedRecordingError:
+                raise
             except DpsplitError as error:
                 if isinstance(error, BacklogError) and source.on_backlog:
                     source.on_backlog()
@@ -323,23 +335,39 @@ def _check_identity(source: VideoSource, file: BinaryIO) -> None:
 
 
 def _read_connection(
-    source: VideoSource, schedule: LiveSchedule, history: FrameHistory, stop: threading.Event
+    source: VideoSource,
+    schedule: LiveSchedule,
+    history: FrameHistory,
+    stop: threading.Event,
+    end_times_s: collections.deque[float],
 ) -> Iterator[SourceFrame]:
-    """Return if `stop` is set, or at the end of a recording whose duration the server has stated."""
-    read_at_s = math.inf
+    """Return if `stop` is set, or at the end of a recording whose duration the server has stated.
+
+    `end_times_s` holds the timestamp at which an earlier connection to such a recording has ended.
+    """
+    read_at_s, first_time_s = math.inf, math.inf
+    data_times_s = collections.deque[tuple[int | None, float]](maxlen=_MAX_HELD_PACKET_COUNT)  # by `pts`
 
     def read_packets() -> Iterator["av.Packet[av.VideoStream]"]:
-        nonlocal read_at_s
+        nonlocal read_at_s, first_time_s
         start_s = time.monotonic()
-        for packet in _demux_packets(stream):
-            if stop.is_set():
-                return
-            schedule.add_idle_time((read_at_s := time.monotonic()) - start_s)
-            if packet.has_sidedata("rtcp_sr"):
-                ntp_time = _SENDER_REPORT_STRUCT.unpack_from(bytes(packet.get_sidedata("rtcp_sr")))[1]
-                schedule.clock.observe_report(ntp_time / 2**32, read_at_s)
-            yield packet
-            start_s = time.monotonic()
+        is_parsed = source.kind == "rtsp" and stream.codec_context.name in _PARSED_CODEC_NAMES
+        end_errors = (av.ExitError, ConnectionError) if duration_s else ()  # a server may end a recording with either
+        with contextlib.suppress(*end_errors):
+            for packet in _demux_packets(stream):
+                previous_read_at_s, read_at_s = read_at_s, time.monotonic()
+                # At the timeout, FFmpeg returns the packet that it has held. That one is no backlog.
+                if stop.is_set() or read_at_s >= start_s + STALL_TIMEOUT_S:
+                    return
+                schedule.add_idle_time(read_at_s - start_s)
+                data_times_s.append((packet.pts, min(previous_read_at_s, read_at_s) if is_parsed else read_at_s))
+                if packet.pts is not None:
+                    first_time_s = min(first_time_s, packet.pts * float(packet.time_base))
+                if packet.has_sidedata("rtcp_sr"):
+                    ntp_time = _SENDER_REPORT_STRUCT.unpack_from(bytes(packet.get_sidedata("rtcp_sr")))[1]
+                    schedule.clock.observe_report(ntp_time / 2**32, read_at_s)
+                yield packet
+                start_s = time.monotonic()
 
     with _open_stream(source) as stream:
         duration_s, reformatter, time_s, is_repeated = _get_duration_s(stream), VideoReformatter(), None, False
@@ -367,12 +395,21 @@ def _read_connection(
                     schedule.fps,
                     min(read_at_s, schedule.arrived_at_s),
                     schedule.clock.sustained_ratio,
+                    read_at_s - dict(data_times_s).get(frame.pts, read_at_s),
                 )
     if stop.is_set():
         return
-    if not (duration_s and time_s and abs(time_s - duration_s) < _DURATION_TOLERANCE_S):
-        raise UnavailableError(f"{source} has ended or stalled")
-    _logger.info("%s has played its recording of %g s to the end", source, duration_s)
+    if duration_s and time_s:
+        # The timestamps of a part of a recording may count from the start of the whole.
+        if any(abs(time_s - start_s - duration_s) < _DURATION_TOLERANCE_S for start_s in (0, first_time_s)):
+            _logger.info("%s has played its recording of %g s to the end", source, duration_s)
+            return
+        if end_times_s and abs(time_s - end_times_s[0]) < _SAME_END_TOLERANCE_S:
+            raise TruncatedRecordingError(
+                f"{source} states a duration of {duration_s:g} s, but has ended twice at {time_s - first_time_s:.1f} s"
+            )
+        end_times_s.append(time_s)
+    raise UnavailableError(f"{source} has ended or stalled")
 
 
 def _open_file(source: VideoSource) -> BinaryIO:

@@ -302,7 +302,8 @@ class VideoPipeline:
     def _queue_result(self, frame: video.SourceFrame, future: asyncio.Future[DetectionResult]) -> None:
         if future.cancelled():
             return
-        self._on_result(result := future.result())
+        result = future.result()
+        self._on_result(result := result._replace(latency_ms=result.latency_ms + 1000 * frame.held_s))
         if self._annotate_frame:
             self._annotate_frame(result, frame.image)
         if self._result_lines or self._feed_lines:
