@@ -27,4 +27,16 @@ Two further remedies were prototyped on 35 fixed cameras and 10 moving ones.
 
 No fix is left to try. Both are safe only with a new setting that declares a camera fixed, and the second also needs a new stored file. Those are new features, and a camera is meant to need no type.
 
-**Heavy traffic.** Traffic that fills most of the view can also read as a turn, as the work on [bug 208](bug-208-moved-alert-lost.md) showed. Left to try for that, and not prototyped: the monitor could ignore the tiles under the detector's boxes.
+**Heavy traffic.** Traffic that fills most of the view can also read as a turn, as the work on [bug 208](bug-208-moved-alert-lost.md) showed. A prototype weighted each tile by how little the detector's boxes cover it, smoothly in their scores. It ran on 30 real fixed cameras, each whole and in two crops of its busiest part, and on ten dashcam drives. Each view played for a minute, stood still for 30 s at its fullest frame, and got three computed turns. The four variants were fixed before the run, though earlier work on the monitor had used many of these cameras. A report is a probability above 0.5 in four checks.
+
+| Tiles are ignored | Scores of a box's weight | False, of 180 | Turns found, of 270 | False on a bus's first drive, of 160 |
+| --- | --- | --- | --- | --- |
+| Never, as shipped | | 8 | 131 | 48 |
+| In both comparisons | 0.25 to 0.65 | 10 | 147 | 54 |
+| In both comparisons | 0.15 to 0.35 | 9 | 124 | 55 |
+| Only against the reference | 0.25 to 0.65 | 9 | 123 | 50 |
+| Only against the reference | 0.15 to 0.35 | 8 | 107 | 52 |
+
+No variant lowers the false reports, so none was kept. Each removed one or two of them and added as many or more. The eight come from three cameras, and no clip shows a real traffic jam, so the trial says little about one. A weight from boxes would also make the state depend on the model's weights.
+
+No fix is left to try for heavy traffic, short of fitting one to footage of real jams, which none of these sources has.

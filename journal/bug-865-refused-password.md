@@ -8,4 +8,4 @@
 
 **Cost.** After the camera's password is put back, the device can take 30 minutes, unless it is restarted.
 
-**Test.** `test_password_that_is_refused_during_a_run_is_tried_at_growing_intervals` and `test_service_of_systemd_waits_after_a_refused_password_instead_of_restarting`. No test runs systemd itself.
+**Test.** `test_password_that_is_refused_during_a_run_is_tried_at_growing_intervals` and `test_service_of_systemd_waits_after_a_refused_password_instead_of_restarting`. The first fails if the reader waits 1 s again. No test runs systemd itself.
