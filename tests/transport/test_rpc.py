@@ -1,9 +1,12 @@
 import asyncio
 import contextlib
+import ctypes
 import dataclasses
 import os
 import re
+import socket
 import ssl
+import struct
 import time
 from unittest.mock import Mock
 
@@ -26,7 +29,7 @@ from dpsplit.protocol.health_messages import GET_HEALTH, LIST_OUTDATED_DEVICES
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
-from dpsplit.transport import caller_limits, rpc_server
+from dpsplit.transport import caller_limits, rpc_server, tls_stream
 from dpsplit.transport.http_connection import MAX_HEAD_BYTES
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.rpc_server import serve_methods
@@ -81,6 +84,40 @@ async def test_error_keeps_its_type_and_message(endpoint, client):
 async def test_timeout_is_reported_as_unavailable(endpoint, client):
     with pytest.raises(UnavailableError, match="no answer within"):
         await client.call_method(endpoint, ECHO, b"block", timeout_s=0.2)
+
+
+@contextlib.contextmanager
+def drop_incoming_packets(connection):
+    attach_filter, detach_filter = 26, 27  # SO_ATTACH_FILTER and SO_DETACH_FILTER
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF_RET: accept 0 bytes
+    connection.setsockopt(socket.SOL_SOCKET, attach_filter, struct.pack("HP", 1, ctypes.addressof(program)))
+    yield
+    connection.setsockopt(socket.SOL_SOCKET, detach_filter, 0)
+
+
+@pytest.mark.parametrize("run_coroutine", [asyncio.run, uvloop.run])
+def test_request_is_not_retransmitted_after_its_timeout(deployment, monkeypatch, run_coroutine):
+    requests, streams = [], []
+    run_handshake = tls_stream.TlsStream.run_handshake
+    monkeypatch.setattr(tls_stream.TlsStream, "run_handshake", lambda self: streams.append(self) or run_handshake(self))
+
+    async def record_request(caller, request):
+        requests.append(request)
+        return request
+
+    async def call_across_outage():
+        runtime, client = deployment.build_runtime(Role.ACCOUNTANT), deployment.build_runtime(Role.DEVICE, "bus").client
+        async with serve_methods(runtime, {ECHO: record_request}), contextlib.aclosing(Mock(aclose=client.close)):
+            await client.call_method(runtime.endpoint, ECHO, b"first", timeout_s=30)
+            with drop_incoming_packets(streams[0]._socket):
+                with pytest.raises(UnavailableError):
+                    await client.call_method(runtime.endpoint, ECHO, b"abandoned", timeout_s=0.3)
+                await asyncio.sleep(0.9)
+            await client.call_method(runtime.endpoint, ECHO, b"later", timeout_s=30)
+            await asyncio.sleep(2.5)  # the kernel's next retransmission is due within this time
+
+    run_coroutine(call_across_outage())
+    assert requests == [b"first", b"later"]
 
 
 async def test_other_role_is_refused(deployment, endpoint):

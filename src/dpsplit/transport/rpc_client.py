@@ -4,7 +4,9 @@ import asyncio
 import contextvars
 import functools
 import logging
+import math
 import random
+import socket
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -41,6 +43,7 @@ KEEPALIVE_TIMEOUT_S = 15
 
 _RETRY_TIMEOUT_S = 10
 _HEDGE_DELAY_S = 1.5
+_MAX_SOCKET_TIMEOUT_MS = 2**31 - 1
 _CLIENT_ROLES = (Role.DEVICE, Role.OPERATOR, Role.MONITOR)
 _UNKNOWN_PROCEDURE_TEXT = b"this server has no procedure at"  # how releases 0.1 and 0.2 refuse a later version
 
@@ -52,6 +55,7 @@ _logger = logging.getLogger(__name__)
 @dataclass
 class _Call:
     allows_revoked_peer: bool
+    timeout_s: float
     server: Identity | None = None
 
 
@@ -74,14 +78,21 @@ class _Connector(aiohttp.TCPConnector):
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         connection = await super().connect(*arguments, **options)
         call = _current_call.get()
-        tls = connection.transport.get_extra_info("ssl_object") if connection.transport else None
-        if tls is None:
+        transport = connection.transport
+        if transport is None or (tls := transport.get_extra_info("ssl_object")) is None:
             connection.close()
             raise ConnectionResetError("the server closed the connection")
         call.server = server = _read_server_identity(tls.getpeercert(True))
         if self._fleet.is_revoked(server) and not call.allows_revoked_peer:
             connection.close()
             raise ConnectionAbortedError(f"the certificate of {server.role} {server.name} is revoked")
+        # The kernel retransmits after a close too, so an abandoned request would arrive after the calls that follow it.
+        timeout_ms = math.ceil(min(max(1000 * call.timeout_s, 1), _MAX_SOCKET_TIMEOUT_MS))
+        try:
+            transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+        except (OSError, AttributeError) as error:  # the transport is closing, and its socket is closed or None
+            connection.close()
+            raise ConnectionResetError("the server closed the connection") from error
         return connection
 
 
@@ -111,7 +122,7 @@ class RpcClient:
         self, endpoint: Endpoint, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float
     ) -> tuple[Identity | None, ResponseT]:
         """Like `call_method`, and also return the identity of the server."""
-        body, call = encode_message(request), _Call(method.allows_revoked_peer)
+        body, call = encode_message(request), _Call(method.allows_revoked_peer, timeout_s)
         if method.uses_datagrams:
             send = functools.partial(self._datagrams.send_request, endpoint, method.path, body, timeout_s=timeout_s)
         else:
