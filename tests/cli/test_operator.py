@@ -151,6 +151,23 @@ async def test_raise_and_replacement_change_nothing_until_their_previews_are_con
     assert (await run_command_async(operator_directory, *arguments, "--yes", "--json"))["changed"] == ["school"]
 
 
+async def test_enrolment_does_not_drop_the_options_of_an_existing_account_in_silence(operator_directory):
+    await run_command_async(operator_directory, "enroll", "local", "bus-1", "--fps", 5)
+    await run_command_async(board := create_host(operator_directory, "board"), "enroll", "request", "bus-1")
+    replacement = ("enroll", "sign", board / "bus-1.csr", "--replace")
+    for arguments in (("enroll", "local", "bus-2", "bus-1"), replacement):
+        message = await run_command_async(operator_directory, *arguments, "--profile", "strict", expected_status=2)
+        assert "bus-1" in message and "budget raise" in message
+    assert len((await run_command_async(operator_directory, "budget", "show", "--json"))["devices"]) == 1
+    assert "do not apply" not in await run_command_async(operator_directory, "enroll", "local", "bus-1", "--fps", 5)
+    assert "do not apply" in await run_command_async(operator_directory, "enroll", "local", "bus-1", "--fps", 2)
+
+    await run_command_async(
+        operator_directory, "budget", "raise", "bus-1", "--profile", "strict", "--reason", "a", "-y"
+    )
+    assert "replaced: 1" in await run_command_async(operator_directory, *replacement, "--profile", "strict")
+
+
 async def test_plan_needs_no_deployment_and_scales_with_the_frame_count(tmp_path):
     plan = await run_command_async(tmp_path, "budget", "plan", "--json")
     epsilons = {name: guarantee["epsilon"] for name, guarantee in plan["guarantees"].items()}

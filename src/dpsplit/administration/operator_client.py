@@ -137,6 +137,11 @@ class OperatorClient:
             return await retry_unavailable(lambda: records.read_accounts(self.store))
         return _apply_transition(await self._read_entries(device_ids), _require_account)
 
+    async def read_existing_accounts(self, device_ids: Collection[str]) -> dict[str, Account]:
+        """Return the accounts of those of `device_ids` that are enrolled."""
+        entries = await self._read_entries(device_ids)
+        return _apply_transition({name: entry for name, entry in entries.items() if entry}, _require_account)
+
     async def read_statement(self, *, accepts_unverified: bool = False) -> StoredStatement:
         """Bring `runtime.fleet` up to the highest statement of the store and of every server that answers.
 

@@ -29,6 +29,7 @@ from dpsplit.cli.output import (
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 
 if TYPE_CHECKING:
+    from dpsplit.accountant.budget_options import BudgetOptions
     from dpsplit.accountant.ledger import BudgetPlan
     from dpsplit.administration.operator_client import Enrollment
     from dpsplit.pki.authority import Authority
@@ -120,11 +121,13 @@ def sign_requests(
             print_note(f"{len(ignored_ids)} requests are not in {csv_path}, first {ignored_ids[:5]}")
         applicants = {device_id: applicants[device_id] for device_id in devices}
         expires_at_s = int(time.time()) + CERTIFICATE_LIFETIME_DAYS * 86400
+        plans = build_plans(runtime.configuration, devices)
         enrollments = {
             device_id: Enrollment(applicants[device_id].identity.key_digest, plan, expires_at_s)
-            for device_id, plan in build_plans(runtime.configuration, devices).items()
+            for device_id, plan in plans.items()
         }
         run_with_client(runtime, lambda client: check_authority(client, authority))
+        _check_existing_accounts(runtime, devices, plans)
         if is_replacement:
             _confirm_replacements(runtime, enrollments, is_confirmed=is_confirmed)
         changed_ids = run_with_client(
@@ -157,6 +160,38 @@ def sign_requests(
     certificate_requests.write_bundles(runtime.configuration, authority, [*applicants.values()], output_directory)
     note = f"bundles are in {output_directory}; next, on each host: dpsplit enroll install NAME.bundle"
     return describe_changes("replaced" if is_replacement else "enrolled", changed_ids, len(applicants), note)
+
+
+def _check_existing_accounts(
+    runtime: OperatorRuntime, devices: "dict[str, BudgetOptions]", plans: "dict[str, BudgetPlan]"
+) -> None:
+    """An enrolment changes no existing budget. Refuse a stricter profile for one, and name the other unused options."""
+    from dpsplit.accountant.ledger import PLAN_TOTAL_NAMES
+    from dpsplit.privacy.profiles import PROFILE_EPSILONS
+
+    if not (device_ids := [name for name, options in devices.items() if options.model_dump(exclude_none=True)]):
+        return
+    accounts = run_with_client(runtime, lambda client: client.read_existing_accounts(device_ids))
+    if stricter_ids := [
+        device_id
+        for device_id, account in accounts.items()
+        if (profile := devices[device_id].profile)
+        and account.usage
+        and PROFILE_EPSILONS[profile] < PROFILE_EPSILONS[account.usage.profile]
+    ]:
+        raise InvalidInputError(
+            f"{len(stricter_ids)} devices are enrolled with a weaker profile, first {stricter_ids[:5]}, and an "
+            "enrolment changes no existing budget; first run `dpsplit budget raise NAME --profile PROFILE`"
+        )
+    if unchanged_ids := [
+        device_id
+        for device_id, account in accounts.items()
+        if any(getattr(account, name) != getattr(plans[device_id], name) for name in (*PLAN_TOTAL_NAMES, "usage"))
+    ]:
+        print_note(
+            f"the budget options do not apply to {len(unchanged_ids)} devices that have an account, first "
+            f"{unchanged_ids[:5]}; `dpsplit budget raise` changes a budget"
+        )
 
 
 def _confirm_replacements(
@@ -213,7 +248,9 @@ def enroll_devices_locally(
     from dpsplit.accountant.budget_options import build_plans
     from dpsplit.pki.enrollment import enroll_local_devices
 
-    plans = build_plans(runtime.configuration, select_devices(device_ids, csv_path, options))
+    devices = select_devices(device_ids, csv_path, options)
+    plans = build_plans(runtime.configuration, devices)
+    _check_existing_accounts(runtime, devices, plans)
     changed_ids = run_calls(runtime, enroll_local_devices(runtime, authority, plans, reason=reason))
     _print_cap(runtime, [plans[device_id] for device_id in changed_ids])
     return describe_changes("enrolled", changed_ids, len(plans))
