@@ -106,8 +106,7 @@ def _merge_into_file(path: Path, pages: Iterable[HourPage]) -> None:
         for page in pages:
             with database.run_transaction(connection):
                 count_copies.merge_hour(connection, writer, page)
-    for created_path in (path.parent.parent, path.parent, path):
-        inherit_directory_owner(created_path)
+    inherit_directory_owner(path)
 
 
 def _find_local_path(runtime: Runtime, endpoint: Endpoint) -> Path | None:

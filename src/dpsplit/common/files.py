@@ -197,6 +197,15 @@ def create_private_directory(path: Path) -> None:
         synchronize_directory(directory)
 
 
+def create_service_directory(path: Path) -> None:
+    """Like `create_private_directory`. Each directory that root creates belongs to the owner of its parent."""
+    for directory in reversed(_list_missing_directories(path)):
+        directory.mkdir(mode=0o700 if directory == path else 0o777, exist_ok=True)
+        inherit_directory_owner(directory)
+        synchronize_directory(directory.parent)
+    path.mkdir(exist_ok=True)  # raises if it is no directory
+
+
 def inherit_directory_owner(path: Path) -> None:
     """If this process is root, give `path` to its directory's owner, so that a service's user can still open it."""
     directory_status = path.parent.stat()
@@ -234,11 +243,13 @@ def synchronize_directory(path: Path) -> None:
 
 def _create_directory(path: Path) -> list[Path]:
     """Return the directories that gained an entry."""
-    parents = [
-        directory.parent for directory in itertools.takewhile(lambda item: not item.exists(), (path, *path.parents))
-    ]
+    parents = [directory.parent for directory in _list_missing_directories(path)]
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
     return parents
+
+
+def _list_missing_directories(path: Path) -> list[Path]:
+    return list(itertools.takewhile(lambda item: not item.exists(), (path, *path.parents)))
 
 
 def get_temporary_path(path: Path) -> Path:

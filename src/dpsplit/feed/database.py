@@ -112,7 +112,7 @@ def open_reader(path: Path) -> Iterator[sqlite3.Connection]:
 def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
     """Yield the only writing connection, after creating a missing database or upgrading an old one."""
     sqlite_files.require_sqlite((3, 35), "the feed service", needs_json=True)
-    files.create_private_directory(path.parent)
+    files.create_service_directory(path.parent)
     with files.lock_directory(path.parent, _SERVICE):
         path.touch(0o600)
         connection, format_version = _connect(path)
@@ -167,7 +167,7 @@ def restore_backup(path: Path, backup_path: Path) -> None:
 
     The servers' last answers are left out, since each later restart would be dated from the backup's time.
     """
-    files.create_private_directory(path.parent)
+    files.create_service_directory(path.parent)
     with files.lock_directory(path.parent, _SERVICE):
         if existing_paths := sorted(path.parent.glob(f"{path.name}*")):
             raise InvalidInputError(f"{existing_paths[0]} exists; move the directory {path.parent} away first")

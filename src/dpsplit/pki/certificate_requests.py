@@ -18,7 +18,12 @@ from cryptography.hazmat.primitives import hashes, hpke, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.common.files import read_small_file, write_files_atomically
+from dpsplit.common.files import (
+    create_service_directory,
+    inherit_directory_owner,
+    read_small_file,
+    write_files_atomically,
+)
 from dpsplit.common.parallel import map_in_batches
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.pki.authority import Authority, encode_tls_key, generate_tls_key, get_step, read_tls_key
@@ -63,10 +68,22 @@ def create_request(configuration: Configuration, role: Role, name: str) -> tuple
     directory = configuration.get_credentials_directory(role, check_name(name))
     key_path = directory / credentials.KEY_FILE_NAME
     if not key_path.exists():
-        write_files_atomically({key_path: credentials.HOST_KEY_PREAMBLE + encode_tls_key(generate_tls_key())})
+        _write_credentials(
+            directory, role, {key_path.name: credentials.HOST_KEY_PREAMBLE + encode_tls_key(generate_tls_key())}
+        )
     builder = x509.CertificateSigningRequestBuilder().subject_name(build_subject(role, name))
     request = builder.sign(read_tls_key(key_path), hashes.SHA256())
     return request.public_bytes(_PEM), read_identity(request)
+
+
+def _write_credentials(directory: Path, role: Role, contents: dict[str, bytes]) -> None:
+    """If root writes them, the user of a service gets its files. An operator's key stays root's."""
+    if role is not Role.OPERATOR:
+        create_service_directory(directory)
+    write_files_atomically({directory / file_name: content for file_name, content in contents.items()})
+    if role is not Role.OPERATOR:
+        for file_name in contents:
+            inherit_directory_owner(directory / file_name)
 
 
 def read_requests(paths: Iterable[Path], role: Role) -> dict[str, Applicant]:
@@ -154,7 +171,7 @@ def install_bundle(configuration: Configuration, path: Path) -> x509.Certificate
         except InvalidTag as error:
             raise InvalidInputError(f"{path}: sealed_role_key is damaged") from error
         contents = {credentials.ROLE_KEY_FILE_NAME: role_key} | contents
-    write_files_atomically({directory / file_name: content for file_name, content in contents.items()})
+    _write_credentials(directory, identity.role, contents)
     return certificate
 
 

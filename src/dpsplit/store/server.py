@@ -6,7 +6,7 @@ from pathlib import Path
 
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.events import Ready
-from dpsplit.common.files import create_private_directory, inherit_directory_owner, lock_directory
+from dpsplit.common.files import create_service_directory, inherit_directory_owner, lock_directory
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.identity import Role
@@ -26,7 +26,7 @@ def initialize_store(configuration: Configuration, name: str, *, awaits_restore:
     """Create the empty state of the member `name`. Existing state is never replaced."""
     configuration.get_endpoint(Role.STORE, name)
     directory = configuration.get_data_directory(Role.STORE, name)
-    create_private_directory(directory)
+    create_service_directory(directory)
     if paths := _list_state_paths(directory):
         raise InvalidInputError(f"{paths[0]} exists; a new store needs an empty directory")
     get_witness_path(configuration, name).unlink(missing_ok=True)
