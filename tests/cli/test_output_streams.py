@@ -38,3 +38,22 @@ def test_a_command_with_closed_streams_keeps_its_exit_status(tmp_path, redirecti
     run_command("init", ".", "--detection-only", cwd=tmp_path)
     command = ["sh", "-c", f'exec "$@" {redirections}', "sh", *COMMAND, "devices"]
     assert subprocess.run(command, cwd=tmp_path, capture_output=True).returncode == 1  # no server runs
+
+
+def test_summary_stays_out_of_a_file_that_is_written_to_standard_output(tmp_path):
+    program = """
+from pathlib import Path
+from dpsplit.cli.main import app, main
+from dpsplit.cli.output import Result
+from dpsplit.common.files import write_file_atomically
+
+@app.command("write")
+def write_output(path: Path) -> Result:
+    write_file_atomically(path, b"row\\n")
+    return Result({}, "summary")
+
+main()
+"""
+    for path, expected_output in (("/dev/stdout", ("row\n", "summary\n")), (tmp_path / "rows", ("summary\n", ""))):
+        result = subprocess.run([sys.executable, "-c", program, "write", path], capture_output=True, text=True)
+        assert (result.stdout, result.stderr) == expected_output

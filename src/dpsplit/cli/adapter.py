@@ -1,7 +1,11 @@
 """Turns functions into Typer commands: expands their option groups, and prints the results that they return."""
 
+import contextlib
 import inspect
+import os
+import sys
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import typer
@@ -43,13 +47,24 @@ def _adapt_command(command: Callable[..., Result | None]) -> Callable[..., None]
         options[_JSON_PARAMETER.name] = _JSON_PARAMETER
 
     def run_command(**values: Any) -> None:
-        if result := _call_with_options(command, values):
-            result.print_output(as_json=values[_JSON_PARAMETER.name])
+        # With `--output /dev/stdout` or the like, that stream holds only the file.
+        is_redirected = any(isinstance(value, Path) and _is_standard_output(value) for value in values.values())
+        with contextlib.redirect_stdout(sys.stderr) if is_redirected else contextlib.nullcontext():
+            if result := _call_with_options(command, values):
+                result.print_output(as_json=values[_JSON_PARAMETER.name])
 
     run_command.__doc__ = command.__doc__
     run_command.__annotations__ = {name: option.annotation for name, option in options.items()}
     run_command.__signature__ = inspect.Signature(list(options.values()))  # type: ignore[attr-defined]
     return run_command
+
+
+def _is_standard_output(path: Path) -> bool:
+    """A terminal and `/dev/null` are no files that a program reads."""
+    try:
+        return os.path.samestat(path.stat(), os.fstat(1)) and not path.is_char_device()
+    except OSError:
+        return False
 
 
 def _get_group(parameter: inspect.Parameter) -> OptionGroup | None:
