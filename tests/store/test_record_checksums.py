@@ -1,5 +1,6 @@
 """A record that a disk has changed is an error, and never another value."""
 
+import asyncio
 import sqlite3
 import subprocess
 import sys
@@ -11,9 +12,12 @@ from dpsplit.accountant import records
 from dpsplit.accountant.ledger import Account
 from dpsplit.common.errors import DpsplitError
 from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.identity import Role
+from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
 from dpsplit.store.records import encode_record
-from tests.support.accountant import enroll_devices, open_operator
+from tests.support.accountant import LinkedRun, enroll_devices, open_operator
 from tests.support.backups import create_backup
+from tests.support.deployment import wait_until
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.releases import THIRD_RELEASE_COMMIT, extract_release
 from tests.support.store import serve_account_roles
@@ -78,3 +82,15 @@ async def test_damaged_account_is_neither_served_nor_backed_up(deployment, tmp_p
         with pytest.raises(DpsplitError, match="accounts/a is damaged"):
             await create_backup(deployment, tmp_path / "backup")
     assert not (tmp_path / "backup").exists()
+
+
+@pytest.mark.parametrize("key", ["accounts/a", LATEST_VERSION_KEY])
+async def test_device_repeats_its_request_until_a_damaged_record_is_restored(deployment, key, caplog):
+    async with serve_account_roles(deployment), open_operator(deployment) as operator:
+        await enroll_devices(deployment, ["a"])
+        value = (await operator.store.get_entry(key)).value
+        await operator.store.commit_transaction(Transaction({}, {key: value[:-1]}))
+        task = asyncio.create_task(LinkedRun(deployment.build_runtime(Role.DEVICE, "a")).request_grant(700))
+        await wait_until(lambda: task.done() or f"retrying: the store's key {key}" in caplog.text)
+        await operator.store.commit_transaction(Transaction({}, {key: value}))
+        assert await task == 700

@@ -49,6 +49,7 @@ _POLL_INTERVAL_S = 1.0
 # A store call costs more than a renewal. Without this limit, each renewal would be a batch of its own.
 _MIN_STORE_BATCH_INTERVAL_S = 0.025
 
+_RequestT = TypeVar("_RequestT")
 _ValueT = TypeVar("_ValueT")
 
 
@@ -65,17 +66,33 @@ async def run_accountant(runtime: Runtime) -> None:
         handlers: Handlers = {
             ANNOUNCE_EDGE: edge_list.announce_edge,
             LIST_EDGES: edge_list.list_edges,
-            budget_messages.OPEN_INCARNATION: accountant.open_incarnation,
-            budget_messages.CLOSE_INCARNATION: accountant.close_incarnation,
-            budget_messages.RESERVE_BUDGET: accountant.reserve_budget,
-            budget_messages.CHARGE_UPDATE: accountant.charge_update,
-            budget_messages.PRESENT_CERTIFICATE: accountant.accept_certificate,
+            budget_messages.OPEN_INCARNATION: _make_retryable(accountant.open_incarnation),
+            budget_messages.CLOSE_INCARNATION: _make_retryable(accountant.close_incarnation),
+            budget_messages.RESERVE_BUDGET: _make_retryable(accountant.reserve_budget),
+            budget_messages.CHARGE_UPDATE: _make_retryable(accountant.charge_update),
+            budget_messages.PRESENT_CERTIFICATE: _make_retryable(accountant.accept_certificate),
             GET_FLEET_SUMMARY: fleet_reader.get_fleet_summary,
             LIST_DEVICES: fleet_reader.list_devices,
         }
         async with serve_methods(runtime, handlers, check_health=accountant.read_revision):
             runtime.emit_event(Ready())
             await accountant.follow_store()
+
+
+def _make_retryable(
+    handler: Callable[[Identity, _RequestT], Awaitable[_ValueT]],
+) -> Callable[[Identity, _RequestT], Awaitable[_ValueT]]:
+    """Report an internal error, such as a damaged record, as UnavailableError. Any other ends a device's offloading."""
+
+    async def handle_request(caller: Identity, request: _RequestT) -> _ValueT:
+        try:
+            return await handler(caller, request)
+        except DpsplitError as error:
+            if type(error) is DpsplitError:
+                raise UnavailableError(str(error)) from error
+            raise
+
+    return handle_request
 
 
 def _build_shared_reader(read_value: Callable[[], Awaitable[_ValueT]]) -> Batcher[None, _ValueT]:
