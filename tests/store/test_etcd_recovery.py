@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import functools
 import hashlib
 import os
@@ -412,3 +413,41 @@ async def test_large_store_restarts_from_slow_disks(members):
         member.start()
     await wait_until(lambda: members[0].is_ready() or members[0].get_events().count("member_stopped") > 2, 120)
     assert members[0].is_ready()
+
+
+@pytest.mark.parametrize("is_quorum_lost", [False, True])
+async def test_only_voter_that_the_others_have_replaced_rejoins(deployment, members, store, tmp_path, is_quorum_lost):
+    """A member is paused as the only voter, and resumes after the others have restarted with a spare host."""
+    await start_members(members)
+    await write_values(store, {"accounts/0": b"old"})
+    await kill_members(members)
+    for member in members:
+        member.start({"voter_started": signal.SIGSTOP})
+    await wait_until(lambda: any("voter_started" in member.get_events() for member in members), timeout_s=120)
+    [paused] = [member for member in members if "voter_started" in member.get_events()]
+    others, ports = [member for member in members if member is not paused], generate_free_ports()
+    await kill_members(others)
+    settings, spare = deployment.configuration.store, copy.copy(paused)
+    endpoints = [
+        item.model_copy(update={"port": next(ports), "peer_port": next(ports)}) if item.name == paused.name else item
+        for item in settings.members
+    ]
+    moved = deployment.configuration.model_copy(update={"store": settings.model_copy(update={"members": endpoints})})
+    spare._configuration = moved.model_copy(update={"data_directory": tmp_path / "spare"})
+    spare.directory = spare._configuration.get_data_directory(Role.STORE, spare.name)
+    for member in others:
+        member._configuration = moved
+    try:
+        await start_members([spare, *others])
+        await write_values(store, {"accounts/0": b"current"})
+        event_count = len(others[0].get_events())
+        if is_quorum_lost:
+            await kill_members([spare, others[0]])
+            others[0]._configuration = deployment.configuration
+            others[0].start()
+        paused.send_signal(signal.SIGCONT)
+        await wait_until(paused.is_ready, timeout_s=180)
+        assert await read_value(store, "accounts/0") == b"current"
+        assert is_quorum_lost or "member_stopped" not in others[0].get_events()[event_count:]
+    finally:
+        await spare.kill()

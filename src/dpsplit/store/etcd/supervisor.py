@@ -8,7 +8,7 @@ cluster from the most recent disk, which the others join as learners. journal/un
 import asyncio
 import logging
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.events import Ready
@@ -135,6 +135,7 @@ class _Supervisor:
                 else:
                     self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
                     self._log_state("the member waits for a second voter")
+                    await self._stop_superseded_voter(status)
             except InvalidInputError:
                 raise
             except (DpsplitError, OSError) as error:
@@ -172,9 +173,15 @@ class _Supervisor:
                     return endpoint.name
         return ""
 
+    async def _stop_superseded_voter(self, own_status: MemberStatus) -> None:
+        """Stop this only voter if the others serve without it. They have restarted with another host in its place."""
+        for status in (await collect_statuses(self._runtime, self._others)).values():
+            if status.has_quorum and status.is_voter and _are_clusters_distinct(own_status, status):
+                await self._member.stop_run(own_status.run_id)
+
     async def _advance_recovery(self, own_status: MemberStatus) -> None:
         statuses = await collect_statuses(self._runtime, self._others)
-        voter = next((endpoint for endpoint, status in statuses.items() if status.has_quorum), None)
+        voter = _choose_voter(own_status, statuses)
         if own_status.run_id != self._member.run_id:
             return
         for endpoint, status in statuses.items():
@@ -313,6 +320,20 @@ def _describe_space_problem(status: MemberStatus) -> str:
         f"the store is above store.quota_mib = {status.quota_bytes >> 20}, so only operators can write; "
         "run `dpsplit store compact`, and if that frees too little, raise the quota"
     )
+
+
+def _are_clusters_distinct(first: MemberStatus, second: MemberStatus) -> bool:
+    first_ids, second_ids = ({member.member_id for member in status.members} for status in (first, second))
+    return bool(first_ids and second_ids) and first_ids.isdisjoint(second_ids)
+
+
+def _choose_voter(own_status: MemberStatus, statuses: Mapping[StoreEndpoint, MemberStatus]) -> StoreEndpoint | None:
+    """Return a member to join. An only voter is outdated if a member of another cluster has served and still runs."""
+    serving = [status for status in (own_status, *statuses.values()) if status.is_voter]
+    for endpoint, status in statuses.items():
+        if status.has_quorum and (status.is_voter or not any(_are_clusters_distinct(status, item) for item in serving)):
+            return endpoint
+    return None
 
 
 def _can_elect_leader(statuses: Collection[MemberStatus]) -> bool:
