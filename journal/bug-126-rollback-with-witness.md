@@ -2,10 +2,18 @@
 
 **Found by** a reading of the journal, history and manual. A copy of the whole data directory returns spent budget until a device shows a later grant.
 
-**Cause.** Every piece of evidence on the machine returns with the copy.
+**Cause.** The witness, the change logs and local cameras' grants all lie in that directory.
 
-**What covers it.** A camera on another machine closes the store with its grant. It now also raises its account to the spend that it has recorded (bug 113), which covers training charges, and a camera whose grant file is older.
+**What covers it.** A camera on another machine closes the store with its grant. It also raises its account to the spend that it has recorded (bug 113), which covers training charges, and a camera whose grant file is older.
 
-**Open; no fix is possible** when the cameras' disks return with the copy, as on one machine. Every byte then equals that of an ordinary restart after a long stop, so no program can tell them apart. Charging every stop as lost time would take budget at each restart, which BUD-6 forbids.
+**A wrong argument.** This was first closed as impossible, because every byte equals that of an ordinary restart. That holds for a snapshot of the machine, but not for a copy of a directory, which was the reported case.
 
-**Tests.** An expected failure in `tests/administration/test_restore_bounds.py`.
+**Fix.** A SQLite store keeps a second witness in the user's state directory. Its name derives from the first one's path and from a random identifier in it. A reset, also by an earlier release, deletes that identifier, so no old witness closes a new store, and a copy at another path is a separate store. Witnesses of deleted deployments are removed at a store's start.
+
+Comparing inode numbers or creation times was rejected without a prototype: every move to a new disk would close the store, and cost a reconcile's charge.
+
+**Cost.** A second `pwrite` per commit, without `fsync`. The first witness grows by 16 bytes, which earlier releases ignore.
+
+**Open; no fix is left to try** if the state directory and the cameras' disks return with the copy, as in a snapshot of the only machine. Charging every stop as lost time would take budget at each restart, which BUD-6 forbids. There is no second witness for etcd, for a copy from before this fix, or under the example systemd unit, which hides the home directory. Only cameras and operators on other machines expose those.
+
+**Tests.** `test_copy_of_the_whole_data_directory_returns_no_budget` in `tests/administration/test_restore_bounds.py` was the expected failure, and the one after it shows the snapshot. `test_second_witness_applies_to_no_other_store` is in `test_rollback.py`.

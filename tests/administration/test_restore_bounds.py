@@ -144,14 +144,32 @@ async def test_second_board_waits_for_a_lease_that_the_backup_lacks(deployment, 
         assert not response.is_opened
 
 
-@pytest.mark.xfail(reason="bug 126: a store that is rolled back with its witness serves", raises=OpenBugError)
-async def test_copy_of_the_whole_data_directory_returns_no_budget(deployment, backup_path, tmp_path):
-    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+async def spend_and_roll_back(deployment, directories):
+    for directory in directories:
+        shutil.copytree(directory, directory.with_suffix(".copy"))
     async with serve_account_roles(deployment):
         await (run := DeviceRun(deployment.build_runtime(Role.DEVICE, "a"))).open_incarnation()
         await run.reserve_budget(10)
-    shutil.rmtree(tmp_path / "data")
-    shutil.copytree(tmp_path / "copy", tmp_path / "data")
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_suffix(".copy").rename(directory)
+
+
+async def test_copy_of_the_whole_data_directory_returns_no_budget(deployment, backup_path, tmp_path):
+    await spend_and_roll_back(deployment, [tmp_path / "data"])
+    async with serve_store(deployment):
+        with pytest.raises(ConflictError, match=r"rolled back .* it lacks the last write that .*/witnesses/"):
+            await read_account(deployment)
+        await reconcile_store(deployment.build_runtime(Role.OPERATOR), tmp_path / "saved", RestoreOptions())
+    async with serve_store(deployment):
+        assert (await read_account(deployment)).feature_spend >= 10
+
+
+@pytest.mark.xfail(reason="bug 126: a store that is rolled back with both witnesses serves", raises=OpenBugError)
+async def test_snapshot_of_the_whole_machine_returns_no_budget(deployment, backup_path, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    (tmp_path / "state").mkdir()
+    await spend_and_roll_back(deployment, [tmp_path / "data", tmp_path / "state"])
     async with serve_store(deployment):
         with contextlib.suppress(ConflictError), expect_open_bug():
             assert (await read_account(deployment)).feature_spend >= 10

@@ -18,7 +18,7 @@ from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed
 from dpsplit.store.interface import LATEST_VERSION_KEY, ROLLBACK_KEY
-from dpsplit.store.rollback import Uptime, get_witness_path, record_heartbeat
+from dpsplit.store.rollback import Uptime, get_witness_path, open_witnesses, record_heartbeat
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
 from tests.support.command import run_command_async, start_command
 from tests.support.detection import DetectionCluster
@@ -78,7 +78,8 @@ async def test_copy_is_detected_and_reconciled(deployment, tmp_path, evidence):
         assert evidence in (await operator.read_actions())[-1].changes["store"]["rollback"]
 
 
-async def test_running_camera_exposes_a_copy_of_all_data_and_resumes_afterwards(tmp_path):
+async def test_running_camera_exposes_a_copy_of_all_data_and_resumes_afterwards(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "data/state"))  # the copy includes the second witness
     cluster = DetectionCluster(tmp_path)
     deployment, operator_runtime = cluster.deployment, cluster.deployment.build_runtime(Role.OPERATOR)
     async with contextlib.AsyncExitStack() as stack:
@@ -146,3 +147,25 @@ def test_forward_step_of_the_clock_after_a_start_is_a_gap():
     for now_s in 1015.0, 5000.0, 5005.0:
         uptime = record_heartbeat(uptime, now_s=now_s, is_start=False)
     assert uptime.gaps == ((1000, 1010), (1015, 5000))
+
+
+def test_second_witness_applies_to_no_other_store(tmp_path, monkeypatch):
+    def record_and_read_positions(path):
+        with open_witnesses(path) as witnesses:
+            positions = [witness.position for witness in witnesses]
+            for witness in witnesses:
+                witness.record_position((1, 2))
+        return positions
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    (path := tmp_path / "first/data/store.witness").parent.mkdir(parents=True)
+    assert record_and_read_positions(path) == [(0, 0), (0, 0)]
+    assert record_and_read_positions(path) == [(1, 2), (1, 2)]
+    shutil.copytree(tmp_path / "first", tmp_path / "second")
+    assert record_and_read_positions(tmp_path / "second/data/store.witness") == [(1, 2), (0, 0)]
+    shutil.rmtree(tmp_path / "second")
+    path.unlink()  # as a reset does
+    assert record_and_read_positions(path) == [(0, 0), (0, 0)]
+    assert len(list((tmp_path / "state/dpsplit/witnesses").iterdir())) == 2
+    monkeypatch.setenv("XDG_STATE_HOME", str(path))  # not a directory
+    assert record_and_read_positions(path) == [(1, 2)]

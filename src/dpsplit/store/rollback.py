@@ -1,14 +1,18 @@
 """Detects a store whose directory was replaced by an earlier copy, and bounds the time that it has lost."""
 
+import contextlib
+import hashlib
 import logging
 import os
+import secrets
 import struct
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
 
-from dpsplit.common.files import inherit_directory_owner
+from dpsplit.common.files import create_private_directory, get_state_directory, inherit_directory_owner
 from dpsplit.configuration.deployment import Configuration
 
 UPTIME_KEY = "store/uptime"
@@ -16,6 +20,7 @@ _MAX_GAP_COUNT = 256
 _MAX_HEARTBEAT_DISTANCE_S = 30
 _WITNESS_FORMAT_VERSION = 1
 _WITNESS_STRUCT = struct.Struct("<QQQ")  # format version, restore version, revision
+_WITNESS_ID_BYTES, _MAX_TRAILER_BYTES = 16, 4096
 
 _logger = logging.getLogger(__name__)
 
@@ -66,8 +71,45 @@ class Witness:
             except OSError as error:  # the commit is durable, so its caller must not see a failure
                 _logger.warning("cannot write %s: %s", self.path, error)
 
+    def initialize_trailer(self, default: bytes) -> bytes:
+        """Return the bytes that follow the position, which release 0.3 ignores. Write `default` if there are none."""
+        if not (trailer := os.pread(self._descriptor, _MAX_TRAILER_BYTES, _WITNESS_STRUCT.size)):
+            os.pwrite(self._descriptor, trailer := default, _WITNESS_STRUCT.size)
+        return trailer
+
     def close(self) -> None:
         os.close(self._descriptor)
+
+
+@contextlib.contextmanager
+def open_witnesses(path: Path) -> Iterator[list[Witness]]:
+    """Yield the witness at `path` and, if this user has a writable state directory, a second one there.
+
+    The second outlasts a rollback of the whole deployment directory. Its name derives from `path` and from a random
+    identifier in the first, so it applies neither to a copy at another path nor to a store that was reset.
+    """
+    with contextlib.ExitStack() as stack:
+        witnesses = [stack.enter_context(contextlib.closing(Witness(path)))]
+        try:
+            identifier = witnesses[0].initialize_trailer(secrets.token_bytes(_WITNESS_ID_BYTES))
+            encoded_path, directory = os.fsencode(path.resolve()), get_state_directory() / "witnesses"
+            create_private_directory(directory)
+            second_path = directory / hashlib.sha256(identifier + encoded_path).hexdigest()[:32]
+            witnesses.append(stack.enter_context(contextlib.closing(Witness(second_path))))
+            witnesses[1].initialize_trailer(encoded_path)
+            _delete_orphaned_witnesses(directory)
+        except (OSError, RuntimeError) as error:  # RuntimeError: the user has no home directory
+            _logger.info("the store has no witness outside %s: %s", path.parent, error)
+        yield witnesses
+
+
+def _delete_orphaned_witnesses(directory: Path) -> None:
+    """Delete those whose deployment directory is gone, such as a temporary one."""
+    for path in directory.iterdir():
+        with contextlib.suppress(OSError, ValueError):
+            first_path = Path(os.fsdecode(path.read_bytes()[_WITNESS_STRUCT.size :]))
+            if not first_path.parent.parent.exists():
+                path.unlink()
 
 
 def describe_rollback(evidence: str) -> str:

@@ -11,7 +11,7 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.store.etcd.directory import REPLACED_PREFIX, MemberDirectory, MemberState, create_replaced_directory
-from dpsplit.store.rollback import Witness, get_witness_path
+from dpsplit.store.rollback import get_witness_path, open_witnesses
 from dpsplit.store.service import StoreService
 from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, SqliteBackend, create_database
 from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
@@ -92,8 +92,8 @@ def _list_state_paths(directory: Path) -> list[Path]:
 
 async def _run_sqlite_server(runtime: Runtime) -> None:
     async with contextlib.aclosing(SqliteBackend(runtime.data_directory / DATABASE_FILE_NAME)) as backend:
-        with contextlib.closing(Witness(get_witness_path(runtime.configuration, runtime.name))) as witness:
-            service = StoreService(backend, runtime, witness)
+        with open_witnesses(get_witness_path(runtime.configuration, runtime.name)) as witnesses:
+            service = StoreService(backend, runtime, witnesses)
             await service.check_witness()
             async with serve_methods(runtime, service.handlers, check_health=service.check_health):
                 runtime.emit_event(Ready())

@@ -31,11 +31,11 @@ _logger = logging.getLogger(__name__)
 class StoreService:
     """A store that awaits a restore, or that was rolled back, serves operators only."""
 
-    def __init__(self, backend: Backend, runtime: Runtime, witness: Witness | None = None) -> None:
+    def __init__(self, backend: Backend, runtime: Runtime, witnesses: Sequence[Witness] = ()) -> None:
         self._backend = backend
         self._statement_revision: int | None = None
         self._runtime = runtime
-        self._witness = witness
+        self._witnesses = witnesses
         self._restore_version = 0
         # An earlier release can have revoked these after the statement on this member's disk was signed.
         self._unsigned_revocations: Sequence[bytes] = ()
@@ -52,12 +52,13 @@ class StoreService:
         }
 
     async def check_witness(self) -> None:
-        """Mark the store as rolled back if it is behind its witness. This must precede every write."""
+        """Mark the store as rolled back if it is behind a witness. This must precede every write."""
         await self.refresh_state()
         [revision] = await self._backend.commit_transactions([Transaction({})])
         position = (self._restore_version, revision or ABSENT_REVISION)
-        if self._witness and not self._refusal and position < self._witness.position:
-            evidence = f"it lacks the last write that {self._witness.path} records"
+        witness = next((witness for witness in self._witnesses if position < witness.position), None)
+        if witness and not self._refusal:
+            evidence = f"it lacks the last write that {witness.path} records"
             await self._report_rollback(self._runtime.credentials.identity, evidence)
         elif self._refusal:
             _logger.warning("%s", self._refusal)
@@ -156,9 +157,9 @@ class StoreService:
         await self._check_caller(caller)
         if self.space_problem and caller.role is not Role.OPERATOR and any(item.puts for item in transactions):
             raise UnavailableError(self.space_problem)
-        witness = None if self._refusal else self._witness
+        witnesses = () if self._refusal else self._witnesses
         revisions = await self._backend.commit_transactions(transactions)
-        if witness:
+        for witness in witnesses:
             witness.record_position((self._restore_version, max(filter(None, revisions), default=0)))
         if caller.role is Role.OPERATOR and any(HEADER_KEY in item.puts for item in transactions):
             self._invalidate_state()
