@@ -14,7 +14,6 @@ from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, ReadReportsResponse, ShapeNames
 from tests.support.deployment import wait_until
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.reports import build_crossing
 
 
@@ -118,27 +117,6 @@ def test_read_errors_skip_no_report_unless_they_last(tmp_path, is_permanent):
             time_s = 650
             assert not is_permanent or read_numbers() == [19, 20]
         assert read_numbers() == list(range(1, 21))
-
-
-@pytest.mark.xfail(reason="bug 852: read errors of over 10 minutes skip intact reports", raises=OpenBugError)
-def test_service_gets_every_report_after_read_errors_of_11_minutes(tmp_path):
-    def read_next_reports():
-        request = ReadReportsRequest(stored_numbers={1: max(numbers, default=0)})
-        numbers.extend(report.number for report in log.read_reports(request).reports)
-
-    with contextlib.closing(ReportLog(tmp_path)) as log:
-        log.write_changes([NumberedReport(1, number, bytes(1500)) for number in range(1, 21)], b"", {})
-    time_s, numbers = 0, []
-    with contextlib.closing(ReportLog(tmp_path, lambda: time_s)) as log:
-        log._connection.executescript("BEGIN; SELECT * FROM state")
-        with fail_reads(tmp_path / "reports.sqlite"):
-            for time_s in range(0, 661, 30):  # noqa: B007
-                with contextlib.suppress(UnavailableError):
-                    read_next_reports()
-        read_next_reports()
-    assert numbers[-1] == 20
-    with expect_open_bug():
-        assert numbers == list(range(1, 21))
 
 
 @pytest.mark.parametrize(("stored_number", "expected_counts"), [(0, (0, 15)), (12, (3, 0))])

@@ -187,9 +187,10 @@ class CatchUp:
             progress.is_queried.clear()
             size_bytes, timeout_s = _BACKLOG_LIMITS if progress.remaining_count else _POLL_LIMITS
             start_s, is_ready = time.monotonic(), self._is_publisher_ready()
+            gaps = {key: item for key, item in self._thread.state.gaps.items() if key in numbers}
             unpublished = {key: item for key, item in self._thread.state.unpublished_numbers.items() if key in numbers}
             request = ReadReportsRequest(
-                *position, can_publish, size_bytes, numbers, publisher_id, is_ready, unpublished, transferred_keys
+                *position, can_publish, size_bytes, numbers, publisher_id, is_ready, unpublished, transferred_keys, gaps
             )
             try:
                 response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request, timeout_s=timeout_s)
@@ -204,10 +205,11 @@ class CatchUp:
                 transferred_keys, transferred_reports = [], response.transferred_reports
                 if transferred_reports and await self._submit_reports(endpoint.name, transferred_reports):
                     transferred_keys = [(report.run_id, report.number) for report in transferred_reports]
+                reports = [*response.late_reports, *response.reports]
+                if reports and not await self._submit_reports(endpoint.name, reports):
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+                    continue
                 if response.reports:
-                    if not await self._submit_reports(endpoint.name, response.reports):
-                        await asyncio.sleep(_POLL_INTERVAL_S)
-                        continue
                     position, tail = (response.reports[-1].run_id, response.reports[-1].number), response.tail
                     numbers |= {report.run_id: report.number for report in response.reports}
             if not progress.remaining_count:

@@ -18,6 +18,7 @@ from dpsplit.feed import count_records
 from dpsplit.feed.count_records import RECORD_DTYPE, SHARD_COUNT, Records
 from dpsplit.feed.crossing_claims import CrossingClaims
 from dpsplit.feed.move_flags import Interval, build_move_flags
+from dpsplit.feed.report_gaps import ReportGaps
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.count_messages import (
     MAX_DEFERRED_REPORT_COUNT,
@@ -51,6 +52,7 @@ class CountWriter:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
         self._claims = CrossingClaims(connection)
+        self.gaps = ReportGaps(connection)
         self._cameras: dict[bytes, bytes] = {}  # results of `_add_camera`, which join into an array
         self._device_ids: dict[int, str] = {}  # by layout
         self._class_set_ids: dict[tuple[str, ...], int] = {}
@@ -70,13 +72,21 @@ class CountWriter:
             origin, number, min_trusted_number = self._execute(query, [run_id]).fetchone() or (edge_name, 0, 0)
             report_counts: collections.Counter[int] = collections.Counter()
             for item in run_reports:
-                if item.number <= number and item.should_publish:
+                result = None
+                if item.number > number:
+                    gap_trusted_number = min_trusted_number
+                    if item.number > number + 1:
+                        min_trusted_number = item.number + MAX_DEFERRED_REPORT_COUNT + 1
+                    if result := self._add_report(item, item.number >= min_trusted_number):
+                        self.gaps.add_gap(run_id, number + 1, item.number - 1, gap_trusted_number)
+                        number = item.number
+                elif self.gaps.is_missing(run_id, item.number):
+                    result = self._add_report(item, self.gaps.is_trusted(run_id, item.number))
+                    self.gaps.remove_number(run_id, item.number, is_stored=result is not None)
+                elif item.should_publish:
                     with contextlib.suppress(InvalidInputError):
                         on_late_offer(StoredReport(self._build_records(decompress_report(item.content))[0], item))
-                if item.number > number + 1:
-                    min_trusted_number = item.number + MAX_DEFERRED_REPORT_COUNT + 1
-                if item.number > number and (result := self._add_report(item, item.number >= min_trusted_number)):
-                    number = item.number
+                if result:
                     report_counts.update(np.unique(result.report.streams["minute"] // 60).tolist())
                     stored.append(result)
             self._execute("REPLACE INTO runs VALUES (?, ?, ?, ?)", [origin, run_id, number, min_trusted_number])

@@ -59,6 +59,7 @@ class CrossingClaims:
         claim_indexes = self._newest[devices]
         claims = self._claims.take(claim_indexes)
         is_plain = (claim_indexes > 0) & (streams["first_sequence"] > self._other_ends[claim_indexes])
+        is_plain &= streams["last_sequence"] >= claims["first_sequence"]  # a late report may precede its claim
         for name in _SESSION_FIELDS:
             is_plain &= claims[name] == streams[name]
         extended = claim_indexes[is_plain]

@@ -79,6 +79,11 @@ _OPTIONAL_SCHEMA = f"""
     CREATE INDEX IF NOT EXISTS unpublished_reports_by_run ON unpublished_reports (run_id, number);
     -- For each run of which a peer has relayed reports: the last number that was read from its edge.
     CREATE TABLE IF NOT EXISTS relayed_runs (run_id INTEGER PRIMARY KEY, edge_number INTEGER);
+    -- report_gaps.py describes this table.
+    CREATE TABLE IF NOT EXISTS gaps (
+        run_id INTEGER, first_number INTEGER, last_number INTEGER, min_trusted_number INTEGER,
+        PRIMARY KEY (run_id, first_number)
+    ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS identity AS SELECT abs(random() >> 12) AS database_id;
     -- The time of the service's last maintenance pass, and the times in which it was stopped or paused.
     CREATE TABLE IF NOT EXISTS running_time AS SELECT max(seen_at_s) AS time_s FROM servers;

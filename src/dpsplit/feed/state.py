@@ -20,6 +20,7 @@ from dpsplit.feed.count_writer import CountWriter, StoredReport
 from dpsplit.feed.database import run_transaction
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.move_flags import read_move_flags
+from dpsplit.feed.report_gaps import read_gaps
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import AlertKind
@@ -65,6 +66,7 @@ class FeedState:
             records = {device_id: decode_message(content, CameraRecord) for device_id, content in rows}
             (self._retention_time_s,) = connection.execute("SELECT time_s FROM retention_clock").fetchone()
             self.unpublished_numbers = self.unpublished_reports.read_first_numbers()  # as of the last commit
+            self.gaps = read_gaps(connection)  # likewise
             self.time_spans = TimeSpans(connection.execute("SELECT * FROM time_spans ORDER BY rowid").fetchall())
             (self.database_id,) = connection.execute("SELECT database_id FROM identity").fetchone()
             query = "SELECT substr(key, length(?1) + 1), value FROM store_entries WHERE key GLOB ?1 || '*'"
@@ -102,11 +104,13 @@ class FeedState:
                     times_s = table.cameras[device_id].record.alert_times_s
                     alerts = {str(kind): (ALERT_DESCRIPTIONS[kind], time_s) for kind, time_s in times_s.items()}
                     self.incidents.set_open_incidents(Role.DEVICE, device_id, alerts, now_s)
-                unpublished_numbers = self.unpublished_reports.read_first_numbers()
+                unpublished_numbers, gaps = self.unpublished_reports.read_first_numbers(), self.gaps
+                if "counts" in vars(self) and self.counts.gaps.has_changed:
+                    gaps, self.counts.gaps.has_changed = read_gaps(self.connection), False
         except BaseException:
             vars(self).pop("counts", None)
             raise
-        self.unpublished_numbers = unpublished_numbers
+        self.unpublished_numbers, self.gaps = unpublished_numbers, gaps
         table.changed_ids.clear()
         table.changed_alert_ids.clear()
 

@@ -206,6 +206,7 @@ class NumberedReport(Struct, array_like=True, gc=False):
 
 
 ReportKey = tuple[Count, Count]  # a run and a number
+NumberRange = tuple[Count, Count]  # the first and the last
 
 
 class ReadReportsRequest(Struct, frozen=True):
@@ -223,6 +224,10 @@ class ReadReportsRequest(Struct, frozen=True):
     is_publisher_ready: bool = True  # if not, it gets `should_publish` only while no other publisher is ready
     unpublished_numbers: dict[Count, Count] = {}  # by run: the first stored report that waits for the broker
     transferred_keys: list[ReportKey] = []  # of the previous response's `transferred_reports`, which are now queued
+    gaps: dict[Count, list[NumberRange]] = {}  # by run, ascending: the reports that the service has passed over
+
+    def is_in_gap(self, run_id: int, number: int) -> bool:
+        return any(first <= number <= last for first, last in self.gaps.get(run_id, ()))
 
 
 class ReadReportsResponse(Struct):
@@ -230,6 +235,7 @@ class ReadReportsResponse(Struct):
     remaining_count: Count
     tail: bytes = b""  # a compressed CountReport of the observed seconds whose crossings, only, have been reported
     transferred_reports: list[NumberedReport] = []  # stored ones, which an absent publisher has not published
+    late_reports: list[NumberedReport] = []  # of the request's `gaps`
 
 
 class Coverage(Struct, array_like=True, gc=False):

@@ -144,8 +144,8 @@ class EdgeFeed:
     async def _read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         await self._is_loaded.wait()
         response = await self._outbox.read_reports(request)
-        await self._dates.wait_until_dated(response.reports)
-        await self._dates.shift_reports([*response.reports, *response.transferred_reports])
+        await self._dates.wait_until_dated([*response.reports, *response.late_reports])
+        await self._dates.shift_reports([*response.reports, *response.late_reports, *response.transferred_reports])
         return response
 
     def _date_reports(self, shift_s: float) -> None:

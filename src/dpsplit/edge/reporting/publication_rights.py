@@ -10,7 +10,7 @@ from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, 
 _READY_DURATION_S = 2  # after a poll
 _PUBLISHER_TIMEOUT_S = 60  # without a poll, after which a ready publisher takes over the grants
 _MAX_POLL_INTERVAL_S = 20  # a longer one may show a pause of this edge, in which no publisher could poll
-_MAX_TRANSFER_REPORT_COUNT = 200  # per poll and run
+_MAX_TRANSFER_REPORT_COUNT = 200  # per poll and range of stored numbers
 
 
 class PublicationRights:
@@ -46,7 +46,11 @@ class PublicationRights:
             if owner == publisher_id:
                 unstored_number = stored_numbers.get(run_id, 0) + 1
                 end_number = min(unstored_number, request.unpublished_numbers.get(run_id, unstored_number))
-                self._move_grants(owner, run_id, 0, end_number, new_owner=0)
+                start_number = 0
+                for first_number, last_number in request.gaps.get(run_id, ()):
+                    self._move_grants(owner, run_id, start_number, min(first_number, end_number), new_owner=0)
+                    start_number = last_number + 1
+                self._move_grants(owner, run_id, start_number, end_number, new_owner=0)
             elif now_s - max(self._polled_at_s.get(abs(owner), -math.inf), ready_since_s) > _PUBLISHER_TIMEOUT_S:
                 self._move_grants(owner, run_id, 0, math.inf, new_owner=-publisher_id)
 
@@ -75,13 +79,17 @@ class PublicationRights:
 
     def list_transfers(self, request: ReadReportsRequest) -> list[ReportKey]:
         """Return some of the reports that pass to the publisher, and whose counts it has stored."""
-        return [
-            (run_id, number)
-            for (owner, run_id), numbers in self._grants.items()
-            if request.publisher_id and owner == -request.publisher_id
-            for number in numbers[:_MAX_TRANSFER_REPORT_COUNT]
-            if number <= (request.stored_numbers or {}).get(run_id, 0)
-        ]
+        keys: list[ReportKey] = []
+        for (owner, run_id), numbers in self._grants.items():
+            if request.publisher_id and owner == -request.publisher_id:
+                start_number, stored_number = 0, (request.stored_numbers or {}).get(run_id, 0)
+                for first_number, last_number in *request.gaps.get(run_id, ()), (stored_number + 1, 0):
+                    start_index = bisect.bisect_left(numbers, start_number)
+                    end_index = bisect.bisect_right(numbers, min(first_number - 1, stored_number))
+                    end_index = min(end_index, start_index + _MAX_TRANSFER_REPORT_COUNT)
+                    keys += [(run_id, number) for number in numbers[start_index:end_index]]
+                    start_number = last_number + 1
+        return keys
 
     def end_transfer(self, publisher_id: int, key: ReportKey, *, is_queued: bool) -> None:
         """Without `is_queued`, the edge no longer has the report."""

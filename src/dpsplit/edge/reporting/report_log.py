@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import logging
+import math
 import secrets
 import sqlite3
 import time
@@ -27,6 +28,10 @@ _APPLICATION_ID = int.from_bytes(b"dprl")
 _DELETION_STEP_ROW_COUNT = 60
 _READ_ERROR_TIMEOUT_S = 600  # after which an unreadable report counts as damaged, unless writes have failed too
 _MAX_READ_INTERVAL_S = 60
+_MIN_RETRY_INTERVAL_S = 1  # between two failed reads of skipped reports
+_RETRY_PAUSE_FACTOR = 100  # times the duration of the failed read, since a bad sector can block the disk for seconds
+_RETRY_STEP_ROW_COUNT = 200
+_GAP_SCAN_INTERVAL_S = 60  # for a gap without a readable report
 _SCHEMA = f"""
     BEGIN;
     PRAGMA application_id = {_APPLICATION_ID};
@@ -80,7 +85,11 @@ class ReportLog:
             stack.pop_all()
         self._stored_numbers: dict[int, int] = {}  # by run: the last report that any service has stored
         self._uptime_offset_s = uptime_s - get_monotonic_time_s()
-        self._tail, self._damaged_positions = b"", set[int]()
+        self._tail, self._offers = b"", list[NumberedReport]()
+        self._skipped_positions: dict[int, None] = {}  # in the order of their next reads
+        self._retry_time_s = -math.inf
+        self._gap_scan_times_s: dict[tuple[int, int, int], float] = {}  # of the next scan, by run and range
+        self._gap_requests: dict[int, ReadReportsRequest] = {}  # each service's latest, by its `publisher_id`
         self._read_error_times_s: dict[int, tuple[float, float]] = {}  # the first and the last, by position
         if tail:  # of the previous process; it has no totals, so it is harmless in a run of its own
             with contextlib.suppress(UnavailableError):
@@ -118,7 +127,10 @@ class ReportLog:
         self._last_numbers |= {report.run_id: report.number for report in reports}
 
     def read_reports(self, request: ReadReportsRequest, publisher_id: int = 0) -> ReadReportsResponse:
-        """The first read of a report by a service that can publish grants its crossings to `publisher_id`."""
+        """The first read of a report by a service that can publish grants its crossings to `publisher_id`.
+
+        A skipped report is granted too, so that it has a publisher once it can be read.
+        """
         reports, size_bytes, remaining_count = [], 0, 0
         stored_numbers = self._get_stored_numbers(request)
         with sqlite_files.translate_errors(self._path):
@@ -138,11 +150,18 @@ class ReportLog:
                         size_bytes += len(content)
             if reports and reports[-1].should_publish:
                 self._published_position = position
+                self._offers = [item for item in reports if item.should_publish]
                 with contextlib.suppress(sqlite3.OperationalError):  # a full disk must not keep counts from leaving
-                    self._save_grants(
-                        {(item.run_id, item.number): publisher_id for item in reports if item.should_publish}
-                    )
-        return ReadReportsResponse(reports, remaining_count, b"" if remaining_count or not reports else self._tail)
+                    self._save_grants({(item.run_id, item.number): publisher_id for item in self._offers})
+        reports = [report for report in reports if report.content]
+        response = ReadReportsResponse(reports, remaining_count, b"" if remaining_count or not reports else self._tail)
+        self._add_late_reports(request, response)
+        return response
+
+    def take_offers(self) -> list[NumberedReport]:
+        """Return the reports that the last read has granted, once. Skipped ones have no content."""
+        offers, self._offers = self._offers, []
+        return offers
 
     def read_listed_reports(
         self, keys: Iterable[ReportKey], target_size_bytes: int
@@ -157,7 +176,7 @@ class ReportLog:
                 contextlib.closing(self._select_reports(run_id, number - 1)) as rows,
             ):
                 _, found_number, content = next(rows, (0, 0, b""))
-            if found_number == number:
+            if found_number == number and content:
                 reports.append(NumberedReport(run_id, number, content, should_publish=True))
                 size_bytes += len(content)
             else:
@@ -197,16 +216,14 @@ class ReportLog:
             self._connection.executemany("DELETE FROM grants WHERE run_id = ? AND number = ?", keys)
 
     def _select_reports(self, run_id: int, after_number: int) -> Generator[tuple[int, int, bytes]]:
-        """Yield positions, numbers and contents. A damaged row leaves a gap, so that later ones can still be read."""
+        """Yield positions, numbers and contents. A skipped row has no content, so that later ones can still be read."""
         query = "SELECT position, number FROM reports WHERE run_id = ? AND number > ? ORDER BY number"  # from the index
         with contextlib.closing(self._connection.execute(query, [run_id, after_number])) as rows:
             follows_bad_sector = False
             for position, number in rows:
-                content = None
+                content = b""
                 try:
-                    with sqlite_files.detect_read_errors():
-                        query = "SELECT CAST(content AS BLOB) FROM reports WHERE position = ?"
-                        (content,) = self._connection.execute(query, [position]).fetchone() or (None,)
+                    content = self._read_content(position)
                 except sqlite3.DatabaseError as error:
                     if error.sqlite_errorcode == sqlite3.SQLITE_IOERR_READ:
                         duration_s = self._record_read_error(position)
@@ -217,10 +234,73 @@ class ReportLog:
                 if content:
                     follows_bad_sector = False
                     self._read_error_times_s.pop(position, None)
-                    yield position, number, content
-                elif position not in self._damaged_positions:
-                    self._damaged_positions.add(position)
+                    if position in self._skipped_positions:
+                        del self._skipped_positions[position]
+                        self._gap_scan_times_s.clear()
+                elif position not in self._skipped_positions:
+                    self._skipped_positions[position] = None
                     _logger.error("%s: skipping the damaged report %d of run %d", self._path, number, run_id)
+                yield position, number, content
+
+    def _read_content(self, position: int) -> bytes:
+        with sqlite_files.detect_read_errors():
+            query = "SELECT CAST(content AS BLOB) FROM reports WHERE position = ?"
+            (content,) = self._connection.execute(query, [position]).fetchone() or (None,)
+        return content or b""
+
+    def _add_late_reports(self, request: ReadReportsRequest, response: ReadReportsResponse) -> None:
+        """Add the readable reports of the request's gaps. All services get the same, and no error delays new ones."""
+        self._gap_requests[request.publisher_id] = request
+        if request.gaps:
+            self._retry_skipped_reports()
+        now_s, size_bytes = self._get_monotonic_time_s(), 0
+        self._gap_scan_times_s = {key: time_s for key, time_s in self._gap_scan_times_s.items() if time_s > now_s}
+        for run_id, gaps in request.gaps.items():
+            for first_number, last_number in gaps:
+                key = run_id, first_number, min(last_number, (request.stored_numbers or {}).get(run_id, 0))
+                if key in self._gap_scan_times_s:
+                    continue
+                is_empty = True
+                with contextlib.suppress(sqlite3.DatabaseError), contextlib.closing(self._select_gap(*key)) as reports:
+                    for report in reports:
+                        if size_bytes >= request.target_size_bytes:
+                            response.remaining_count += key[2] - report.number + 1
+                            return
+                        response.late_reports.append(report)
+                        is_empty, size_bytes = False, size_bytes + len(report.content)
+                if is_empty:
+                    self._gap_scan_times_s[key] = now_s + _GAP_SCAN_INTERVAL_S
+
+    def _select_gap(self, run_id: int, first_number: int, last_number: int) -> Generator[NumberedReport]:
+        """After one failed read, the remaining rows are left to `_retry_skipped_reports`."""
+        query = "SELECT position, number FROM reports WHERE run_id = ? AND number BETWEEN ? AND ? ORDER BY number"
+        with contextlib.closing(self._connection.execute(query, [run_id, first_number, last_number])) as rows:
+            has_failed = False
+            for position, number in rows:
+                if position in self._skipped_positions:
+                    continue
+                try:
+                    if not has_failed and (content := self._read_content(position)):
+                        yield NumberedReport(run_id, number, content)
+                except sqlite3.DatabaseError:
+                    has_failed = True
+                if has_failed:
+                    self._skipped_positions[position] = None
+
+    def _retry_skipped_reports(self) -> None:
+        """Read skipped reports in turn, until one fails. One that has expired is no longer retried."""
+        if self._get_monotonic_time_s() < self._retry_time_s:
+            return
+        for position in list(itertools.islice(self._skipped_positions, _RETRY_STEP_ROW_COUNT)):
+            start_s = self._get_monotonic_time_s()
+            del self._skipped_positions[position]
+            try:
+                if self._read_content(position):
+                    self._gap_scan_times_s.clear()
+            except sqlite3.DatabaseError:
+                self._skipped_positions[position], end_s = None, self._get_monotonic_time_s()
+                self._retry_time_s = end_s + max(_MIN_RETRY_INTERVAL_S, _RETRY_PAUSE_FACTOR * (end_s - start_s))
+                return
 
     def _record_read_error(self, position: int) -> float:
         """Return for how long the reads of `position` have failed. Time without a read proves nothing."""
@@ -237,9 +317,17 @@ class ReportLog:
         return dict(earlier_runs) | {request.run_id: request.number}
 
     def _delete_stored_reports(self) -> None:
+        def is_stored(row: tuple[int, int, int]) -> bool:
+            _, run_id, number = row
+            requests = [
+                item for item in self._gap_requests.values() if number <= self._get_stored_numbers(item).get(run_id, 0)
+            ]
+            is_in_gaps = bool(requests) and all(item.is_in_gap(run_id, number) for item in requests)
+            return number <= self._stored_numbers.get(run_id, 0) and not is_in_gaps
+
         query = "SELECT position, run_id, number FROM reports ORDER BY position LIMIT ?"
         rows = self._connection.execute(query, [_DELETION_STEP_ROW_COUNT]).fetchall()
-        if stored_rows := list(itertools.takewhile(lambda row: row[2] <= self._stored_numbers.get(row[1], 0), rows)):
+        if stored_rows := list(itertools.takewhile(is_stored, rows)):
             self._connection.execute("DELETE FROM reports WHERE position <= ?", [stored_rows[-1][0]])
 
     def _delete_oldest_reports(self, max_uptime_s: float) -> None:

@@ -93,7 +93,7 @@ class ReportOutbox:
 
         def read_log(log: ReportLog) -> ReadReportsResponse:
             response = log.read_reports(request, publisher_id)
-            self._log_offers.append((publisher_id, list(response.reports)))
+            self._log_offers.append((publisher_id, log.take_offers()))
             response.transferred_reports, lost_keys[:] = log.read_listed_reports(keys, request.target_size_bytes)
             return response
 
@@ -106,11 +106,14 @@ class ReportOutbox:
         while self._log_offers:
             self._rights.record_offers(*self._log_offers.popleft())
         if response is None or (self.problem and not response.reports):
-            response = self._read_memory(request)
+            log_response, response = response, self._read_memory(request)
+            if log_response and log_response.late_reports:
+                response.late_reports = log_response.late_reports
+                response.remaining_count += log_response.remaining_count
             self._rights.record_offers(publisher_id, response.reports)
         for key in lost_keys:
             self._rights.end_transfer(request.publisher_id, key, is_queued=False)
-        self._rights.mark_rights(request, response.reports)
+        self._rights.mark_rights(request, [*response.reports, *response.late_reports])
         return response
 
     def close(self) -> None:
