@@ -25,7 +25,6 @@ from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.deployment import wait_until
 from tests.support.feed import WALK, ScriptedWorker
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 
 @pytest.fixture
@@ -199,17 +198,6 @@ async def test_every_grant_outlasts_a_kill_of_the_edge_just_after_it(tmp_path):
     with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
         assert await read_granted_numbers(outbox, 2) == []
         assert await read_granted_numbers(outbox, 1) == [1, 2]
-
-
-@pytest.mark.xfail(reason="bug 218: only an edge and its publisher know an unpublished event", raises=OpenBugError)
-def test_stored_crossing_is_published_after_the_loss_of_its_edge_and_its_publisher():
-    with open_service() as service:
-        service.state.has_peers = True
-        service.report_interval(1)  # without `should_publish`, since the peer has read it first
-        service.pass_seconds(120)  # neither the edge nor the peer returns
-        assert service.query_gate().values == [1]
-        with expect_open_bug():
-            assert service.state.unpublished_reports.read_oldest_reports()
 
 
 def test_a_relayed_report_is_read_again_after_a_restart_and_published_if_its_grant_may_be_lost():

@@ -31,6 +31,7 @@ from dpsplit.protocol.count_messages import (
     READ_REPORTS,
     Coverage,
     CoverageRequest,
+    GrantRange,
     HourPage,
     NumberedReport,
     ReadReportsRequest,
@@ -55,6 +56,7 @@ _POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
 _PEER_INTERVAL_S = 1
 _PAGE_TIMEOUT_S = 10
 _OPEN_MINUTE_DURATION_S = 75
+_MAX_PEER_POLL_AGE_S = 10
 _MAX_RELAYED_RUN_COUNT = 200
 _COPY_PAUSE_FACTOR = 3  # while only a peer reaches an edge, its hour is copied again and again
 
@@ -90,6 +92,10 @@ class CatchUp:
         self._progress = asyncio.Event()
         self._batcher = Batcher(self._store_reports, _count_batch_items, max_running_count=1, max_wait_s=math.inf)
 
+    @functools.cached_property
+    def publisher_id(self) -> int:
+        return self._thread.state.database_id ^ zlib.crc32(self._runtime.name.encode())
+
     def expect_servers(self, endpoints: Iterable[Endpoint]) -> None:
         """Declare servers for which `follow_server` runs, so that the start waits for them."""
         for endpoint in endpoints:
@@ -106,6 +112,25 @@ class CatchUp:
         elif self._is_peer(endpoint):
             await self._follow_peer(endpoint)
 
+    async def recover_grants(self) -> NoReturn:
+        """Publish from the relay what a peer has left, once neither that peer nor its edge confirms the grant.
+
+        A pause of this process counts as one interval. No time counts while a long copy delays the polls of a peer.
+        """
+        state = self._thread.state
+        while True:
+            await asyncio.sleep(_PEER_INTERVAL_S)
+            min_time_s = time.monotonic() - _MAX_PEER_POLL_AGE_S
+            if self._is_publisher_ready() and self._are_settled(self._peers.values(), min_time_s):
+                state.peer_grants.add_elapsed_time(_PEER_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):  # logged, and shown as this server's health
+                while grant := state.peer_grants.find_abandoned_grant():
+                    if not await self._queue_granted_reports(grant):
+                        state.peer_grants.remove_grant(grant)
+
+    async def _queue_granted_reports(self, grant: GrantRange) -> int:
+        return await self._thread.run_transaction(lambda _: self._thread.state.queue_granted_reports(grant))
+
     def count_remaining_reports(self) -> int:
         return sum(edge.remaining_count for edge in self._edges.values())
 
@@ -121,6 +146,10 @@ class CatchUp:
         """Return the latest error of each edge whose polls have failed for over `min_duration_s`."""
         min_time_s, edges = time.monotonic() - min_duration_s, self._edges.items()
         return {name: edge.error for name, edge in edges if not edge.is_reachable and edge.answered_at_s < min_time_s}
+
+    def get_publisher_state(self) -> tuple[int, dict[int, int]]:
+        """Return `publisher_id` and the unpublished numbers. During its start, a service may lack some of them."""
+        return (self.publisher_id, self._thread.state.unpublished_numbers) if self._has_started else (0, {})
 
     def has_backlog(self) -> bool:
         return not self._are_settled(self._edges.values(), 0) or self.count_remaining_reports() > 0
@@ -180,7 +209,6 @@ class CatchUp:
         progress, tail = self._edges.setdefault(endpoint.name, _ReadProgress()), b""
         numbers = await self._thread.run_function(lambda: self._thread.state.read_stored_numbers(endpoint.name))
         can_publish = self._runtime.configuration.feed is not None
-        publisher_id = self._thread.state.database_id ^ zlib.crc32(self._runtime.name.encode())
         position = next(reversed(numbers.items()), (0, 0))
         transferred_keys: list[ReportKey] = []
         while True:
@@ -190,7 +218,15 @@ class CatchUp:
             gaps = {key: item for key, item in self._thread.state.gaps.items() if key in numbers}
             unpublished = {key: item for key, item in self._thread.state.unpublished_numbers.items() if key in numbers}
             request = ReadReportsRequest(
-                *position, can_publish, size_bytes, numbers, publisher_id, is_ready, unpublished, transferred_keys, gaps
+                *position,
+                can_publish,
+                size_bytes,
+                numbers,
+                self.publisher_id,
+                is_ready,
+                unpublished,
+                transferred_keys,
+                gaps,
             )
             try:
                 response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request, timeout_s=timeout_s)
@@ -202,6 +238,7 @@ class CatchUp:
             else:
                 progress.is_reachable, progress.remaining_count = True, response.remaining_count
                 progress.answered_at_s = time.monotonic()
+                self._thread.state.peer_grants.record_edge_grants(response.last_numbers, response.peer_grants)
                 transferred_keys, transferred_reports = [], response.transferred_reports
                 if transferred_reports and await self._submit_reports(endpoint.name, transferred_reports):
                     transferred_keys = [(report.run_id, report.number) for report in transferred_reports]
@@ -233,6 +270,7 @@ class CatchUp:
             try:
                 response = await self._call_peer(peer, READ_COVERAGE, request)
                 progress.is_reachable = True
+                state.peer_grants.record_peer_queue(response.publisher_id, response.unpublished_numbers)
                 if response.instance_id != request.instance_id:
                     offered, incident_id = {}, 0
                     list_hours = functools.partial(count_copies.list_last_copied_hours, state.connection)
@@ -297,6 +335,9 @@ class CatchUp:
             reports = []
             with contextlib.suppress(DpsplitError):  # a peer of release 0.3 relays nothing
                 reports = await self._call_peer(peer, READ_RELAYED_REPORTS, numbers)
+            for _, report in reports:
+                if report.publisher_id != self.publisher_id:
+                    report.publisher_id = 0
             batches = [
                 self._submit_reports(edge_name, [report for _, report in group])
                 for edge_name, group in itertools.groupby(reports, lambda item: item[0])

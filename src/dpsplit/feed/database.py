@@ -84,6 +84,10 @@ _OPTIONAL_SCHEMA = f"""
         run_id INTEGER, first_number INTEGER, last_number INTEGER, min_trusted_number INTEGER,
         PRIMARY KEY (run_id, first_number)
     ) WITHOUT ROWID;
+    -- peer_grants.py describes this table.
+    CREATE TABLE IF NOT EXISTS peer_grants (
+        publisher_id INTEGER, run_id INTEGER, first_number INTEGER, last_number INTEGER
+    );
     CREATE TABLE IF NOT EXISTS identity AS SELECT abs(random() >> 12) AS database_id;
     -- The time of the service's last maintenance pass, and the times in which it was stopped or paused.
     CREATE TABLE IF NOT EXISTS running_time AS SELECT max(seen_at_s) AS time_s FROM servers;

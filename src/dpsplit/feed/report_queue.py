@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 from typing import Literal, NamedTuple
 
 from dpsplit.feed.database import DELETION_STEP_ROW_COUNT
-from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport
+from dpsplit.protocol.count_messages import REPORT_RETENTION_S, GrantRange, NumberedReport
 
 QueueName = Literal["relayed_reports", "unpublished_reports"]
 
@@ -65,6 +65,25 @@ class ReportQueue:
                     )
                     size_bytes += len(content)
         return reports
+
+    def read_granted_reports(self, grant: GrantRange) -> list[tuple[str, NumberedReport]]:
+        """Return the first of the relay's reports in `grant` that this service does not publish yet."""
+        query = f"""
+            SELECT edge, number, content FROM {self._name}
+            WHERE run_id = ? AND number BETWEEN ? AND ? AND crossing_count > 0 ORDER BY number
+        """
+        reports, size_bytes = [], 0
+        with contextlib.closing(self._execute(query, [grant.run_id, grant.first_number, grant.last_number])) as rows:
+            for edge_name, number, content in rows:
+                reports.append((edge_name, NumberedReport(grant.run_id, number, content, should_publish=True)))
+                if (size_bytes := size_bytes + len(content)) > _TARGET_PAGE_BYTES:
+                    break
+        return reports
+
+    def mark_published(self, report: NumberedReport) -> None:
+        """Record in the relay that this service publishes `report`."""
+        statement = f"UPDATE {self._name} SET crossing_count = 0 WHERE run_id = ? AND number = ?"
+        self._execute(statement, [report.run_id, report.number])
 
     def read_first_numbers(self) -> dict[int, int]:
         """Return the lowest number of each run, with two seeks for each."""

@@ -6,6 +6,7 @@ import gc
 import itertools
 import logging
 import secrets
+import sqlite3
 import sys
 import time
 from collections.abc import Callable, Collection
@@ -41,7 +42,7 @@ from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol import count_messages, feed_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.count_messages import CoverageRequest, CoverageResponse, HourPage
+from dpsplit.protocol.count_messages import CoverageRequest, CoverageResponse, HourPage, NumberedReport
 from dpsplit.protocol.feed_messages import (
     FramePart,
     LivenessReport,
@@ -130,9 +131,7 @@ class _FeedService:
             count_messages.READ_COVERAGE: self._read_coverage,
             count_messages.READ_HOUR: lambda _, request: read(count_copies.read_hour, request),
             count_messages.READ_INCIDENTS: lambda _, after_id: read(count_copies.read_incidents, after_id),
-            count_messages.READ_RELAYED_REPORTS: lambda _, numbers: read(
-                lambda reader: ReportQueue(reader, "relayed_reports").read_next_reports(numbers)
-            ),
+            count_messages.READ_RELAYED_REPORTS: lambda _, numbers: read(self._read_relayed_reports, numbers),
             READ_CAMERAS: self._camera_copies.read_cameras,
             count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
@@ -154,6 +153,7 @@ class _FeedService:
                 self._maintain_state(),
                 self._keep_time(),
                 self._publisher.run_forever(self._runtime),
+                self._catch_up.recover_grants(),
                 self._follow_accounts(),
                 self._setups.run_forever(),
                 self._camera_copies.run_forever(),
@@ -253,7 +253,15 @@ class _FeedService:
         has_backlog = self._catch_up.has_backlog()
         # A peer takes a refusal for an outage, and then answers without this service's counts. So it waits for no slot.
         coverage = await self._run_query(count_copies.read_coverage, change_number)
-        return CoverageResponse(self._instance_id, *coverage, has_backlog)
+        return CoverageResponse(self._instance_id, *coverage, has_backlog, *self._catch_up.get_publisher_state())
+
+    def _read_relayed_reports(
+        self, reader: sqlite3.Connection, numbers: dict[int, int]
+    ) -> list[tuple[str, NumberedReport]]:
+        reports = ReportQueue(reader, "relayed_reports").read_next_reports(numbers)
+        for _, report in reports:
+            report.publisher_id = self._state.peer_grants.find_publisher(report.run_id, report.number)
+        return reports
 
     async def _merge_hour(self, caller: Identity, page: HourPage) -> Empty:
         await self._catch_up.merge_hour(page)

@@ -20,12 +20,14 @@ from dpsplit.feed.count_writer import CountWriter, StoredReport
 from dpsplit.feed.database import run_transaction
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.move_flags import read_move_flags
+from dpsplit.feed.peer_grants import PeerGrants
 from dpsplit.feed.report_gaps import read_gaps
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import AlertKind
 from dpsplit.protocol.count_messages import (
     REPORT_RETENTION_S,
+    GrantRange,
     HourPage,
     NumberedReport,
     compress_report,
@@ -67,6 +69,7 @@ class FeedState:
             (self._retention_time_s,) = connection.execute("SELECT time_s FROM retention_clock").fetchone()
             self.unpublished_numbers = self.unpublished_reports.read_first_numbers()  # as of the last commit
             self.gaps = read_gaps(connection)  # likewise
+            self.peer_grants = PeerGrants(connection)
             self.time_spans = TimeSpans(connection.execute("SELECT * FROM time_spans ORDER BY rowid").fetchall())
             (self.database_id,) = connection.execute("SELECT database_id FROM identity").fetchone()
             query = "SELECT substr(key, length(?1) + 1), value FROM store_entries WHERE key GLOB ?1 || '*'"
@@ -142,10 +145,19 @@ class FeedState:
         for device_id, moved_at_s in late_moves:
             if (interval := self.table.move_intervals[device_id])[0] == moved_at_s:  # the interval's first move
                 self.counts.add_records(read_move_flags(self.connection, device_id, interval, self.get_time_s()))
-        self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)
+        self._write_counts()
         if count_tables.count_pending_bytes(self.connection, self._next_shard) > _MAX_PENDING_SHARD_BYTES:
             self._sum_next_shard()
         return results
+
+    def queue_granted_reports(self, grant: GrantRange) -> int:
+        """Queue the events of some relayed reports that an absent peer has left, and return the number of reports."""
+        reports = self.relayed_reports.read_granted_reports(grant)
+        for edge_name, report in reports:
+            self.relayed_reports.mark_published(report)
+            self.counts.add_reports(edge_name, [report], functools.partial(self._queue_events, edge_name))
+        self._write_counts()
+        return len(reports)
 
     def merge_hour(self, page: HourPage) -> None:
         """A peer's incident may end an open one, whose alert has returned since. That alert then needs its own."""
@@ -181,6 +193,7 @@ class FeedState:
         self._save_running_time(now_s)
         self.connection.execute("DELETE FROM time_spans")
         self.connection.executemany("INSERT INTO time_spans VALUES (?, ?)", self.time_spans.spans)
+        self.peer_grants.save_grants()
         self._unsummed_s += elapsed_s
         for _ in range(min(SHARD_COUNT, int(self._unsummed_s * SHARD_COUNT / _SUM_INTERVAL_S))):
             self._sum_next_shard()
@@ -205,6 +218,7 @@ class FeedState:
         """Of the relayed reports that the peer does not publish, keep `should_publish` for those that may be ours.
 
         An edge can die after a grant that never arrived. Such grants directly follow the last report read from it.
+        A `publisher_id` is this service's, whose disk has then lost the report in a rollback.
         """
         execute = self.connection.execute
         for run_id, group in itertools.groupby(reports, lambda report: report.run_id):
@@ -216,13 +230,18 @@ class FeedState:
             execute("INSERT OR IGNORE INTO relayed_runs VALUES (?, ?)", [run_id, run_reports[0].number - 1])
             (edge_number,) = execute("SELECT edge_number FROM relayed_runs WHERE run_id = ?", [run_id]).fetchone()
             for report in run_reports:
-                report.should_publish &= 0 < edge_number < report.number <= edge_number + _MAX_LOST_GRANT_COUNT
+                may_be_lost = 0 < edge_number < report.number <= edge_number + _MAX_LOST_GRANT_COUNT
+                report.should_publish &= may_be_lost or report.publisher_id != 0
 
     def _queue_events(self, edge_name: str, stored: StoredReport) -> None:
         source, crossing_count, now_s = stored.source, len(stored.report.crossings), self.get_time_s()
         if source.should_publish and crossing_count:
             source = structs.replace(source, content=compress_report(select_crossings(stored.report)))
             self.unpublished_reports.add_report(edge_name, source, crossing_count, now_s)
+            self.relayed_reports.mark_published(source)
+
+    def _write_counts(self) -> None:
+        self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)
 
     def _save_running_time(self, now_s: float) -> None:
         self.connection.execute("UPDATE running_time SET time_s = ?", [now_s])

@@ -203,10 +203,20 @@ class NumberedReport(Struct, array_like=True, gc=False):
     content: bytes  # a compressed CountReport
     should_publish: bool = False  # true for the service which publishes the crossings
     is_relayed: bool = False  # it comes from a peer, whose `should_publish` says that the peer does not publish it
+    publisher_id: Count = 0  # of a relayed report: the service that has yet to publish it, if the peer knows that
 
 
 ReportKey = tuple[Count, Count]  # a run and a number
 NumberRange = tuple[Count, Count]  # the first and the last
+
+
+class GrantRange(NamedTuple):
+    """The reports of a run among which are all that a publisher has been granted, and has not yet published."""
+
+    publisher_id: Count
+    run_id: Count
+    first_number: Count
+    last_number: Count
 
 
 class ReadReportsRequest(Struct, frozen=True):
@@ -236,6 +246,8 @@ class ReadReportsResponse(Struct):
     tail: bytes = b""  # a compressed CountReport of the observed seconds whose crossings, only, have been reported
     transferred_reports: list[NumberedReport] = []  # stored ones, which an absent publisher has not published
     late_reports: list[NumberedReport] = []  # of the request's `gaps`
+    last_numbers: dict[Count, Count] = {}  # by run that the edge still has
+    peer_grants: list[GrantRange] = []  # of the other publishers
 
 
 class Coverage(Struct, array_like=True, gc=False):
@@ -259,6 +271,8 @@ class CoverageResponse(Struct):
     change_number: Count
     items: list[Coverage]
     has_backlog: bool = False  # the service is still reading older reports from edges
+    publisher_id: Count = 0  # these two are as in a ReadReportsRequest, once the service has caught up after its start
+    unpublished_numbers: dict[Count, Count] = {}
 
 
 class HourRequest(Struct, frozen=True):

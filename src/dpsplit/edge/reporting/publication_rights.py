@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import Iterable, Mapping
 
-from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, ReportKey
+from dpsplit.protocol.count_messages import GrantRange, NumberedReport, ReadReportsRequest, ReportKey
 
 _READY_DURATION_S = 2  # after a poll
 _PUBLISHER_TIMEOUT_S = 60  # without a poll, after which a ready publisher takes over the grants
@@ -90,6 +90,17 @@ class PublicationRights:
                     keys += [(run_id, number) for number in numbers[start_index:end_index]]
                     start_number = last_number + 1
         return keys
+
+    def list_peer_grants(self, publisher_id: int) -> list[GrantRange]:
+        return [
+            GrantRange(abs(owner), run_id, numbers[0], numbers[-1])
+            for (owner, run_id), numbers in self._grants.items()
+            if owner != publisher_id
+        ]
+
+    def get_granted_numbers(self) -> Mapping[int, int]:
+        """Return the last number of each run that this process has granted."""
+        return self._granted_numbers
 
     def end_transfer(self, publisher_id: int, key: ReportKey, *, is_queued: bool) -> None:
         """Without `is_queued`, the edge no longer has the report."""

@@ -188,6 +188,10 @@ class ReportLog:
         owners, self._saved_owners = self._saved_owners, {}
         return owners
 
+    def get_last_numbers(self) -> dict[int, int]:
+        """Return the last number of each run. This reads no file, so any thread may call it."""
+        return self._last_numbers.copy()
+
     def count_unread_reports(self, stored_numbers: Mapping[int, int]) -> int:
         """This reads no file, so any thread may call it."""
         last_numbers = self._last_numbers.copy()

@@ -101,8 +101,10 @@ class ReportOutbox:
         publisher_id = self._rights.select_publisher(request)
         keys = [] if self.problem else self._rights.list_transfers(request)
         response = None if self._is_hung() else await self._use_log(read_log, _DISK_TIMEOUT_S)
+        last_numbers = {}
         if self._log:
             self._rights.restore_grants(self._log.take_saved_owners())
+            last_numbers = self._log.get_last_numbers()
         while self._log_offers:
             self._rights.record_offers(*self._log_offers.popleft())
         if response is None or (self.problem and not response.reports):
@@ -114,6 +116,11 @@ class ReportOutbox:
         for key in lost_keys:
             self._rights.end_transfer(request.publisher_id, key, is_queued=False)
         self._rights.mark_rights(request, [*response.reports, *response.late_reports])
+        response.peer_grants = self._rights.list_peer_grants(request.publisher_id)
+        granted_numbers = [(grant.run_id, grant.last_number) for grant in response.peer_grants]
+        for run_id, number in *self._rights.get_granted_numbers().items(), *granted_numbers:
+            last_numbers[run_id] = max(number, last_numbers.get(run_id, 0))
+        response.last_numbers = last_numbers
         return response
 
     def close(self) -> None:

@@ -1,0 +1,58 @@
+"""The reports whose crossings another service has yet to publish. Their last copy may be in this service's relay.
+
+An edge passes on the grants of an absent publisher. Only if neither of them confirms a grant does a peer take it.
+"""
+
+import sqlite3
+from collections.abc import Iterable, Mapping
+
+from dpsplit.protocol.count_messages import GrantRange
+
+_GRANT_TIMEOUT_S = 60
+_MIN_OUTDATED_AGE_S = 2  # before which a peer's answer may be older than the edge's
+_MAX_NUMBER = 2**52
+
+
+class PeerGrants:
+    """Each change replaces `_ages_s`, so that another thread may read the grants."""
+
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self._connection = connection
+        # For how long this service has been able to publish since each grant's last confirmation.
+        self._ages_s = {GrantRange(*row): 0.0 for row in connection.execute("SELECT * FROM peer_grants")}
+
+    def record_edge_grants(self, last_numbers: Mapping[int, int], grants: Iterable[GrantRange]) -> None:
+        """`grants` are all that the other publishers hold up to `last_numbers`. The edge has lost any later report."""
+        ages_s = {}
+        for grant, age_s in self._ages_s.items():
+            if (first_number := max(grant.first_number, last_numbers.get(grant.run_id, 0) + 1)) <= grant.last_number:
+                ages_s[grant._replace(first_number=first_number)] = age_s
+        self._ages_s = ages_s | dict.fromkeys(grants, 0.0)
+
+    def record_peer_queue(self, publisher_id: int, unpublished_numbers: Mapping[int, int]) -> None:
+        self._ages_s = {
+            grant: age_s
+            for grant, age_s in self._ages_s.items()
+            if grant.publisher_id != publisher_id or (age_s < _MIN_OUTDATED_AGE_S and grant.last_number < _MAX_NUMBER)
+        } | {GrantRange(publisher_id, *item, _MAX_NUMBER): 0.0 for item in unpublished_numbers.items()}
+
+    def find_publisher(self, run_id: int, number: int) -> int:
+        """Return 0 if no grant has the report."""
+        grants = (
+            item for item in self._ages_s if item.run_id == run_id and item.first_number <= number <= item.last_number
+        )
+        return next((grant.publisher_id for grant in grants), 0)
+
+    def add_elapsed_time(self, elapsed_s: float) -> None:
+        self._ages_s = {grant: age_s + elapsed_s for grant, age_s in self._ages_s.items()}
+
+    def find_abandoned_grant(self) -> GrantRange | None:
+        return next((grant for grant, age_s in self._ages_s.items() if age_s > _GRANT_TIMEOUT_S), None)
+
+    def remove_grant(self, grant: GrantRange) -> None:
+        self._ages_s = {other: age_s for other, age_s in self._ages_s.items() if other != grant}
+
+    def save_grants(self) -> None:
+        """This runs inside the caller's transaction."""
+        self._connection.execute("DELETE FROM peer_grants")
+        self._connection.executemany("INSERT INTO peer_grants VALUES (?, ?, ?, ?)", self._ages_s)
