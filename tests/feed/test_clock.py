@@ -63,3 +63,65 @@ def test_a_service_that_is_cut_off_does_not_return_to_its_outvoted_clock(outage_
             clock.add_vote(f"edge-{index}", 1e9 + time_s, 1e9 + time_s)
         clock.update_time()
         assert clock.get_time_s() == 1e9 + time_s
+
+
+def run_services(get_service_error_s, get_edge_error_s, *, edge_count, start_times_s=(0, 0), is_linked=True):
+    """Return two services' clocks and their errors after each second. Edge i follows service i once that is settled."""
+    time_s, clocks, errors_s = 0, {}, []
+    for time_s in range(200):
+        for index, start_s in enumerate(start_times_s):
+            if time_s == start_s:
+                clocks[index] = FeedClock(lambda i=index: 1e9 + time_s + get_service_error_s(i, time_s), lambda: time_s)  # noqa: B023
+        sources = [clocks.get(index % 2) or next(iter(clocks.values())) for index in range(edge_count)]
+        feed_times_s = [source.get_time_s() if source.is_settled(edge_count, 1) else None for source in sources]
+        for index, clock in clocks.items():
+            for edge_index, feed_time_s in enumerate(feed_times_s):
+                clock.add_vote(f"edge-{edge_index}", 1e9 + time_s + get_edge_error_s(edge_index, time_s), feed_time_s)
+            if is_linked and (peer := clocks.get(1 - index)):
+                clock.add_peer_vote("peer", peer.get_state(), wins_tie=index == 1)
+            clock.update_time()
+        errors_s.append({round(clock.get_time_s() - 1e9 - time_s) for clock in clocks.values()})
+    return clocks, errors_s
+
+
+@pytest.mark.parametrize("wrong_index", [0, 1])
+def test_one_service_s_wrong_clock_is_outvoted_by_its_peer_and_one_edge(wrong_index):
+    def get_error_s(index, _):
+        return 300 * (index == wrong_index)
+
+    assert run_services(get_error_s, lambda *_: 0, edge_count=1)[1] == [{0}] * 200
+    for start_times_s in (0, 10), (10, 0), (0, 60), (60, 0):
+        errors_s = run_services(get_error_s, lambda *_: 0, edge_count=1, start_times_s=start_times_s)[1]
+        assert errors_s[100:] == [{0}] * 100
+
+
+@pytest.mark.parametrize("wrong_index", [0, 1])
+def test_two_hosts_with_an_edge_and_a_service_each_keep_their_time_when_one_clock_steps(wrong_index):
+    def get_error_s(index, time_s):
+        return 300 * (index == wrong_index and time_s > 20)
+
+    assert run_services(get_error_s, get_error_s, edge_count=2)[1] == [{0}] * 200
+
+
+@pytest.mark.parametrize("start_times_s", [(0, 0), (0, 1), (1, 0), (0, 10), (10, 0)])
+@pytest.mark.parametrize("wrong_index", [0, 1])
+def test_services_that_start_with_a_tie_agree_on_one_time(wrong_index, start_times_s):
+    def get_error_s(index, _):
+        return 300 * (index == wrong_index)
+
+    clocks, errors_s = run_services(get_error_s, get_error_s, edge_count=2, start_times_s=start_times_s)
+    assert len(set.union(*errors_s[50:])) == 1
+    assert not any(clock.list_conflicting_edges() for clock in clocks.values())
+
+
+def test_two_services_follow_a_lasting_step_of_all_clocks():
+    def get_error_s(_, time_s):
+        return 300 * (time_s > 20)
+
+    errors_s = run_services(get_error_s, get_error_s, edge_count=2)[1]
+    assert errors_s[:50] == [{0}] * 50 and errors_s[55:] == [{300}] * 145
+
+
+def test_a_service_names_the_edge_that_follows_the_other_time_of_an_unreachable_peer():
+    clocks, _ = run_services(lambda index, _: 300 * index, lambda *_: 0, edge_count=1, is_linked=False)
+    assert [clock.list_conflicting_edges() for clock in clocks.values()] == [[], ["edge-0"]]

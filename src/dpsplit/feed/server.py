@@ -26,13 +26,14 @@ from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
 from dpsplit.feed.camera_setups import CameraSetup
 from dpsplit.feed.cameras import list_seen_alert_kinds
 from dpsplit.feed.catch_up import CatchUp
-from dpsplit.feed.clock import FeedClock
+from dpsplit.feed.clock import ClockState, FeedClock
 from dpsplit.feed.count_writer import StoredReport
 from dpsplit.feed.crossing_publisher import CrossingPublisher
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.live_frames import LiveFrames
 from dpsplit.feed.metrics import FleetCollector
+from dpsplit.feed.peer_clocks import READ_CLOCK, follow_peer_clocks
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.feed.server_watch import watch_servers
 from dpsplit.feed.setup_follower import SetupFollower
@@ -133,6 +134,7 @@ class _FeedService:
             count_messages.READ_INCIDENTS: lambda _, after_id: read(count_copies.read_incidents, after_id),
             count_messages.READ_RELAYED_REPORTS: lambda _, numbers: read(self._read_relayed_reports, numbers),
             READ_CAMERAS: self._camera_copies.read_cameras,
+            READ_CLOCK: self._read_clock,
             count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
             messages.LIST_CAMERAS: self._list_cameras,
@@ -152,6 +154,7 @@ class _FeedService:
             await run_concurrently(
                 self._maintain_state(),
                 self._keep_time(),
+                follow_peer_clocks(self._runtime, self._clock),
                 self._publisher.run_forever(self._runtime),
                 self._catch_up.recover_grants(),
                 self._follow_accounts(),
@@ -172,6 +175,11 @@ class _FeedService:
         if problem := self._damage_problem or self._setups.problem or self._publisher.problem:
             raise UnavailableError(problem)
         self._check_links()
+        if edge_names := self._clock.list_conflicting_edges():
+            raise UnavailableError(
+                f"{edge_names[0]} follows another feed service's time, which differs from this one's, so cameras' "
+                "states and the dates of counts may be wrong; check the clocks, and the links between the services"
+            )
         if self._store_outage_s > _MAX_LINK_OUTAGE_S and self._setups.read_count == self._setup_read_count:
             raise UnavailableError(
                 "the service cannot read the store, although the accountants can, so lines, acknowledgements and "
@@ -218,7 +226,8 @@ class _FeedService:
                     )
                 )
                 self._edge_run_ids[caller.name] = report.run_id
-        is_settled = self._clock.is_settled(len(self._runtime.fleet.get_endpoints(Role.EDGE)))
+        edges, services = (self._runtime.fleet.get_endpoints(role) for role in (Role.EDGE, Role.FEED))
+        is_settled = self._clock.is_settled(len(edges), sum(item.name != self._runtime.name for item in services))
         digests, buckets, age_s = report.layout_digests, None, self._setups.compute_age_s(is_time_settled=is_settled)
         is_newer = report.layouts_age_s > 0 and age_s < report.layouts_age_s + _MAX_REPORT_DELAY_S
         if digests and (self._setups.is_current or is_newer):
@@ -233,6 +242,9 @@ class _FeedService:
         if buckets is not None and not self._setups.is_current:
             response.layouts_age_s = age_s
         return response
+
+    async def _read_clock(self, caller: Identity, request: Empty) -> ClockState:
+        return self._clock.get_state()
 
     def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
         if not (count := len(stored.report.crossings)):
