@@ -14,10 +14,28 @@ Events were still lost with their service's disk, and with a grant that an edge 
 
 On real processes, both services lost the broker for 20 s, and then one lost its disk while the edge was killed. 33 of 246 events were lost before this, and 0 of 245 after it, with none repeated.
 
-**Cost.** A service that is away for over 60 s can repeat the events that it had queued. So can a cut link: ten cuts of 7 s repeated 7 of 277 events, and lost none. An outage of the broker for 80 s repeated none of 404. An event has two copies, at its edge and at its publisher, so only the loss of both loses it.
+**Cost.** A service that is away for over 60 s can repeat the events that it had queued. So can a cut link: ten cuts of 7 s repeated 7 of 277 events, and lost none. An outage of the broker for 80 s repeated none of 404.
 
-**Test.** `tests/feed/test_crossing_events.py`. Its expected failure shows the loss of both copies, which is open.
+**Test.** `tests/feed/test_crossing_events.py`.
 
-The other service has a third copy in its relay, but no record of which reports its peer has published. After 10 simulated minutes, that relay held all 120 crossings. Publishing it when the edge and the peer fall silent would repeat up to 24 hours of events at every such outage, so that was rejected.
+## The loss of both the edge and the publisher
 
-Left to try, and not prototyped: the services could exchange the numbers of their first unpublished reports, which would limit those repeats. That extends their protocol.
+That still lost the waiting events. The other service has a third copy in its relay, but had no record of which reports its peer has published. After 10 simulated minutes, that relay held all 120 crossings. Publishing it when the edge and the peer fall silent would repeat up to 24 hours of events at every such outage, so that was rejected.
+
+**Fix.** An edge's answers list the ranges that other publishers have yet to publish, and a peer's answers list its own first unpublished numbers. A service saves these grants. If neither source confirms one during 60 s in which the service could publish, it queues those reports from its relay. The peers' numbers alone were rejected on paper: they cannot show that a living edge has already passed a grant on, so the loss of one disk would repeat a whole outage's events. A service that returns with an old disk has its earlier identifier, so its peer's relay names the reports that are still granted to it.
+
+On real processes, with two services, the broker was down for 40 s before the fault. One run each, in published and stored crossings:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| The edge and the publisher lose their disks | 13 of 22 | 16 of 16 |
+| The edge loses its disk, and the publisher's is rolled back | 7 of 18 | 19 of 19 |
+| Only the publisher loses its disk | | 21 of 21 |
+| Only the edge loses its disk | | 18 of 18 |
+| Both are down for 80 s, and the broker never is | 17 of 17 | 17 of 17 |
+
+No run repeated an event. No count is touched, since such a report is only a late offer.
+
+**Cost.** One optional table, which each maintenance pass rewrites, and five optional message fields. If an edge and a service are both away for over 60 s, the events that the service had not confirmed can be repeated. With three services, each of the other two publishes them. The third copy lasts only as long as the relay keeps it: 24 hours or 256 MiB.
+
+**Tests.** `tests/feed/test_peer_grants.py`.
