@@ -15,6 +15,8 @@ from dpsplit.feed.cameras import CameraTable
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.camera_layout import CameraLayout
+from dpsplit.protocol.feed_messages import REPORT_LIVENESS, LivenessReport, StreamLiveness
+from dpsplit.protocol.identity import Role
 from tests.support.control_room import poll_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
 
@@ -37,6 +39,21 @@ async def test_a_late_copy_of_a_change_overwrites_no_later_change(room, monkeypa
     with contextlib.suppress(ConflictError):
         await call_method(*calls[0], timeout_s=30)
     assert await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest()) == {"camera": LAYOUT}
+
+
+async def test_a_late_liveness_report_replaces_no_newer_state(room):
+    async def send_report(age_s):
+        time_s = time.time() - age_s
+        stream = StreamLiveness("camera", 1, time_s, time_s, 10, 1, "clear", "", False, 1, 10)
+        report = LivenessReport(1, time_s, time_s, None, [stream], [], uptime_s=100 - age_s)
+        await edge.client.call_method(room.configuration.feed_services[0], REPORT_LIVENESS, report, timeout_s=30)
+        return time_s
+
+    edge = room.build_runtime(Role.EDGE, "edge-0")
+    time_s = await send_report(0)
+    with contextlib.suppress(UnavailableError):
+        await send_report(26)
+    assert (await room.fetch_camera()).last_release_at_s == time_s
 
 
 async def test_unread_reports_arrive_after_later_ones_that_an_edge_served_from_memory(room):

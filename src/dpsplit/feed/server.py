@@ -110,6 +110,7 @@ class _FeedService:
         self._moved_ids = self._table.list_moved_devices()
         self._current_edge_names: set[str] = set()  # the edges for which `_moved_ids` is complete
         self._edge_run_ids: dict[str, int] = {}
+        self._edge_uptimes_s: dict[str, tuple[int, float]] = {}  # the run and `uptime_s` of each edge's latest report
         self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
         self._registry, self._collector = prometheus_client.CollectorRegistry(), FleetCollector()
         self._registry.register(self._collector)
@@ -203,6 +204,10 @@ class _FeedService:
 
     async def _report_liveness(self, caller: Identity, report: LivenessReport) -> LivenessResponse:
         self._thread.check_progress()
+        run_id, uptime_s = self._edge_uptimes_s.get(caller.name, (report.run_id, 0.0))
+        if run_id == report.run_id and report.uptime_s < uptime_s:  # the edge has abandoned this call
+            raise UnavailableError(f"a report with uptime_s {report.uptime_s:.1f} follows one with {uptime_s:.1f}")
+        self._edge_uptimes_s[caller.name] = report.run_id, report.uptime_s
         self._camera_copies.record_report(caller.name)
         self._clock.add_vote(caller.name, report.wall_time_s, report.feed_time_s)
         time_s, monotonic_time_s = self._clock.get_time_s(), time.monotonic()
