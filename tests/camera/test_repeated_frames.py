@@ -7,10 +7,17 @@ import signal
 import threading
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from dpsplit.camera import video
-from dpsplit.camera.frame_history import MAX_FRAME_COUNT, FrameHistory, KeyframeOwners
+from dpsplit.camera.frame_history import (
+    MAX_FRAME_COUNT,
+    FileSegmentMatcher,
+    FrameHistory,
+    KeyframeOwners,
+    SegmentHistory,
+)
 from dpsplit.camera.video import (
     FileReplacedError,
     VideoSource,
@@ -339,3 +346,59 @@ def test_recording_behind_an_rtsp_url_is_not_released_without_a_writable_disk(tm
     with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=4)) as server:
         source = dataclasses.replace(parse_source(server.url), history_path=tmp_path / "file/history")
         assert {frame.is_repeated for frame in read_frames(source, 15, threading.Event())} == {True}
+
+
+def read_file_frames(path, **options):
+    source = VideoSource("file", str(path), identity=identify_file(path), **options)
+    return list(read_frames(source, None, threading.Event()))
+
+
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+@pytest.mark.parametrize("is_part_first", [False, True])
+def test_trimmed_copy_is_recognised_by_the_keyframe_that_its_edit_list_hides(tmp_path, b_frame_count, is_part_first):
+    whole_path, part_path = tmp_path / "whole.mp4", tmp_path / "part.mp4"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=r=10", "-frames:v", 60, "-g", 20, "-bf", b_frame_count, whole_path)
+    run_ffmpeg("-ss", 2.5, "-i", whole_path, "-c", "copy", part_path)
+    paths = (part_path, whole_path) if is_part_first else (whole_path, part_path)
+    frames = {path: read_file_frames(path, history_path=tmp_path / "history") for path in paths}
+    images = {path: [frame.image.tobytes() for frame in frames[path]] for path in paths}
+    assert images[part_path] == images[whole_path][25:]
+    assert [frame.frame_index for frame in frames[part_path]] == list(range(35))
+    assert [frame.timestamp_s for frame in frames[part_path]] == pytest.approx([index / 10 for index in range(35)])
+    assert not any(frame.is_repeated for frame in frames[paths[0]])
+    assert all(frame.is_repeated for frame in frames[paths[1]][-35:])
+    assert not any(frame.is_repeated for frame in read_file_frames(paths[0], history_path=tmp_path / "history"))
+
+
+@pytest.mark.parametrize("is_file_first", [False, True])
+def test_stream_and_its_recording_are_recognised_in_each_other(tmp_path, is_file_first):
+    def read_file(path):
+        return read_file_frames(path, history_path=tmp_path / "files", other_history_path=tmp_path / "streams")
+
+    def read_stream(path):
+        with RtspServer(path) as server:
+            paths = {"history_path": tmp_path / "streams", "other_history_path": tmp_path / "files"}
+            return list(read_frames(dataclasses.replace(parse_source(server.url), **paths), 15, threading.Event()))
+
+    for name in ("null", "hflip"):
+        run_ffmpeg(
+            "-f", "lavfi", "-i", f"testsrc2=r=15,{name}", "-frames:v", 75, "-g", 15, "-bf", 0, tmp_path / f"{name}.mp4"
+        )
+    read_first, read_second = (read_file, read_stream) if is_file_first else (read_stream, read_file)
+    assert {frame.is_repeated for frame in read_first(tmp_path / "null.mp4")} == {False}
+    assert {frame.is_repeated for frame in read_second(tmp_path / "null.mp4")} == {True}
+    assert {frame.is_repeated for frame in read_second(tmp_path / "hflip.mp4")} == {False}
+
+
+@pytest.mark.parametrize("is_recording", [False, True])
+def test_live_stream_that_loops_a_file_loses_one_cycle(tmp_path, is_recording):
+    digests, rows = [bytes([number + 1]) * 32 for number in range(6)], np.zeros((2, 2), np.uint8)
+    segments = SegmentHistory(KeyframeOwners(tmp_path / "files", b"a" * 32), may_loop=False)
+    for index, digest in enumerate(digests):
+        segments.record_frame(rows + 40 * index, digest, is_keyframe=index % 3 == 0)
+    matcher = FileSegmentMatcher(tmp_path / "files")
+    verdicts = [
+        matcher.match_frame(digest, is_keyframe=index % 3 == 0, is_recording=is_recording)
+        for index, digest in enumerate(2 * digests)
+    ]
+    assert verdicts == [True] * 6 + [is_recording] * 6

@@ -32,15 +32,17 @@ _logger = logging.getLogger(__name__)
 class FrameHistory:
     """A ring buffer of the latest frames' digests, with a copy at `path`. A zero entry follows the newest one."""
 
-    def __init__(self, path: Path | None) -> None:
+    def __init__(self, path: Path | None, *, is_read_only: bool = False) -> None:
         self._entries = np.zeros(MAX_FRAME_COUNT, "<u8")
         self._writes = SimpleQueue[tuple[int, int] | None]()
         self.has_write_failed = False
-        self._writer = path and threading.Thread(target=self._write_entries, args=[path], daemon=True)
-        if path and self._writer:
+        self._writer: threading.Thread | None = None
+        if path:
             with contextlib.suppress(OSError):
                 stored_entries = np.fromfile(path, "<u8", MAX_FRAME_COUNT)
                 self._entries[: len(stored_entries)] = stored_entries
+        if path and not is_read_only:
+            self._writer = threading.Thread(target=self._write_entries, args=[path], daemon=True)
             self._writer.start()
         self._next_index = int(self._entries.argmin())
         self.start_connection(is_recording=False)
@@ -146,6 +148,9 @@ class KeyframeOwners:
             return False
         return self._verdicts.setdefault(picture_digest, owner != self._compute_owner(frame_index))
 
+    def has_owner(self, picture_digest: bytes) -> bool:
+        return self._find_owner(picture_digest) is not None
+
     def record_keyframe(self, picture_digest: bytes, frame_index: int) -> None:
         if picture_digest in self._verdicts or self._find_owner(picture_digest):
             return
@@ -166,6 +171,34 @@ class KeyframeOwners:
         (entry,) = np.frombuffer(picture_digest, "<u8", 1)
         index = self._entries.searchsorted(entry)
         return self._owners[index].tobytes() if index < len(self._entries) and self._entries[index] == entry else None
+
+
+class FileSegmentMatcher:
+    """Recognises the segments of a device's files in an RTSP stream. `path` is that of `KeyframeOwners`."""
+
+    def __init__(self, path: Path) -> None:
+        self._owners = KeyframeOwners(path, b"")
+        self._matched_digests: set[bytes] = set()
+        self._keyframe_digest: bytes | None = None  # of the previous frame
+        self._is_repeated = False
+
+    def match_frame(self, picture_digest: bytes, *, is_keyframe: bool, is_recording: bool) -> bool:
+        """Return whether a file has held this frame. A live stream that loops a file matches it only once."""
+        keyframe_digest, self._keyframe_digest = self._keyframe_digest, picture_digest if is_keyframe else None
+        if is_keyframe:
+            digest = picture_digest
+        elif keyframe_digest:
+            digest = _combine_digests(keyframe_digest, picture_digest)
+        else:
+            return self._is_repeated
+        self._is_repeated = self._owners.has_owner(digest) and (is_recording or digest not in self._matched_digests)
+        if self._is_repeated:
+            self._matched_digests.add(digest)
+        return self._is_repeated
+
+
+def _combine_digests(keyframe_digest: bytes, next_digest: bytes) -> bytes:
+    return hashlib.sha256(keyframe_digest + next_digest).digest()
 
 
 class SegmentHistory:
@@ -190,7 +223,7 @@ class SegmentHistory:
             self._frame_counts[self._keyframe_digest] = max(self._repeated_count, self._position + 1)
         if self._owners and self._position <= 1:
             # The frame after a keyframe decides the rest, since unrelated clips can share one picture, such as black.
-            digest = picture_digest if is_keyframe else hashlib.sha256(self._keyframe_digest + picture_digest).digest()
+            digest = picture_digest if is_keyframe else _combine_digests(self._keyframe_digest, picture_digest)
             self._has_other_owner = self._owners.has_other_owner(digest, self._frame_index)
             if not is_keyframe and self._has_motion(rows):
                 self._owners.record_keyframe(self._keyframe_digest, self._frame_index - 1)

@@ -24,7 +24,7 @@ import numpy as np
 from av.video.reformatter import VideoReformatter
 from numpy.typing import NDArray
 
-from dpsplit.camera.frame_history import FrameHistory, KeyframeOwners, SegmentHistory
+from dpsplit.camera.frame_history import FileSegmentMatcher, FrameHistory, KeyframeOwners, SegmentHistory
 from dpsplit.camera.video_schedule import (
     STALL_TIMEOUT_S,
     BacklogError,
@@ -52,6 +52,7 @@ _RECONNECT_DELAY_S = 1
 # After successive refusals of the password. Cameras lock an account after about five in half an hour.
 _REFUSAL_DELAYS_S = (10, 60, 600, 1800)
 _SENDER_REPORT_STRUCT = struct.Struct("IQ")  # the start of FFmpeg's `AVRTCPSenderReport`: the source and the NTP time
+_HIDDEN_PTS = -(2**62)  # marks a frame that an edit list hides
 _POLL_INTERVAL_S = 0.005
 _TRANSPOSED, _ROWS_REVERSED, _COLUMNS_REVERSED = 1, 2, 4  # the bits of an orientation
 _DEFAULT_FPS = 25
@@ -92,6 +93,7 @@ class VideoSource:
     capture_size: tuple[int, int] | None = None  # the width and height requested from a V4L2 driver
     identity: RecordingIdentity | None = None  # that a file must have while it is read
     history_path: Path | None = None  # stores an RTSP source's `FrameHistory`, or a file's `KeyframeOwners`
+    other_history_path: Path | None = None  # the `history_path` of the other one of those kinds, which is only read
     orientation: int | None = None  # of every frame, so that masks stay on their pixels; by default the first frame's
     max_fps: float = 0  # up to which the rate follows a live source that becomes faster
     has_min_interval: bool = False  # see `LiveSchedule`
@@ -244,10 +246,11 @@ def read_frames(source: VideoSource, fps: float | None, stop: threading.Event) -
     assert fps is not None
     schedule, last_message = LiveSchedule(fps, source.max_fps, has_min_interval=source.has_min_interval), None
     refusal_delays_s, end_times_s = _generate_refusal_delays(), collections.deque[float](maxlen=1)
+    files = FileSegmentMatcher(source.other_history_path) if source.other_history_path else None
     with contextlib.closing(FrameHistory(source.history_path)) as history:
         while not stop.is_set():
             try:
-                for frame in _read_connection(source, schedule, history, stop, end_times_s):
+                for frame in _read_connection(source, schedule, history, files, stop, end_times_s):
                     if last_message:
                         last_message, refusal_delays_s = None, _generate_refusal_delays()
                     yield frame
@@ -307,16 +310,23 @@ def _read_recorded_frames(
         path, identity = source.history_path, source.identity
         owners = KeyframeOwners(path, identity.digest) if path and identity else None
         segments = SegmentHistory(owners, may_loop=source.may_loop)
-        for frame_index, frame in enumerate(_decode_frames(source, stream, _demux_in_order(stream, late_packets))):
+        stream_history, frame_index = FrameHistory(source.other_history_path, is_read_only=True), -1
+        stream_history.start_connection(is_recording=True)
+        packets = map(_mark_hidden_packet, _demux_in_order(stream, late_packets))
+        for frame in _decode_frames(source, stream, packets):
             if stop.is_set():
                 return
+            time_s, digest = _get_recorded_time_s(frame), _compute_sparse_digest(frame)
+            is_repeated = segments.record_frame(_read_sparse_rows(frame), digest, is_keyframe=frame.key_frame)
+            is_repeated |= stream_history.record_frame(digest, is_keyframe=frame.key_frame)
+            if frame.pts == _HIDDEN_PTS:
+                continue
+            frame_index += 1
             orientation = _choose_orientation(frame, orientation)
             # A rename leaves the open file as it is, but `cp` overwrites its content.
             if source.identity and (prefix := os.pread(file.fileno(), _FILE_PREFIX_BYTES, 0)) != checked_prefix:
                 _check_identity(source, file)
                 checked_prefix = prefix
-            time_s, digest = _get_recorded_time_s(frame), _compute_sparse_digest(frame)
-            is_repeated = segments.record_frame(_read_sparse_rows(frame), digest, is_keyframe=frame.key_frame)
             if time_s is not None:  # joined segments may overlap
                 if time_s < previous_time_s:
                     history.start_connection(is_recording=True)
@@ -325,6 +335,17 @@ def _read_recorded_frames(
             if (timestamp_s := schedule.admit_frame(time_s, period_s)) is not None:
                 image, letterbox = _convert_frame(stream, frame, reformatter, orientation)
                 yield SourceFrame(frame_index, timestamp_s, timestamp_s, image, letterbox, is_repeated)
+
+
+def _mark_hidden_packet(packet: "av.Packet[Any]") -> "av.Packet[Any]":
+    """Make the decoder output a frame that an edit list hides. A trimmed copy is recognised by its hidden keyframe."""
+    if not packet.is_discard:
+        return packet
+    copy: av.Packet[Any] = av.Packet(bytes(packet))
+    copy.pts, copy.dts, copy.time_base, copy.is_keyframe = _HIDDEN_PTS, packet.dts, packet.time_base, packet.is_keyframe
+    for side_data in packet.iter_sidedata():
+        copy.set_sidedata(side_data)
+    return copy
 
 
 def _check_identity(source: VideoSource, file: BinaryIO) -> None:
@@ -338,6 +359,7 @@ def _read_connection(
     source: VideoSource,
     schedule: LiveSchedule,
     history: FrameHistory,
+    files: FileSegmentMatcher | None,
     stop: threading.Event,
     end_times_s: collections.deque[float],
 ) -> Iterator[SourceFrame]:
@@ -379,8 +401,12 @@ def _read_connection(
             if source.kind == "rtsp":
                 digest = _compute_sparse_digest(frame)
                 was_repeated, is_repeated = is_repeated, history.record_frame(digest, is_keyframe=frame.key_frame)
+                if files:
+                    is_repeated |= files.match_frame(digest, is_keyframe=frame.key_frame, is_recording=bool(duration_s))
                 if is_repeated and not was_repeated:
-                    _logger.warning("%s repeats frames of an earlier connection, which are not released again", source)
+                    _logger.warning(
+                        "%s repeats frames of an earlier connection or file, which are not released again", source
+                    )
             # The next run could not recognise this recording.
             is_withheld = is_repeated or (bool(duration_s) and history.has_write_failed)
             if (frame_index := schedule.admit_frame(time_s := frame.time, time.monotonic())) is not None:

@@ -128,11 +128,12 @@ class VideoPipeline:
         max_fps = job.max_fps or (fleet_fps if source.is_live else job.properties.fps)
         self._fps = min(job.properties.fps, max_fps)
         identity = None if source.is_live else source.identity or video.identify_recording(source)
-        history_path = runtime.data_directory / _HISTORY_FILE_NAMES[source.kind] if source.kind != "v4l2" else None
+        history_paths = {kind: runtime.data_directory / name for kind, name in _HISTORY_FILE_NAMES.items()}
         source = dataclasses.replace(
             source,
             identity=identity,
-            history_path=history_path,
+            history_path=history_paths.get(source.kind),
+            other_history_path={"rtsp": history_paths["file"], "file": history_paths["rtsp"]}.get(source.kind),
             orientation=job.properties.orientation,
             max_fps=max_fps,
             may_loop=job.is_service,  # it plays a file as a camera
