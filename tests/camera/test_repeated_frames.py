@@ -398,7 +398,29 @@ def test_live_stream_that_loops_a_file_loses_one_cycle(tmp_path, is_recording):
         segments.record_frame(rows + 40 * index, digest, is_keyframe=index % 3 == 0)
     matcher = FileSegmentMatcher(tmp_path / "files")
     verdicts = [
-        matcher.match_frame(digest, is_keyframe=index % 3 == 0, is_recording=is_recording)
+        matcher.match_frame(rows + 40 * (index % 6), digest, is_keyframe=index % 3 == 0, is_recording=is_recording)
         for index, digest in enumerate(2 * digests)
     ]
     assert verdicts == [True] * 6 + [is_recording] * 6
+
+
+def list_segment_verdicts(levels, path=None, file_digest=b""):
+    """Each frame has one level of brightness, and every fifth one is a keyframe."""
+    segments = SegmentHistory(path and KeyframeOwners(path, file_digest), may_loop=False)
+    return [
+        segments.record_frame(np.full((2, 2), level, np.uint8), bytes([level]) * 32, is_keyframe=index % 5 == 0)
+        for index, level in enumerate(levels)
+    ]
+
+
+@pytest.mark.parametrize("levels", [[1, 1, 90, 90, 150], [1, 2, 3, 90, 150]], ids=["duplicates", "noise"])
+def test_interval_whose_motion_begins_late_is_recognised_in_another_file(tmp_path, levels):
+    assert not any(list_segment_verdicts(levels, tmp_path / "files", b"first"))
+    assert not any(list_segment_verdicts(levels, tmp_path / "files", b"first"))
+    assert all(list_segment_verdicts(levels, tmp_path / "files", b"copy"))
+    assert list_segment_verdicts([1, 1, 70, 80, 99], tmp_path / "files", b"other") == [True] * 2 + [False] * 3
+
+
+def test_late_motion_that_a_file_holds_twice_is_repeated_and_other_motion_in_the_same_view_is_not():
+    verdicts = list_segment_verdicts([1, 1, 90, 120, 150, 1, 1, 70, 80, 99, 1, 1, 90, 120, 150])
+    assert verdicts == [False] * 12 + [True] * 3

@@ -173,32 +173,48 @@ class KeyframeOwners:
         return self._owners[index].tobytes() if index < len(self._entries) and self._entries[index] == entry else None
 
 
+class _KeyframeInterval:
+    """Identifies the frames from one keyframe to the next.
+
+    The keyframe's digest stands for the frames before the first motion. With that frame's digest it stands for the
+    rest, since unrelated clips can share a picture, such as black.
+    """
+
+    def __init__(self, rows: NDArray[np.uint8], keyframe_digest: bytes) -> None:
+        self.keyframe_digest, self._keyframe_rows = keyframe_digest, rows.astype(np.int16)
+        self._has_moved = False
+
+    def compute_motion_digest(self, rows: NDArray[np.uint8], picture_digest: bytes) -> bytes | None:
+        """Take the next frame, and return the digest of the rest of the interval if this frame is its first motion."""
+        if self._has_moved or rows.shape != self._keyframe_rows.shape:
+            return None
+        self._has_moved = np.abs(rows - self._keyframe_rows).max() >= _MIN_MOTION_LEVEL
+        return hashlib.sha256(self.keyframe_digest + picture_digest).digest() if self._has_moved else None
+
+
 class FileSegmentMatcher:
     """Recognises the segments of a device's files in an RTSP stream. `path` is that of `KeyframeOwners`."""
 
     def __init__(self, path: Path) -> None:
         self._owners = KeyframeOwners(path, b"")
         self._matched_digests: set[bytes] = set()
-        self._keyframe_digest: bytes | None = None  # of the previous frame
+        self._interval: _KeyframeInterval | None = None  # of a keyframe that a file has held
         self._is_repeated = False
 
-    def match_frame(self, picture_digest: bytes, *, is_keyframe: bool, is_recording: bool) -> bool:
+    def match_frame(
+        self, rows: NDArray[np.uint8], picture_digest: bytes, *, is_keyframe: bool, is_recording: bool
+    ) -> bool:
         """Return whether a file has held this frame. A live stream that loops a file matches it only once."""
-        keyframe_digest, self._keyframe_digest = self._keyframe_digest, picture_digest if is_keyframe else None
+        digest: bytes | None = picture_digest
         if is_keyframe:
-            digest = picture_digest
-        elif keyframe_digest:
-            digest = _combine_digests(keyframe_digest, picture_digest)
+            self._interval = _KeyframeInterval(rows, picture_digest) if self._owners.has_owner(picture_digest) else None
         else:
-            return self._is_repeated
-        self._is_repeated = self._owners.has_owner(digest) and (is_recording or digest not in self._matched_digests)
-        if self._is_repeated:
-            self._matched_digests.add(digest)
+            digest = self._interval.compute_motion_digest(rows, picture_digest) if self._interval else None
+        if digest:
+            self._is_repeated = self._owners.has_owner(digest) and (is_recording or digest not in self._matched_digests)
+            if self._is_repeated:
+                self._matched_digests.add(digest)
         return self._is_repeated
-
-
-def _combine_digests(keyframe_digest: bytes, next_digest: bytes) -> bytes:
-    return hashlib.sha256(keyframe_digest + next_digest).digest()
 
 
 class SegmentHistory:
@@ -210,26 +226,26 @@ class SegmentHistory:
     def __init__(self, owners: KeyframeOwners | None, *, may_loop: bool) -> None:
         self._owners, self._may_loop, self._has_other_owner = owners, may_loop, False
         self._frame_counts: dict[bytes, int] = {}  # from each such keyframe to the next one
-        self._keyframe_digest, self._keyframe_rows = b"", np.zeros(0, np.int16)
+        self._interval: _KeyframeInterval | None = None
+        self._segment_digest = b""  # the interval's key in `_frame_counts`
         self._position = self._repeated_count = self._frame_index = 0
 
     def record_frame(self, rows: NDArray[np.uint8], picture_digest: bytes, *, is_keyframe: bool) -> bool:
         """Return whether an earlier segment has this frame."""
-        self._position = 0 if is_keyframe else self._position + 1
+        self._position, owners = 0 if is_keyframe else self._position + 1, self._owners
         if is_keyframe:
-            self._keyframe_digest, self._keyframe_rows = picture_digest, rows.astype(np.int16)
+            self._interval, self._segment_digest = _KeyframeInterval(rows, picture_digest), picture_digest
             self._repeated_count = self._frame_counts.get(picture_digest, 0)
-        elif self._keyframe_digest in self._frame_counts or (self._position == 1 and self._has_motion(rows)):
-            self._frame_counts[self._keyframe_digest] = max(self._repeated_count, self._position + 1)
-        if self._owners and self._position <= 1:
-            # The frame after a keyframe decides the rest, since unrelated clips can share one picture, such as black.
-            digest = picture_digest if is_keyframe else _combine_digests(self._keyframe_digest, picture_digest)
-            self._has_other_owner = self._owners.has_other_owner(digest, self._frame_index)
-            if not is_keyframe and self._has_motion(rows):
-                self._owners.record_keyframe(self._keyframe_digest, self._frame_index - 1)
-                self._owners.record_keyframe(digest, self._frame_index)
+            self._has_other_owner = owners is not None and owners.has_other_owner(picture_digest, self._frame_index)
+        elif self._interval and (digest := self._interval.compute_motion_digest(rows, picture_digest)):
+            if self._position > 1:  # a still view may have this keyframe again, before other motion
+                self._segment_digest = digest
+            self._repeated_count = max(self._repeated_count, self._frame_counts.setdefault(self._segment_digest, 0))
+            if owners:
+                self._has_other_owner = owners.has_other_owner(digest, self._frame_index)
+                owners.record_keyframe(self._interval.keyframe_digest, self._frame_index - self._position)
+                owners.record_keyframe(digest, self._frame_index)
+        if not is_keyframe and self._segment_digest in self._frame_counts:
+            self._frame_counts[self._segment_digest] = max(self._repeated_count, self._position + 1)
         self._frame_index += 1
         return self._has_other_owner or (not self._may_loop and self._position < self._repeated_count)
-
-    def _has_motion(self, rows: NDArray[np.uint8]) -> bool:
-        return rows.shape == self._keyframe_rows.shape and np.abs(rows - self._keyframe_rows).max() >= _MIN_MOTION_LEVEL

@@ -402,7 +402,9 @@ def _read_connection(
                 digest = _compute_sparse_digest(frame)
                 was_repeated, is_repeated = is_repeated, history.record_frame(digest, is_keyframe=frame.key_frame)
                 if files:
-                    is_repeated |= files.match_frame(digest, is_keyframe=frame.key_frame, is_recording=bool(duration_s))
+                    is_repeated |= files.match_frame(
+                        _read_sparse_rows(frame), digest, is_keyframe=frame.key_frame, is_recording=bool(duration_s)
+                    )
                 if is_repeated and not was_repeated:
                     _logger.warning(
                         "%s repeats frames of an earlier connection or file, which are not released again", source
