@@ -253,6 +253,26 @@ async def test_stalled_reader_loses_detections_and_no_crossing(fleet, settings, 
     assert len(content) < 80 * 2**20
 
 
+async def test_crossing_overtakes_the_detections_that_wait_for_a_slow_reader(fleet, settings):
+    credentials = fleet.deployment.build_runtime(Role.MONITOR).credentials
+    context = credentials.build_context(ssl.PROTOCOL_TLS_CLIENT, credentials.authority_path)
+    async with start_broker(fleet, settings), connect_client(fleet, settings, Role.EDGE) as (edge, _):
+        reader, writer = await asyncio.open_connection(settings.host, settings.port, ssl=context)
+        with contextlib.closing(writer):
+            writer.write(b"\x10\x0c\x00\x04MQTT\x04\x02\x00\x00\x00\x00" + b"\x82\x06\x00\x01\x00\x01#\x01")
+            await reader.readexactly(9)  # CONNACK and SUBACK
+            for index in range(60):
+                edge.publish(DETECTIONS_TOPIC, bytes(2**20) + b"<%d>" % index)
+                await edge.deliver_payloads([("denied", [b""])])
+            await publish_crossings(fleet, settings, ["crossing event"])
+            content = bytearray()
+            while b"<59>" not in content[-100:]:
+                content += await asyncio.wait_for(reader.read(2**20), 60) or pytest.fail("the connection has ended")
+    offsets = [content.index(b"<%d>" % index) for index in range(60)]
+    assert offsets == sorted(offsets)
+    assert 0 <= content.find(b"crossing event") < offsets[-1]
+
+
 @pytest.mark.xfail(reason="bug 775: Mosquitto drops what exceeds a reader's queue", raises=OpenBugError)
 async def test_reader_that_is_further_behind_than_its_queue_loses_nothing(fleet, settings, monkeypatch):
     monkeypatch.setattr(mqtt_packets, "MAX_QUEUED_BYTES", 1000)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -15,6 +16,7 @@ from dpsplit.protocol.identity import Role
 # Mosquitto has one limit for a reader's queued crossings and its unsent detections, so the proxy limits the second.
 MAX_UNSENT_BYTES = 2**26
 MAX_QUEUED_BYTES = 2**28
+_MAX_BUFFERED_BYTES = 2**16  # of QoS 0, in the transport and in the kernel, where no packet can overtake them
 _CONNECT_TYPE, _QOS_0_PUBLISH_TYPE = 0x10, 0x30
 SUBSCRIBE_TYPE, UNSUBSCRIBE_TYPE = 8, 10  # the high four bits of the header
 SUBACK_HEADER, UNSUBACK_HEADER = 0x90, 0xB0
@@ -125,18 +127,44 @@ def _decode_properties(packet_type: int, encoded_properties: bytes) -> Propertie
 async def forward_packets(
     reader: asyncio.StreamReader, writer: asyncio.StreamWriter, accept_packet: Callable[[int], bool] = lambda _: True
 ) -> None:
-    """Never wait for a slow client. It loses messages of QoS 0, and Mosquitto awaits its acknowledgement of others."""
-    with contextlib.suppress(asyncio.IncompleteReadError):
+    """Never wait for a slow client. It loses messages of QoS 0, and Mosquitto awaits its acknowledgement of others.
+
+    Other packets overtake the messages of QoS 0 that wait, so that detections delay no crossing and no PINGRESP.
+    """
+    waiting_packets, waiting_bytes = asyncio.Queue[bytes](), 0
+
+    async def send_waiting_packets() -> None:
+        nonlocal waiting_bytes
+        with contextlib.suppress(OSError, RuntimeError):  # uvloop raises the second for a closed transport
+            while True:
+                await writer.drain()
+                writer.write(packet := await waiting_packets.get())
+                waiting_bytes -= len(packet)
+
+    writer.transport.set_write_buffer_limits(_MAX_BUFFERED_BYTES)
+    with contextlib.suppress(OSError):
+        writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_BUFFERED_BYTES)
+    task = asyncio.create_task(send_waiting_packets())
+    try:
         while True:
             packet_type, body = await read_packet(reader)
             if not accept_packet(packet_type):
                 continue
+            packet = encode_packet(packet_type, body)
             if writer.is_closing():
                 return
             if (unsent_bytes := writer.transport.get_write_buffer_size()) > MAX_UNSENT_BYTES + 2 * MAX_QUEUED_BYTES:
                 writer.transport.abort()
-            elif unsent_bytes <= MAX_UNSENT_BYTES or packet_type != _QOS_0_PUBLISH_TYPE:
-                writer.write(encode_packet(packet_type, body))
+            elif packet_type != _QOS_0_PUBLISH_TYPE:
+                writer.write(packet)
+            elif unsent_bytes + waiting_bytes <= MAX_UNSENT_BYTES:
+                waiting_packets.put_nowait(packet)
+                waiting_bytes += len(packet)
+    except asyncio.IncompleteReadError:
+        while not (waiting_packets.empty() or writer.is_closing()):
+            writer.write(waiting_packets.get_nowait())
+    finally:
+        task.cancel()
 
 
 async def read_packet(reader: asyncio.StreamReader) -> tuple[int, bytes]:
