@@ -6,6 +6,6 @@
 
 **Fix.** The upgrade table of 0.3 lists the fields and options. They do not return, so the testers' script, which asks for them, still exits 1.
 
-**Open; no fix is possible for the lifetime.** 0.2's log holds the same totals as the account (`_LOGGED_FIELDS` at 8aa761b), so nothing records it. A raise by name can state it.
+**Open; no fix is possible for the lifetime.** 0.2's log holds the same totals as the account (`_LOGGED_FIELDS` at 8aa761b), so nothing records it. A raise by name can state it. A second review of `Account` at 8aa761b found no lifetime, daily hours or enrolment time in it. Assuming full days instead would show the one-year plan rightly and the 4.8-hour plan wrongly, so it would only move the error.
 
 **Tests.** An expected failure in `tests/accountant/test_frozen_ledger.py`.

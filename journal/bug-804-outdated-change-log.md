@@ -8,4 +8,6 @@
 
 A signed, recent end mark from each operator's machine was rejected. A machine that can sign one can also hand over its current log. The copies exist for the machine that is lost, and the mark would make a restore refuse exactly those.
 
+**A second review of that argument.** It holds for the backup and the logs. A surviving edge is one more input: its fleet statement can have a higher number than any in the logs. But enrolments and raises sign no statement, and the changes that do are the ones that the servers already keep. Signing one for every action would let a restore refuse such a log while an edge answers. It could not return the action, and a restore on one machine runs with every server stopped. This was not prototyped, and no fix for the loss itself is left to try.
+
 **Test.** An expected failure in `tests/administration/test_restore_bounds.py`.
