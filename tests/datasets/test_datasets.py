@@ -1,4 +1,5 @@
 import json
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -190,6 +191,36 @@ def test_sequence_pattern_for_a_directory_matches_the_images_in_it(tmp_path, pat
     dataset = load_dataset(write_file(root / "data.yaml", "val: images/val\nnames: [cyclist]\n"))
     assert [len(sequence.images) for sequence in dataset.sequences] == lengths
     assert not caplog.records
+
+
+@pytest.mark.parametrize("file_name", ["val.json", "data.yaml"])
+@pytest.mark.parametrize(
+    ("working_directory", "prefix"),
+    [
+        (".", "gate_surveys/gates/"),
+        ("gate_surveys/gates", ""),
+        ("gate_surveys/gates/images", "../"),
+        (".", "gate_link/"),
+    ],
+)
+def test_sequence_pattern_ignores_the_parents_of_a_relative_path(
+    tmp_path, monkeypatch, file_name, working_directory, prefix
+):
+    root, names = tmp_path / "gate_surveys/gates", ("gate1", "gate2", "still")
+    for name in names:
+        write_image(root / f"images/{name}.png")
+        write_file(root / f"labels/{name}.txt", "0 0.5 0.5 0.2 0.2")
+    document = {
+        "images": [{"id": index, "file_name": f"{name}.png"} for index, name in enumerate(names)],
+        "categories": [{"id": 1, "name": "cyclist"}],
+        "annotations": [{"image_id": 0, "category_id": 1, "bbox": [1, 1, 5, 5]}],
+    }
+    write_file(root / "val.json", json.dumps(document))
+    write_file(root / "data.yaml", f"path: {root}\nval: images\nnames: [cyclist]\n")
+    write_file(root / "sequences.toml", "[[sequences]]\nimages = 'gate*'\n")
+    (tmp_path / "gate_link").symlink_to(root)
+    monkeypatch.chdir(tmp_path / working_directory)
+    assert [len(sequence.images) for sequence in load_dataset(Path(prefix + file_name)).sequences] == [2, 1]
 
 
 def test_sequence_pattern_that_matches_only_other_files_is_reported(tmp_path, caplog):

@@ -100,8 +100,9 @@ def _compute_natural_key(image: LabelledImage) -> list[str | int]:
 def _match_pattern(path: Path, pattern: str, root: Path) -> bool:
     """A pattern for a directory matches the files below it, unless the directory is or contains `root`."""
     pattern = normalize_file_name(pattern)
-    candidates = (part for part in (path, *path.parents) if not root.is_relative_to(part))
-    return any(Path(normalize_file_name(str(part))).match(pattern) for part in candidates)
+    matches = (part for part in (path, *path.parents) if Path(normalize_file_name(str(part))).match(pattern))
+    # Either path may be relative, or pass through a symbolic link.
+    return any(not (root.is_relative_to(part) or root.resolve().is_relative_to(part.resolve())) for part in matches)
 
 
 def _check_sizes(images: list[LabelledImage]) -> None:
