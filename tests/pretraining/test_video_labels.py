@@ -7,6 +7,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.detector.model import load_model, load_packaged_model
 from dpsplit.pretraining import teacher, video_labels
 from tests.pretraining.test_training import run_training
+from tests.support.video import run_ffmpeg
 
 
 def write_video(path, frame_count, color=255):
@@ -37,7 +38,31 @@ def test_long_footage_is_labelled_in_evenly_spaced_windows(tmp_path, box_teacher
         monkeypatch.setattr(video_labels, name, value)
     dataset = video_labels.label_videos([write_video(tmp_path / "a.mp4", 200)], tmp_path)
     assert [(len(video.images), video.frame_rate_hz) for video in dataset.sequences] == [(24, 15), (24, 15)]
-    np.testing.assert_allclose(dataset.sequences[1].images[3].read_frame().labels, [(2, 108, 74, 128, 124)], atol=1.5)
+    np.testing.assert_allclose(dataset.sequences[1].images[3].read_frame().labels, [(2, 106, 74, 126, 124)], atol=1.5)
+
+
+@pytest.mark.parametrize(
+    ("frame_counts", "expected_windows"),
+    [
+        ([20] * 10, [(2, 10), (4, 10), (6, 10), (8, 10)]),
+        ([2] * 6 + [188], [(2, 1), (4, 1), (6, 24)]),
+        ([20, 70], [(0, 10), (1, 35)]),
+    ],
+    ids=["short segments", "mixed lengths", "below the limit"],
+)
+def test_frame_limit_applies_to_all_files_together(tmp_path, box_teacher, monkeypatch, frame_counts, expected_windows):
+    monkeypatch.setattr(video_labels, "MAX_FRAME_COUNT", 48)
+    monkeypatch.setattr(video_labels, "WINDOW_FRAME_COUNT", 24)
+    paths = [write_video(tmp_path / f"{index}.mp4", count) for index, count in enumerate(frame_counts)]
+    sequences = video_labels.label_videos(paths, tmp_path).sequences
+    assert [(int(video.images[0].path.parent.name), len(video.images)) for video in sequences] == expected_windows
+
+
+def test_frame_limit_applies_to_a_stream_without_a_duration(tmp_path, box_teacher, monkeypatch):
+    monkeypatch.setattr(video_labels, "MAX_FRAME_COUNT", 48)
+    monkeypatch.setattr(video_labels, "WINDOW_FRAME_COUNT", 24)
+    run_ffmpeg("-i", write_video(tmp_path / "a.mp4", 200), "-preset", "ultrafast", path := tmp_path / "a.h264")
+    assert [len(video.images) for video in video_labels.label_videos([path], tmp_path).sequences] == [24, 24]
 
 
 def test_command_trains_on_a_video(tmp_path, box_teacher):
