@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import shutil
 import time
 import zipfile
 
@@ -21,6 +22,7 @@ from dpsplit.administration.fenced_writer import FENCE_KEY
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.administration.round_restoration import compute_max_planned_cost
+from dpsplit.administration.statement_publisher import list_configured_addresses, write_initial_addresses
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import (
     ConflictError,
@@ -45,8 +47,10 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
 from dpsplit.store.rollback import UPTIME_KEY
 from dpsplit.store.server import reset_store, run_store
+from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
+from tests.store.test_etcd_maintenance import write_configuration
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
 from tests.support.approval import build_trained_model
 from tests.support.backups import create_backup, replace_store, run_restore
@@ -490,3 +494,22 @@ async def test_restore_repeats_no_change_that_the_backup_holds(deployment, tmp_p
     await replace_store(deployment, path, is_change_log_lost=True)
     async with serve_store(deployment), open_operator(deployment) as operator:
         assert (await operator.read_statement()).signed.decode_body().is_offloading_stopped
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+async def test_restore_starts_no_store_behind_a_port_forward_that_is_down(deployment, backup_path, is_published):
+    configuration = deployment.configuration
+    member = configuration.store.members[0].model_copy(update={"host": "127.0.0.2"})
+    remote = configuration.model_copy(update={"store": configuration.store.model_copy(update={"members": (member,)})})
+    if is_published:
+        async with serve_store(deployment), open_operator(deployment) as operator:
+            action = operator.build_action("publish_servers", "")
+            await operator.change_statement(action, servers=list_configured_addresses(remote))
+    else:
+        (runtime := deployment.build_runtime(Role.OPERATOR)).data_directory.joinpath(STATEMENT_FILE_NAME).unlink()
+        write_initial_addresses(remote, runtime.name)
+    write_configuration(deployment)
+    shutil.rmtree(store_directory := configuration.data_directory / "store")
+    for arguments in ("restore", backup_path), ("reconcile",):
+        assert "on 127.0.0.2" in await run_command_async(deployment.directory, *arguments, expected_status=1)
+    assert not store_directory.exists()

@@ -157,6 +157,7 @@ def _run_restore(
         configuration, members = runtime.configuration, runtime.configuration.store.members
         if any(member.host != LOOPBACK_HOST or is_member_running(member) for member in members):
             return await restore_at_configured_address()
+        _check_store_is_local(runtime)
         for member in members:
             Credentials(configuration.get_credentials_directory(member.role, member.name))  # fails before any reset
         for member in members:
@@ -168,6 +169,21 @@ def _run_restore(
     if (result := run_until_terminated(restore_with_store())) is None:
         raise DpsplitError("the restore was interrupted; the store serves no other role until it is repeated")
     return Result(dataclasses.asdict(result), _describe_restore(result))
+
+
+def _check_store_is_local(runtime: OperatorRuntime) -> None:
+    """A closed port on the loopback address can also be a port forward that is down."""
+    from dpsplit.administration.statement_publisher import read_initial_addresses
+    from dpsplit.configuration.endpoints import LOOPBACK_HOST
+    from dpsplit.protocol.identity import Role
+
+    for server in runtime.fleet.statement.servers or read_initial_addresses(runtime):
+        if server.role is Role.STORE and server.host != LOOPBACK_HOST:
+            raise DpsplitError(
+                f"no store listens on {LOOPBACK_HOST}, and the fleet has the member {server.name} on {server.host}, so "
+                "none is started here and nothing was changed. Start the port forward, or, if the store has moved to "
+                "this machine, start it with `dpsplit serve store`, after `dpsplit reset-store` for a restore"
+            )
 
 
 def _describe_restore(result: "RestoreResult") -> Iterator[str]:
